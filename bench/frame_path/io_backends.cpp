@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/system_clock.h"
 #include "net/event_loop.h"
 #include "net/socket.h"
 #include "security/openssl_support.h"
@@ -218,9 +219,7 @@ class Forwarder {
         run_iteration();
         std::this_thread::sleep_until(now + interval_);
       }
-      timespec time{};
-      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-      return std::pair(1e6 * static_cast<double>(time.tv_sec) + 1e-3 * static_cast<double>(time.tv_nsec),
+      return std::pair(1e6 * to_seconds(read_clock(CLOCK_THREAD_CPUTIME_ID)),
                        static_cast<double>(delivered_bytes_) / kFrameBytes);
     };
     const auto start = run_for(kRunTime / 2);

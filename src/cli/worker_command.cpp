@@ -2,9 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <ctime>
 #include <optional>
 
+#include "base/system_clock.h"
 #include "cli/command.h"
 #include "node/node.h"
 #include "node/node_flags.h"
@@ -21,20 +21,14 @@ struct WorkerFlags {
   std::string transform_name;
 };
 
-Duration read_cpu_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 // The CPU time of the calling thread, plus that of the other threads spread over the usable cores.
 Duration get_serial_cpu_time() {
   static const int core_count = [] {
     cpu_set_t cores;
     return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
   }();
-  const Duration loop_time = read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
-  return loop_time + (read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID) - loop_time) / core_count;
+  const Duration loop_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  return loop_time + (read_clock(CLOCK_PROCESS_CPUTIME_ID) - loop_time) / core_count;
 }
 
 void add_debug_routes(Node& node, Worker& worker) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/mix_bits.h"
+
 namespace privacy_relay {
 namespace {
 
@@ -20,13 +22,6 @@ constexpr double kMinLoadSeconds = 0.002;
 
 // The best workers by hash, from which the spread over failure domains is chosen.
 constexpr std::size_t kShortlistSize = 3 * kAffinitySetSize;
-
-// The SplitMix64 finalizer.
-constexpr std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27U)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31U);
-}
 
 std::size_t count_in_domain(const WorkerPool::Ranking& ranking, std::uint64_t failure_domain_hash) {
   return std::count_if(ranking.begin(), ranking.end(), [&](const WorkerLink* link) {

@@ -3,8 +3,9 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <system_error>
+
+#include "base/system_clock.h"
 
 namespace privacy_relay {
 namespace {
@@ -12,12 +13,6 @@ namespace {
 constexpr std::size_t kScratchBytes = std::size_t{256} << 10U;
 // A handshake step takes up to a millisecond, so a surge of connections must not run in one iteration.
 constexpr Duration kHandshakeBudget = 1ms;
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 timespec to_timespec(TimePoint time) {
   const std::int64_t nanoseconds = time.time_since_epoch().count();

@@ -5,9 +5,9 @@
 
 #include <array>
 #include <csignal>
-#include <ctime>
 #include <fstream>
 
+#include "base/system_clock.h"
 #include "process/system_call.h"
 
 namespace privacy_relay {
@@ -140,12 +140,10 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) const {
 
 Duration ChildProcess::get_cpu_time() const {
   clockid_t clock{};
-  timespec time{};
   if (const int error = clock_getcpuclockid(pid_, &clock); error != 0) {
     throw std::system_error(error, std::generic_category(), "clock_getcpuclockid");
   }
-  check_system_call(clock_gettime(clock, &time), "clock_gettime");
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return read_clock(clock);
 }
 
 // ru_maxrss is not usable: execve() carries over the peak of the parent's address space.

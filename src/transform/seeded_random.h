@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/mix_bits.h"
 #include "base/types.h"
 
 namespace privacy_relay {
@@ -12,12 +13,7 @@ class SeededRandom {
  public:
   explicit SeededRandom(std::uint64_t seed) : state_(seed) {}
 
-  [[nodiscard]] std::uint64_t generate() {
-    std::uint64_t value = state_ += 0x9e3779b97f4a7c15U;
-    value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9U;
-    value = (value ^ (value >> 27U)) * 0x94d049bb133111ebU;
-    return value ^ (value >> 31U);
-  }
+  [[nodiscard]] std::uint64_t generate() { return mix_bits(state_ += 0x9e3779b97f4a7c15U); }
 
   // Requires bound > 0.
   [[nodiscard]] std::uint64_t generate_below(std::uint64_t bound) { return generate() % bound; }

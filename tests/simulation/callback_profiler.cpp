@@ -3,24 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
+
+#include "base/system_clock.h"
 
 namespace privacy_relay::simulation {
 namespace {
 
 constexpr Duration kInterval = 1s;
 
-Duration read_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 }  // namespace
 
 CallbackProfiler::CallbackProfiler(SimulatedNetwork& network)
-    : network_(network), interval_end_(network.now() + kInterval), last_cpu_time_(read_cpu_time()) {
+    : network_(network),
+      interval_end_(network.now() + kInterval),
+      last_cpu_time_(read_clock(CLOCK_THREAD_CPUTIME_ID)) {
   network.set_event_observer([this] { record_event(); });
 }
 
@@ -29,7 +26,7 @@ CallbackProfiler::~CallbackProfiler() {
 }
 
 void CallbackProfiler::record_event() {
-  const Duration cpu_time = read_cpu_time();
+  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
   const Duration elapsed = cpu_time - std::exchange(last_cpu_time_, cpu_time);
   if (const SimulatedRuntime* const node = network_.get_active_node()) {
     RoleProfile& profile = profiles_.at(to_integer(node->get_role()));

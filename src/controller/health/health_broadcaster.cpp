@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/mix_bits.h"
+
 namespace privacy_relay {
 namespace {
 
@@ -12,12 +14,8 @@ constexpr Duration kMinFlushInterval = 10ms;
 constexpr Duration kFlushIntervalPerRelay = 250us;
 constexpr Duration kMinProbeRequestInterval = 50ms;
 
-// The finalizer of SplitMix64.
 std::uint64_t compute_rendezvous_score(const WorkerMember& worker, const RelayMember& relay) {
-  std::uint64_t value = worker.name_hash ^ relay.address_hash;
-  value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9U;
-  value = (value ^ (value >> 27U)) * 0x94d049bb133111ebU;
-  return value ^ (value >> 31U);
+  return mix_bits(worker.name_hash ^ relay.address_hash);
 }
 
 bool can_probe(const RelayMember& relay, const WorkerMember& worker) {

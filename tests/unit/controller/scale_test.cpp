@@ -3,28 +3,21 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <ctime>
-
+#include "base/system_clock.h"
 #include "unit/controller/control_plane.h"
 
 namespace privacy_relay {
 namespace {
-
-Duration read_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Runs the network, and sums the CPU time of the events that the host processes.
 void measure_phase(ControlPlane& plane, const SimulatedRuntime& host, const std::string& name,
                    Duration duration) {
   Duration total{};
   Duration longest{};
-  Duration previous = read_cpu_time();
+  Duration previous = read_clock(CLOCK_THREAD_CPUTIME_ID);
   std::uint64_t callback_count = host.get_callback_count();
   const auto record_event = [&] {
-    const Duration now = read_cpu_time();
+    const Duration now = read_clock(CLOCK_THREAD_CPUTIME_ID);
     const Duration elapsed = now - std::exchange(previous, now);
     if (std::exchange(callback_count, host.get_callback_count()) != host.get_callback_count()) {
       total += elapsed;
