@@ -40,6 +40,40 @@ every size from 1 to 1,599 bytes and around the record limit, key updates in bot
 close notifications, a replay, and a flipped bit or a truncation at every offset. A fuzz target covers its parsers.
 It updates its key after 2^23 records. It sends no alert when a record is invalid; it only closes the connection.
 
+## Review against RFC 8446
+
+A second reader, a model that had not written the code, compared it line by line with sections 4.6, 5, 6 and 7. No way
+to read or forge traffic was found. These defects were, and each is fixed:
+
+| Defect | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| Any application record, even an empty one, reset the limit of 32 consecutive KeyUpdates | A client without a token could put 9,400 updates into one 256 KiB read. At a measured 8.3 µs each, that blocks the loop for 79 ms, and P2 fails for every stream on it. | 8 updates per read, and 32 consecutive records without data | `LimitsKeyUpdatesPerReadDespiteInterleavedData`, `LimitsConsecutiveRecordsWithoutDataAcrossReads` |
+| A server accepted NewSessionTicket (4.6.1) | 4,096 empty tickets in a record, each erased from the front of a string: quadratic work | Only a client accepts them | `OnlyAClientAcceptsSessionTickets` |
+| The sequence number 0 relied on a setting in another module | Had anyone enabled tickets there, OpenSSL and the record layer would have used the same key and nonce | `TlsHandshake` disables tickets and read-ahead itself | `UsesNoNonceOfOpenSslAndObeysMaxFragmentLength` |
+| OpenSSL accepts `max_fragment_length`, and the record layer ignored it | A client that asked for it received records that it must refuse | The limit is handed over | The same |
+| `user_canceled` was an error (6.1) | An orderly close counted as a failure and discarded queued output | Ignored | `UserCanceledBeforeCloseNotifyIsAnOrderlyClose` |
+| A worker gave a plugin a pooled output buffer that still held an earlier raw frame | Two witnesses see the same earlier frames, so a plugin that skipped a tile could make both return the same raw tile | The buffer is zeroed for every plugin | `TilesThatAPluginLeavesUnwrittenHoldNoEarlierFrame` |
+| The IV, the GCM context and one temporary copy of an updated secret were not wiped | Key material in freed memory | Wiped | None |
+| A send that failed locally left the socket open | The peer waited for output that never came | `shutdown` | None |
+
+My first idea for the first defect, to reset the limit only on non-empty data, does not work: one byte per 32 updates
+costs an attacker nothing. A limit per byte of data would close an idle connection whose peer updates on a timer.
+
+Checked and correct:
+
+| Topic | Finding |
+| --- | --- |
+| Nonces (5.3) | The IV XOR a 64-bit counter, taken before each use and reset only with a new key. `TrafficKey` cannot be copied. Ciphertext that the kernel refuses is kept, never sealed again. |
+| Key updates (4.6.3, 7.2) | Sent under the old key, before the next data; must end their record; a request is answered once. 2^23 records per key is below the limit of 5.5. |
+| Hand-over | Bytes after Finished go to the record layer; nothing stays in OpenSSL. The key log callback only copies the two secrets, and no code writes them. |
+| Lengths and types (5.1, 5.2, 5.4) | The length is checked before any allocation. All-zero records, empty handshake records, ChangeCipherSpec and data inside a handshake message are refused (`record_limits_test.cpp`). |
+| Unauthenticated plaintext | It is written to a private buffer that is released unread. The tag comparison is constant-time, and the first failure closes the connection. |
+| Shared memory | The scratch areas hold only ciphertext. A message is a slice of exactly its own bytes, and is delivered only when complete. Every other `Buffer::allocate` is fully overwritten. |
+| Truncation | The end of the stream without `close_notify` is treated like one with it. That is safe here: no partial message is delivered, and a stream's end is a message. |
+
+Two deviations remain. An invalid record closes the connection without the alert that 5.2 requires. Pooled buffers are
+not wiped when released, so raw frames stay in the process's memory until they are overwritten.
+
 ## What each part gains
 
 Zen 3, 250 streams, no coalescing, µs per frame in three runs:

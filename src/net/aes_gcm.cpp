@@ -66,7 +66,10 @@ class OpenSslAesGcm final : public AesGcm {
 class IpsecMbAesGcm final : public AesGcm {
  public:
   explicit IpsecMbAesGcm(const Key& key) { functions_.gcm128_pre(key.data(), &key_schedule_); }
-  ~IpsecMbAesGcm() override { OPENSSL_cleanse(&key_schedule_, sizeof(key_schedule_)); }
+  ~IpsecMbAesGcm() override {
+    OPENSSL_cleanse(&key_schedule_, sizeof(key_schedule_));
+    OPENSSL_cleanse(&context_, sizeof(context_));
+  }
 
   void start_sealing(const Nonce& nonce, ByteView associated_data) override {
     functions_.gcm128_init(&key_schedule_, &context_, nonce.data(), associated_data.data(),

@@ -217,6 +217,8 @@ void Channel::transmit(ByteView ciphertext) {
   const ssize_t result = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) {
     // The read side reports the failure, after the messages that the peer sent before it, such as an Error.
+    // After a local failure such as ENOBUFS there is none, so the shutdown makes the peer close.
+    shutdown(socket_.get(), SHUT_WR);
     has_output_ended_ = true;
     send_queue_ = {};
     unsent_ = {};

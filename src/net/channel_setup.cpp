@@ -111,7 +111,7 @@ void Channel::continue_handshake() {
   if (status == TlsStatus::kOk) {
     state_ = State::kEstablished;
     peer_role_ = handshake_->get_peer_role();
-    records_.emplace(core_.cipher_library, handshake_->get_secrets());
+    records_.emplace(core_.cipher_library, handshake_->get_parameters());
     handshake_.reset();
     unread_ = Buffer::copy_from(input);
     has_buffered_input_ = true;

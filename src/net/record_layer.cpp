@@ -18,7 +18,6 @@ constexpr std::size_t kTrailerBytes = 1 + AesGcm::kTagBytes;
 constexpr std::size_t kMinFreeBytes = kMaxContentBytes + 128;
 constexpr std::size_t kHandshakeHeaderBytes = SSL3_HM_HEADER_LENGTH;
 constexpr std::size_t kMaxHandshakeMessageBytes = std::size_t{16} << 10U;
-constexpr int kMaxConsecutiveKeyUpdates = 32;
 
 constexpr std::array<std::uint8_t, 5> kKeyUpdate = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
                                                     SSL_KEY_UPDATE_NOT_REQUESTED};
@@ -34,15 +33,17 @@ std::size_t read_big_endian(ByteView bytes) {
 
 }  // namespace
 
-RecordLayer::RecordLayer(CipherLibrary library, const TrafficSecrets& secrets,
+RecordLayer::RecordLayer(CipherLibrary library, const SessionParameters& parameters,
                          std::uint64_t max_records_per_key)
-    : reading_key_(library, secrets.reading),
-      writing_key_(library, secrets.writing),
-      max_records_per_key_(max_records_per_key) {}
+    : reading_key_(library, parameters.reading_secret),
+      writing_key_(library, parameters.writing_secret),
+      max_records_per_key_(max_records_per_key),
+      max_content_bytes_(parameters.max_content_bytes),
+      is_server_(parameters.is_server) {}
 
 TlsStatus RecordLayer::open_record(ByteView& input, Buffer& plaintext) {
   if (input.size() < kHeaderBytes) {
-    return TlsStatus::kNeedsInput;
+    return end_read();
   }
   const ByteView header = input.first(kHeaderBytes);
   const std::size_t sealed_bytes = read_big_endian(header.last(2));
@@ -51,7 +52,7 @@ TlsStatus RecordLayer::open_record(ByteView& input, Buffer& plaintext) {
     return fail(fmt::format("invalid record of type {} and {} bytes", header[0], sealed_bytes));
   }
   if (input.size() < kHeaderBytes + sealed_bytes) {
-    return TlsStatus::kNeedsInput;
+    return end_read();
   }
   Buffer record = Buffer::allocate(sealed_bytes - AesGcm::kTagBytes);
   prefetch_bytes(record.view());
@@ -69,16 +70,21 @@ TlsStatus RecordLayer::open_record(ByteView& input, Buffer& plaintext) {
   }
   const std::uint8_t content_type = record.data()[content_bytes];
   plaintext = {};
+  const bool has_data = content_type == SSL3_RT_APPLICATION_DATA && content_bytes > 0;
+  records_without_data_ = has_data ? 0 : records_without_data_ + 1;
+  if (records_without_data_ > kMaxRecordsWithoutData) {
+    return fail(
+        fmt::format("more than {} consecutive records without application data", kMaxRecordsWithoutData));
+  }
   if (content_type == SSL3_RT_HANDSHAKE && content_bytes > 0) {
     return handle_handshake_fragment(record.view().first(content_bytes));
   }
-  if (content_type == SSL3_RT_ALERT && content_bytes == 2) {
+  if (content_type == SSL3_RT_ALERT && content_bytes == 2 && handshake_bytes_.empty()) {
     return handle_alert(record.view().first(content_bytes));
   }
   if (content_type != SSL3_RT_APPLICATION_DATA || !handshake_bytes_.empty()) {
     return fail(fmt::format("unexpected record with content type {}", content_type));
   }
-  consecutive_update_count_ = 0;
   plaintext = record.slice(0, content_bytes);
   return TlsStatus::kOk;
 }
@@ -86,6 +92,10 @@ TlsStatus RecordLayer::open_record(ByteView& input, Buffer& plaintext) {
 TlsStatus RecordLayer::handle_alert(ByteView content) {
   if (content[1] == SSL3_AD_CLOSE_NOTIFY) {
     return TlsStatus::kClosed;
+  }
+  // Not an error: close_notify follows it (RFC 8446, section 6.1).
+  if (content[1] == SSL_AD_USER_CANCELLED) {
+    return TlsStatus::kOk;
   }
   return fail(fmt::format("the peer sent the alert \"{}\"", SSL_alert_desc_string_long(content[1])));
 }
@@ -98,9 +108,9 @@ TlsStatus RecordLayer::handle_handshake_fragment(ByteView content) {
     // A KeyUpdate must end its record, because the next record has another key.
     const bool is_key_update =
         bytes[0] == SSL3_MT_KEY_UPDATE && message_bytes == kKeyUpdate.size() && bytes.size() <= message_bytes;
-    // Sessions are never resumed, so tickets are discarded.
+    // Sessions are never resumed, so a client discards tickets. A server never receives one.
     const bool is_ticket =
-        bytes[0] == SSL3_MT_NEWSESSION_TICKET && message_bytes <= kMaxHandshakeMessageBytes;
+        !is_server_ && bytes[0] == SSL3_MT_NEWSESSION_TICKET && message_bytes <= kMaxHandshakeMessageBytes;
     if (!is_key_update && !is_ticket) {
       return fail(
           fmt::format("unexpected handshake message of type {} and {} bytes", bytes[0], message_bytes));
@@ -109,9 +119,7 @@ TlsStatus RecordLayer::handle_handshake_fragment(ByteView content) {
       break;
     }
     if (is_key_update) {
-      // A key derivation costs far more than a record, so a peer may not send only updates.
-      if (bytes.back() > SSL_KEY_UPDATE_REQUESTED ||
-          ++consecutive_update_count_ > kMaxConsecutiveKeyUpdates) {
+      if (bytes.back() > SSL_KEY_UPDATE_REQUESTED || ++key_updates_in_read_ > kMaxKeyUpdatesPerRead) {
         return fail("invalid or excessive KeyUpdate");
       }
       is_key_update_requested_ = is_key_update_requested_ || bytes.back() == SSL_KEY_UPDATE_REQUESTED;
@@ -120,6 +128,11 @@ TlsStatus RecordLayer::handle_handshake_fragment(ByteView content) {
     handshake_bytes_.erase(0, message_bytes);
   }
   return TlsStatus::kOk;
+}
+
+TlsStatus RecordLayer::end_read() {
+  key_updates_in_read_ = 0;
+  return TlsStatus::kNeedsInput;
 }
 
 TlsStatus RecordLayer::fail(std::string error) {
@@ -134,7 +147,7 @@ void RecordLayer::seal_records(SendQueue& queue, OutputCursor& output) {
       writing_key_.update_secret();
       is_key_update_requested_ = false;
     }
-    std::size_t remaining_bytes = std::min(queue.get_byte_count(), kMaxContentBytes);
+    std::size_t remaining_bytes = std::min(queue.get_byte_count(), max_content_bytes_);
     start_record(remaining_bytes, output);
     while (remaining_bytes > 0) {
       const ByteView fragment = queue.get_front().first(std::min(queue.get_front().size(), remaining_bytes));

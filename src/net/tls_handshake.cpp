@@ -51,10 +51,14 @@ TlsHandshake::TlsHandshake(SslPointer session)
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
   set_secret_callback(session_.get(), on_secret_);
+  parameters_.is_server = SSL_is_server(session_.get()) == 1;
+  // The RecordLayer counts from 0. OpenSSL would seal a ticket with the same key, and a nonce would repeat.
+  check_openssl(SSL_set_num_tickets(session_.get(), 0) == 1, "disable session tickets");
+  SSL_set_read_ahead(session_.get(), 0);
 }
 
 TlsHandshake::~TlsHandshake() {
-  OPENSSL_cleanse(&secrets_, sizeof(secrets_));
+  OPENSSL_cleanse(&parameters_, sizeof(parameters_));
 }
 
 TlsStatus TlsHandshake::continue_handshake(ByteView& input, OutputCursor& output) {
@@ -65,9 +69,12 @@ TlsStatus TlsHandshake::continue_handshake(ByteView& input, OutputCursor& output
   input_ = nullptr;
   output_ = nullptr;
   if (result == 1) {
-    // The record counters start at 0 because OpenSSL sends no session ticket and does not read ahead.
     if (secret_count_ == 2 && SSL_has_pending(session_.get()) == 0 &&
         SSL_CIPHER_get_id(SSL_get_current_cipher(session_.get())) == TLS1_3_CK_AES_128_GCM_SHA256) {
+      const std::uint8_t length_code = SSL_SESSION_get_max_fragment_length(SSL_get_session(session_.get()));
+      if (length_code >= TLSEXT_max_fragment_length_512 && length_code <= TLSEXT_max_fragment_length_4096) {
+        parameters_.max_content_bytes = std::size_t{256} << length_code;
+      }
       return TlsStatus::kOk;
     }
     error_ = "OpenSSL did not hand over the session";
@@ -85,7 +92,7 @@ void TlsHandshake::record_secret(std::string_view line) {
     return;
   }
   TrafficSecret& secret =
-      is_from_server == (SSL_is_server(session_.get()) == 1) ? secrets_.writing : secrets_.reading;
+      is_from_server == parameters_.is_server ? parameters_.writing_secret : parameters_.reading_secret;
   std::size_t size = 0;
   if (OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, &line[line.rfind(' ') + 1], '\0') == 1 &&
       size == secret.size()) {

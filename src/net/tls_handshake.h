@@ -20,8 +20,8 @@ class TlsHandshake {
   // Removes from `input` what it consumes. After kOk, the rest of `input` belongs to the RecordLayer.
   [[nodiscard]] TlsStatus continue_handshake(ByteView& input, OutputCursor& output);
 
-  // Both require kOk. No record has been protected with these secrets.
-  [[nodiscard]] const TrafficSecrets& get_secrets() const { return secrets_; }
+  // Both require kOk. No record has been protected with the secrets.
+  [[nodiscard]] const SessionParameters& get_parameters() const { return parameters_; }
   [[nodiscard]] Role get_peer_role() const { return privacy_relay::get_peer_role(session_.get()); }
   // The cause of kFailed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
@@ -33,7 +33,7 @@ class TlsHandshake {
 
   SslPointer session_;
   SecretCallback on_secret_;
-  TrafficSecrets secrets_;
+  SessionParameters parameters_;
   int secret_count_ = 0;
   std::string error_;
   // Set only during a call into OpenSSL.

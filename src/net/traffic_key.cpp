@@ -41,6 +41,7 @@ TrafficKey::TrafficKey(CipherLibrary library, const TrafficSecret& secret)
 
 TrafficKey::~TrafficKey() {
   OPENSSL_cleanse(secret_.data(), secret_.size());
+  OPENSSL_cleanse(initialization_vector_.data(), initialization_vector_.size());
 }
 
 AesGcm::Nonce TrafficKey::take_nonce() {
@@ -53,7 +54,9 @@ AesGcm::Nonce TrafficKey::take_nonce() {
 }
 
 void TrafficKey::update_secret() {
-  secret_ = expand_label<TrafficSecret>(secret_, "traffic upd");
+  auto next_secret = expand_label<TrafficSecret>(secret_, "traffic upd");
+  secret_ = next_secret;
+  OPENSSL_cleanse(next_secret.data(), next_secret.size());
   derive_key();
 }
 

@@ -199,6 +199,11 @@ void Scheduler::run_task(Job& job) const {
     job.face = options_.transform.load_face(job.face_to_load->reference);
     return;
   }
+  if (!options_.transform.is_built_in()) {
+    // The pooled block may hold an earlier raw frame, of any creator. If a faulty plugin left a tile
+    // unwritten, two witnesses with the same earlier frame would agree on that frame's tile.
+    std::ranges::fill(job.output.mutable_view(), 0);
+  }
   const ByteView input = job.attempt.input.view();
   job.is_processed = compute_hash(input) == job.attempt.header.binding.input_hash &&
                      options_.transform.process_frame(job.face.get(), input, job.output.mutable_view());

@@ -24,7 +24,7 @@ std::string make_text(std::size_t size) {
   return text;  // It ends with zeros, which must not be taken for padding.
 }
 
-// The record layer is a client of an unmodified OpenSSL server session, which sends session tickets.
+// The peer is an unmodified OpenSSL session. By default it is the server, and sends session tickets.
 class RecordLayerTest : public testing::TestWithParam<CipherLibrary> {
  protected:
   void SetUp() override {
@@ -41,8 +41,8 @@ class RecordLayerTest : public testing::TestWithParam<CipherLibrary> {
       SSL_do_handshake(peer_.get());
     }
     ASSERT_EQ(SSL_is_init_finished(peer_.get()), 1);
-    secrets_ = handshake.get_secrets();
-    records_.emplace(GetParam(), secrets_, kRecordsPerKey);
+    parameters_ = handshake.get_parameters();
+    records_.emplace(GetParam(), parameters_, kRecordsPerKey);
   }
 
   void feed_peer(ByteView bytes) {
@@ -87,7 +87,7 @@ class RecordLayerTest : public testing::TestWithParam<CipherLibrary> {
   TlsContext context_{get_shared_key_directory(), Role::kRelay};
   SslPointer peer_ = context_.create_server_session();
   std::vector<std::uint8_t> storage_ = std::vector<std::uint8_t>(1 << 20);
-  TrafficSecrets secrets_;
+  SessionParameters parameters_;
   std::optional<RecordLayer> records_;
   TlsStatus status_{};
 };
@@ -129,7 +129,7 @@ TEST_P(RecordLayerTest, NoModifiedOrTruncatedInputYieldsPlaintext) {
     std::string modified = bytes;
     modified[index] ^= 1;
     for (const std::string& input : {modified, bytes.substr(0, index)}) {
-      RecordLayer records(GetParam(), secrets_);
+      RecordLayer records(GetParam(), parameters_);
       ASSERT_EQ(open_records(records, input), "") << index;
     }
   }
@@ -155,6 +155,43 @@ TEST_P(RecordLayerTest, ExchangesCloseNotifications) {
   EXPECT_EQ(SSL_shutdown(peer_.get()), 1);
 }
 
+// The record layer is the server, on a session that is configured to send tickets.
+class ServerRecordLayerTest : public RecordLayerTest {
+ protected:
+  void SetUp() override {
+    peer_ = context_.create_client_session(Role::kRelay);
+    SSL_set_bio(peer_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    ASSERT_EQ(SSL_set_tlsext_max_fragment_length(peer_.get(), TLSEXT_max_fragment_length_1024), 1);
+    SslPointer session = context_.create_server_session();
+    SSL_set_num_tickets(session.get(), 2);
+    ASSERT_EQ(SSL_set_session_id_context(session.get(), to_bytes("test").data(), 4), 1);
+    TlsHandshake handshake(std::move(session));
+    for (const TlsStatus expected : {TlsStatus::kNeedsInput, TlsStatus::kOk}) {
+      // The second call completes the client's handshake, and appends a record to its Finished message.
+      static_cast<void>(SSL_write(peer_.get(), "early", 5));
+      const std::string bytes = take_peer_output();
+      ByteView input = to_bytes(bytes);
+      OutputCursor output{storage_};
+      ASSERT_EQ(handshake.continue_handshake(input, output), expected);
+      feed_peer(output.get_content());
+      remaining_input_ = to_string_view(input);
+    }
+    records_.emplace(GetParam(), handshake.get_parameters());
+  }
+
+  std::string remaining_input_;
+};
+
+TEST_P(ServerRecordLayerTest, OpensARecordThatArrivedWithTheFinishedMessage) {
+  EXPECT_EQ(open_records(*records_, remaining_input_), "early");
+}
+
+TEST_P(ServerRecordLayerTest, UsesNoNonceOfOpenSslAndObeysMaxFragmentLength) {
+  EXPECT_EQ(BIO_ctrl_pending(SSL_get_rbio(peer_.get())), 0);
+  EXPECT_TRUE(send_to_peer(make_text(20'000)) == make_text(20'000));
+}
+
+INSTANTIATE_TEST_SUITE_P(Libraries, ServerRecordLayerTest, testing::Values(CipherLibrary::kFastest));
 INSTANTIATE_TEST_SUITE_P(Libraries, RecordLayerTest,
                          testing::Values(CipherLibrary::kFastest, CipherLibrary::kOpenSsl));
 

@@ -61,5 +61,19 @@ TEST_F(WorkerTest, RunsAPluginOnAllSlotsAtOnceWithoutBlockingTheEventLoop) {
   }
 }
 
+TEST_F(WorkerTest, TilesThatAPluginLeavesUnwrittenHoldNoEarlierFrame) {
+  PrivacyRelayPlugin plugin = get_stand_in_plugin();
+  plugin.process_frame = [](const void*, PrivacyRelayFrame, std::uint8_t*) { return true; };
+  options.transform = Transform(plugin);
+  start_worker();
+  for (int count = 0; count < 3; ++count) {
+    dispatch();
+    const Buffer output = relay->receive_result().output;
+    ASSERT_EQ(output.size(), frame.input.size());
+    EXPECT_EQ(std::ranges::count(output.view().subspan(kFrameHeaderBytes), 0),
+              output.size() - kFrameHeaderBytes);
+  }
+}
+
 }  // namespace
 }  // namespace privacy_relay
