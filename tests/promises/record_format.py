@@ -4,6 +4,7 @@ A record is one JSON object per line, with `kind` and `time` (CLOCK_BOOTTIME sec
 """
 import hashlib
 import json
+import multiprocessing
 import random
 import sys
 import threading
@@ -67,17 +68,31 @@ def list_visible_identities(frame):
     return [part[:stand_in.IDENTITY_BYTES].decode("latin-1") for part in parts]
 
 
+def format_event(kind, **fields):
+    return json.dumps({"kind": kind, "time": round(get_time(), 6), **fields}, separators=(",", ":")) + "\n"
+
+
 class RecordWriter:
-    """Thread-safe. Lines are in the order of their `time`."""
+    """Forked processes and threads can write events, and never wait for the disk or for each other.
+
+    The lines of one thread are in the order of their `time`.
+    """
 
     def __init__(self, path):
-        self.file = path.open("w")
-        self.lock = threading.Lock()
+        self.queue = multiprocessing.Queue()
+        self.thread = threading.Thread(target=self.copy_lines, args=(path,), daemon=True)
+        self.thread.start()
+
+    def copy_lines(self, path):
+        with path.open("w") as file:
+            file.writelines(iter(self.queue.get, None))
 
     def write_event(self, kind, **fields):
-        with self.lock:
-            event = {"kind": kind, "time": round(get_time(), 6), **fields}
-            self.file.write(json.dumps(event, separators=(",", ":")) + "\n")
+        self.queue.put(format_event(kind, **fields))
+
+    def close(self):
+        self.queue.put(None)
+        self.thread.join()
 
 
 def read_events(path):

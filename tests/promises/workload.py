@@ -10,7 +10,6 @@ from record_format import (DECLARED_FRAME_RATE, FRAME_BYTES, FRAME_RATE, create_
 
 EXIT_TIMEOUT_SECONDS = 90
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
-stream_indexes = itertools.count(1)
 
 
 def record_exit(run, stream, client, process):
@@ -30,9 +29,8 @@ def record_outputs(run, stream, subscriber):
                             visible=list_visible_identities(frame))
 
 
-def run_stream(run, creator, duration, is_surge=False):
+def record_stream(run, stream, creator, duration, is_surge):
     """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
-    stream = next(stream_indexes)
     run.write_event("request", stream=stream, creator=creator, is_surge=is_surge)
     publisher = run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
                                           DECLARED_FRAME_RATE, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
@@ -75,6 +73,10 @@ def run_stream(run, creator, duration, is_surge=False):
     record_exit(run, stream, "publisher", publisher)
     record_exit(run, stream, "subscriber", subscriber)
     reader.join()
+
+
+def run_stream(run, creator, duration, is_surge=False):
+    run.call_in_process(record_stream, next(run.stream_indexes), creator, duration, is_surge)
 
 
 def run_creator(run, generator, creator):

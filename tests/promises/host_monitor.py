@@ -1,0 +1,76 @@
+"""Writes host.jsonl and metrics.jsonl, which explain black frames. No check reads them.
+
+It runs as its own process, so that the recorder's threads do not delay it.
+"""
+import argparse
+import contextlib
+import http.client
+import json
+import multiprocessing
+import os
+import ssl
+import threading
+import time
+from pathlib import Path
+
+from record_format import RecordWriter, get_time
+
+SLEEP_SECONDS = 0.005
+MIN_STALL_SECONDS = 0.015
+SAMPLE_SECONDS = 0.5
+METRIC_ROLES = ("relay", "worker", "controller")
+
+
+def record_stalls(writer, core, parent_pid):
+    """A real-time process preempts every node, so it is late only if the hypervisor or the kernel is."""
+    os.sched_setaffinity(0, {core})
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    while os.getppid() == parent_pid:
+        start_time = get_time()
+        time.sleep(SLEEP_SECONDS)
+        if (duration := get_time() - start_time - SLEEP_SECONDS) > MIN_STALL_SECONDS:
+            writer.write_event("stall", core=core, duration=round(duration, 4))
+
+
+def record_cpu_times(writer):
+    """`ticks` has the columns of /proc/stat for each core; the eighth is steal time."""
+    while True:
+        lines = Path("/proc/stat").read_text().splitlines()[1:]
+        writer.write_event("cpu", ticks=[[int(value) for value in line.split()[1:9]]
+                                         for line in lines if line.startswith("cpu")])
+        time.sleep(SAMPLE_SECONDS)
+
+
+def record_metrics(writer, node, context):
+    """Each event has the series that changed since the previous one, without histogram buckets."""
+    connection = http.client.HTTPSConnection(node["http_address"], timeout=2, context=context)
+    previous = {}
+    while True:
+        time.sleep(SAMPLE_SECONDS)
+        try:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            continue
+        current = dict(line.removeprefix("privacy_relay_").rsplit(" ", 1) for line in lines
+                       if line.startswith("privacy_relay_") and "_bucket{" not in line)
+        writer.write_event("metrics", node=node["name"], values=dict(current.items() - previous.items()))
+        previous = current
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="of a running recorder")
+    parser.add_argument("cores", type=int, nargs="+")
+    options = parser.parse_args()
+    host_writer = RecordWriter(options.directory / "host.jsonl")
+    for core in options.cores:
+        multiprocessing.Process(target=record_stalls, args=(host_writer, core, os.getpid())).start()
+    tls_context = ssl.create_default_context(cafile=options.directory / "cluster/keys/ca.crt")
+    metrics_writer = RecordWriter(options.directory / "metrics.jsonl")
+    for description in json.loads((options.directory / "cluster/nodes.json").read_text())["nodes"]:
+        if description["role"] in METRIC_ROLES:
+            threading.Thread(target=record_metrics, args=(metrics_writer, description, tls_context)).start()
+    record_cpu_times(host_writer)
