@@ -21,8 +21,12 @@ class EndNotifier : private ConnectionHandler {
     timer_->arm_at(runtime.now());
   }
 
-  void notify_relay(const wire::RelayEndpoint& relay, const wire::PublishOpen& notice) {
-    connections_.push_back(runtime_.connect(relay.address(), Role::kRelay, *this));
+  // `connection` leads to `relay`, or is nullptr.
+  void notify_relay(const wire::RelayEndpoint& relay, std::unique_ptr<Connection> connection,
+                    const wire::PublishOpen& notice) {
+    connections_.push_back(connection ? std::move(connection)
+                                      : runtime_.connect(relay.address(), Role::kRelay, *this));
+    connections_.back()->set_handler(*this);
     send_proto(*connections_.back(), MessageType::kPublishOpen, notice);
     timer_->arm_at(runtime_.now() + kTimeout);
   }
@@ -40,7 +44,11 @@ class EndNotifier : private ConnectionHandler {
  private:
   static constexpr Duration kTimeout = 1s;
 
-  void on_message(Connection& connection, const Message& /*message*/) override { on_closed(connection, {}); }
+  void on_message(Connection& connection, const Message& message) override {
+    if (message.type != MessageType::kPong) {
+      on_closed(connection, {});
+    }
+  }
 
   void on_closed(Connection& connection, const std::string& /*reason*/) override {
     std::erase_if(connections_, [&](const auto& entry) { return entry.get() == &connection; });

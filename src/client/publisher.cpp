@@ -31,7 +31,8 @@ class Publisher::Session : private ConnectionHandler {
         grant_{options.creator, std::move(options.get_token)},
         handler_(handler),
         frames_(options.bytes_per_second),
-        timer_(runtime.create_timer([this] { update_state(); })) {
+        timer_(runtime.create_timer([this] { update_state(); })),
+        standby_(runtime, grant_) {
     wire::AdmitRequest request;
     request.set_token(grant_.get_token(options.creator));
     request.set_creator_id(to_integer(options.creator));
@@ -145,6 +146,9 @@ class Publisher::Session : private ConnectionHandler {
         redirect_ == wire::REDIRECT_IMMEDIATE || (redirect_ == wire::REDIRECT_GRACEFUL && !is_ending_);
     if (is_relay_responsive() && !is_redirected) {
       move_.reset();
+      if (!silence_.is_backed_off()) {
+        standby_.set_address(get_standby_address());
+      }
       timer_->arm_at(silence_.get_deadline(idle_period));
     } else {
       timer_->arm_at(now + kMovePollPeriod);
@@ -154,6 +158,13 @@ class Publisher::Session : private ConnectionHandler {
 
   [[nodiscard]] bool is_relay_responsive() const {
     return connection_ && silence_.get_silence(runtime_.now()) < Duration{};
+  }
+
+  // After a move, the placement names the current relay as the standby until the leader replaces it.
+  [[nodiscard]] const std::string& get_standby_address() const {
+    const wire::Placement& placement = grant_.placement;
+    return (placement.primary().address() == relay_.address() ? placement.standby() : placement.primary())
+        .address();
   }
 
   [[nodiscard]] std::vector<wire::RelayEndpoint> get_other_relays() const {
@@ -168,7 +179,7 @@ class Publisher::Session : private ConnectionHandler {
         open_stream(std::move(relay), std::move(connection));
       };
       move_ =
-          std::make_unique<RelaySearch>(runtime_, controllers_, grant_,
+          std::make_unique<RelaySearch>(runtime_, controllers_, grant_, standby_,
                                         RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }});
     }
     std::vector<wire::RelayEndpoint> candidates = get_other_relays();
@@ -234,14 +245,18 @@ class Publisher::Session : private ConnectionHandler {
     result_ = error;
     end_notifier_ = std::make_unique<EndNotifier>(runtime_, [this] { report_result(); });
     // After UNKNOWN_STREAM, the primary may have reported the end to the leader and then failed.
-    if (!is_ending_ || (error && error->code() != wire::UNKNOWN_STREAM)) {
-      return;
+    if (is_ending_ && (!error || error->code() == wire::UNKNOWN_STREAM)) {
+      send_end_notices();
     }
+    standby_.set_address({});
+  }
+
+  void send_end_notices() {
     wire::PublishOpen relay_notice =
         grant_.create_open_message(get_next_epoch(), frames_.get_next_sequence());
     relay_notice.set_is_ended(true);
     for (const wire::RelayEndpoint& relay : get_other_relays()) {
-      end_notifier_->notify_relay(relay, relay_notice);
+      end_notifier_->notify_relay(relay, standby_.take_connection(relay.address()), relay_notice);
     }
     wire::ResumeRequest controller_notice = grant_.create_resume_request();
     controller_notice.set_end_sequence(to_integer(frames_.get_next_sequence()));
@@ -272,6 +287,7 @@ class Publisher::Session : private ConnectionHandler {
   bool has_opened_ = false;
   SilenceDetector silence_;
   wire::Redirect redirect_ = wire::REDIRECT_NONE;
+  StandbyConnection standby_;
   std::unique_ptr<RelaySearch> move_;
 
   bool is_ending_ = false;

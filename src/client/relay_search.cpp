@@ -21,12 +21,12 @@ constexpr Duration kOutageTimeout = 60s;
 }  // namespace
 
 RelaySearch::RelaySearch(Runtime& runtime, ControllerSession& controllers, StreamGrant& grant,
-                         const RelaySelector::Callbacks& callbacks)
+                         StandbyConnection& standby, const RelaySelector::Callbacks& callbacks)
     : runtime_(runtime),
       controllers_(controllers),
       grant_(grant),
       on_progress_(callbacks.on_progress),
-      selector_(runtime, StreamId{grant.placement.stream_id()}, callbacks),
+      selector_(runtime, StreamId{grant.placement.stream_id()}, standby, callbacks),
       placement_time_(runtime.now()),
       contact_time_(placement_time_),
       next_resume_time_(placement_time_),

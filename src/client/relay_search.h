@@ -13,7 +13,7 @@ class RelaySearch {
  public:
   // It updates `grant`. callbacks.on_progress asks for a call of advance().
   RelaySearch(Runtime& runtime, ControllerSession& controllers, StreamGrant& grant,
-              const RelaySelector::Callbacks& callbacks);
+              StandbyConnection& standby, const RelaySelector::Callbacks& callbacks);
 
   // Call it at least every 50 ms. Returns an error if the stream cannot continue.
   [[nodiscard]] std::optional<wire::Error> advance(const std::vector<wire::RelayEndpoint>& candidates,

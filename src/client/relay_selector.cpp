@@ -12,6 +12,9 @@ namespace {
 // A slow handshake usually means overload, which a second handshake makes worse.
 constexpr Duration kCandidateStagger = 1s;
 constexpr Duration kPromptAnswerTime = 250ms;
+// The standby connection may be half open, for example after the publisher has changed its network. A new
+// connection is tried beside it after this time.
+constexpr Duration kStandbyAnswerTime = 90ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // Replaces an established connection that does not answer. A handshake has the Runtime's own timeout:
@@ -30,7 +33,13 @@ class RelaySelector::Probe : private ConnectionHandler {
   }
 
   void send_ping() {
-    if (!connection_ || is_waiting_) {
+    if (!has_started()) {
+      standby_connection_ = selector_.standby_.take_connection(relay_.address());
+    }
+    if (standby_connection_ && !has_started()) {
+      standby_connection_->set_handler(*this);
+      timer_->arm_at(selector_.runtime_.now() + kStandbyAnswerTime);
+    } else if (!connection_ || is_waiting_) {
       connection_ = selector_.runtime_.connect(relay_.address(), Role::kRelay, *this);
       timer_->cancel();
     } else {
@@ -38,7 +47,7 @@ class RelaySelector::Probe : private ConnectionHandler {
     }
     wire::Ping ping;
     ping.set_stream_id(to_integer(selector_.stream_));
-    send_proto(*connection_, MessageType::kPing, ping);
+    send_proto(connection_ ? *connection_ : *standby_connection_, MessageType::kPing, ping);
     is_waiting_ = true;
   }
 
@@ -51,12 +60,18 @@ class RelaySelector::Probe : private ConnectionHandler {
     timer_->arm_at(selector_.runtime_.now() + kProbeTimeout);
   }
 
-  void on_message(Connection& /*connection*/, const Message& message) override {
+  void on_message(Connection& connection, const Message& message) override {
+    const bool is_standby_connection = &connection == standby_connection_.get();
+    if (is_standby_connection) {
+      connection_ = std::move(standby_connection_);
+    }
+    standby_connection_.reset();
+    const Duration prompt_time = is_standby_connection ? kStandbyAnswerTime : kPromptAnswerTime;
     const auto pong = message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt;
     const TimePoint now = selector_.runtime_.now();
     if (!pong || !pong->has_stream() || (!pong->is_ready() && selector_.requires_ready_relay_)) {
       schedule_retry();
-    } else if (now - selector_.start_time_ > kPromptAnswerTime && !std::exchange(has_yielded_, true)) {
+    } else if (now - selector_.start_time_ > prompt_time && !std::exchange(has_yielded_, true)) {
       // No relay answered promptly, so the publisher's own uplink may just have recovered from a stall.
       // One more round trip lets the current relay answer first, and keeps the frames queued for it.
       is_waiting_ = false;
@@ -67,7 +82,16 @@ class RelaySelector::Probe : private ConnectionHandler {
     }
   }
 
-  void on_closed(Connection& /*connection*/, const std::string& /*reason*/) override {
+  void on_closed(Connection& connection, const std::string& /*reason*/) override {
+    const bool is_standby_connection = &connection == standby_connection_.get();
+    standby_connection_.reset();
+    if (is_standby_connection) {
+      // That says nothing about the relay yet: it may have closed an idle connection.
+      if (!connection_) {
+        send_ping();
+      }
+      return;
+    }
     connection_.reset();
     schedule_retry();
   }
@@ -86,15 +110,20 @@ class RelaySelector::Probe : private ConnectionHandler {
   wire::RelayEndpoint relay_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Connection> standby_connection_;  // Until the first answer on either connection.
   bool is_waiting_ = false;
-
   bool has_failed_ = false;
   bool has_yielded_ = false;
   Duration retry_delay_ = kMinRetryDelay;
 };
 
-RelaySelector::RelaySelector(Runtime& runtime, StreamId stream, Callbacks callbacks)
-    : runtime_(runtime), stream_(stream), callbacks_(std::move(callbacks)), start_time_(runtime.now()) {}
+RelaySelector::RelaySelector(Runtime& runtime, StreamId stream, StandbyConnection& standby,
+                             Callbacks callbacks)
+    : runtime_(runtime),
+      stream_(stream),
+      standby_(standby),
+      callbacks_(std::move(callbacks)),
+      start_time_(runtime.now()) {}
 
 RelaySelector::~RelaySelector() = default;
 

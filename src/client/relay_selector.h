@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/standby_connection.h"
 #include "protocol/common.pb.h"
 #include "protocol/runtime.h"
 
@@ -19,7 +20,7 @@ class RelaySelector {
     std::function<void()> on_progress;
   };
 
-  RelaySelector(Runtime& runtime, StreamId stream, Callbacks callbacks);
+  RelaySelector(Runtime& runtime, StreamId stream, StandbyConnection& standby, Callbacks callbacks);
   ~RelaySelector();
 
   // `candidates` is in order of preference: each is tried once those before it have failed or are slow.
@@ -35,6 +36,7 @@ class RelaySelector {
 
   Runtime& runtime_;
   StreamId stream_;
+  StandbyConnection& standby_;
   Callbacks callbacks_;
   TimePoint start_time_;
   bool requires_ready_relay_ = false;

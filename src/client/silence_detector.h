@@ -44,6 +44,8 @@ class SilenceDetector {
     answer_time_ = now;
   }
 
+  // True while a recent silence has raised the timeout.
+  [[nodiscard]] bool is_backed_off() const { return pong_timeout_ > kMinPongTimeout; }
   // `idle_period` is the time between pings while nothing else is sent.
   [[nodiscard]] bool is_ping_due(TimePoint now, Duration idle_period) const {
     return !ping_time_ && now >= get_deadline(idle_period);

@@ -114,6 +114,14 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
     return;
   }
   const Stream* stream = streams_.find_stream(StreamId{ping.stream_id()});
+  if (stream != nullptr && !ping.token().empty() &&
+      !context_.authorizer.find_denial(ping.token(), Action::kPublish,
+                                       CreatorId{stream->get_assignment().placement().creator_id()})) {
+    standby_stream_ = StreamId{ping.stream_id()};
+  }
+  if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()}) {
+    idle_duration_ = {};
+  }
   wire::Pong pong;
   pong.set_is_ready(context_.redirect == wire::REDIRECT_NONE);
   pong.set_has_stream(stream != nullptr && stream->can_open());

@@ -44,6 +44,8 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   std::optional<SubscriptionTable> subscriptions_;  // Refers to connection_.
 
   Stream* published_stream_ = nullptr;
+  // The stream whose publisher keeps this connection for a later move.
+  std::optional<StreamId> standby_stream_;
   TimePoint acknowledgment_time_;
   RateLimiter read_limiter_;
   bool is_throttled_ = false;

@@ -131,6 +131,7 @@ std::unique_ptr<Timer> SimulatedRuntime::create_timer(std::function<void()> call
 
 std::unique_ptr<Connection> SimulatedRuntime::connect(const std::string& address, Role expected_role,
                                                       ConnectionHandler& handler) {
+  ++connect_count_;
   return SimulatedSocket::connect(*this, address, expected_role, handler);
 }
 

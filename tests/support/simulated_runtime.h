@@ -51,6 +51,8 @@ class SimulatedRuntime : public Runtime {
   // Nodes are numbered from 0 in the order of their creation.
   [[nodiscard]] std::size_t get_index() const { return index_; }
   [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size(); }
+  // Calls of connect() so far, each of which stands for a TLS handshake.
+  [[nodiscard]] std::uint64_t get_connect_count() const { return connect_count_; }
   // Timer expiries and delivered messages so far.
   [[nodiscard]] std::uint64_t get_callback_count() const { return callback_count_; }
   [[nodiscard]] bool is_running() const { return state_ == State::kRunning; }
@@ -76,6 +78,7 @@ class SimulatedRuntime : public Runtime {
   bool is_isolated_ = false;
   std::uint64_t process_id_ = 1;
   std::uint64_t callback_count_ = 0;
+  std::uint64_t connect_count_ = 0;
   std::size_t index_;
   Duration clock_offset_;
   Duration extra_latency_{};

@@ -174,12 +174,7 @@ TEST_P(FailoverTest, StreamSurvivesWhileItsPublisherReachesOnlyTheController) {
 }
 
 TEST_P(FailoverTest, RepeatedStallsOfAllRelaysCauseFewHandshakes) {
-  std::size_t probe_count = 0;
-  network.set_message_observer([&](const SimulatedRuntime& sender, const SimulatedRuntime& /*receiver*/,
-                                   const Message& message) {
-    probe_count +=
-        &sender == &publisher.runtime && message.type == MessageType::kPing && !message.body.empty() ? 1 : 0;
-  });
+  const std::uint64_t connect_count = publisher.runtime.get_connect_count();
   for (int round = 0; round < 40; ++round) {
     std::for_each(relays.begin(), relays.end(), [](RelayHost& node) { node.runtime.pause(); });
     network.run_for(400ms);
@@ -187,8 +182,51 @@ TEST_P(FailoverTest, RepeatedStallsOfAllRelaysCauseFewHandshakes) {
     network.run_for(20ms);
   }
   finish_stream();
-  network.set_message_observer({});
-  EXPECT_LE(probe_count, 15);
+  EXPECT_LE(publisher.runtime.get_connect_count() - connect_count, 15);
+}
+
+TEST_P(FailoverTest, MovesAndTheEndUseTheStandbyConnection) {
+  for (int index = 0; index < 2; ++index) {
+    network.run_for(3s);
+    const std::uint64_t connect_count = publisher.runtime.get_connect_count();
+    network.run_for(25s);  // Longer than a relay keeps an idle connection.
+    relays[index].runtime.kill();
+    network.run_for(200ms);
+    EXPECT_EQ(publisher.runtime.get_connect_count(), connect_count);
+    EXPECT_EQ(publisher.moves.size(), index + 1);
+  }
+  network.run_for(3s);
+  const std::uint64_t connect_count = publisher.runtime.get_connect_count();
+  EXPECT_EQ(finish_stream(0s), 0);
+  EXPECT_EQ(publisher.runtime.get_connect_count(), connect_count);
+}
+
+TEST_P(FailoverTest, HalfOpenStandbyConnectionIsReplacedDuringTheMove) {
+  network.run_for(3s);
+  relays[0].runtime.kill();
+  // The first message to the standby is the probe's Ping on the standby connection.
+  bool is_dropped = false;
+  network.set_send_interceptor(
+      [&](const SimulatedRuntime& sender, const SimulatedRuntime& receiver, Message&) {
+        return &sender != &publisher.runtime || &receiver != &relays[1].runtime ||
+               std::exchange(is_dropped, true);
+      });
+  EXPECT_EQ(finish_stream(), 0);
+  network.set_send_interceptor({});
+  EXPECT_THAT(publisher.moves, ElementsAre("relay-1:1"));
+}
+
+TEST_P(FailoverTest, ShortUplinkStallAbandonsAMoveOnTheStandbyConnection) {
+  network.run_for(3s);
+  network.partition(publisher.runtime, relays[0].runtime);
+  network.partition(publisher.runtime, relays[1].runtime);
+  network.run_for(480ms);  // The probe starts after 200 to 370 ms.
+  network.heal(publisher.runtime, relays[1].runtime);
+  network.run_for(5ms);  // The Ping to the primary is behind the queued frames.
+  network.heal_all();
+  finish_stream();
+  EXPECT_EQ(subscriber.count_black_frames(), 0);
+  EXPECT_THAT(publisher.moves, IsEmpty());
 }
 
 TEST_P(FailoverTest, ConnectionResetsBlankNothing) {

@@ -102,6 +102,22 @@ TEST_F(WireTest, DuplicatesAreDroppedAndCounted) {
   EXPECT_EQ(relay.get_counter("duplicate_frames_total"), 6);
 }
 
+TEST_F(WireTest, OnlyPingsAfterAPublishTokenKeepAConnectionOpen) {
+  for (const std::string token : {"token", PermissiveAuthorizer::kDeniedToken, ""}) {
+    RecordingConnection& recording = client.connect(relay.address, Role::kRelay);
+    wire::Ping ping;
+    ping.set_stream_id(placement.stream_id());
+    ping.set_token(token);
+    for (int index = 0; index < 3; ++index) {
+      send_proto(*recording.connection, MessageType::kPing, ping);
+      ping.clear_token();
+      send_proto(*publisher.connection, MessageType::kPing, wire::Ping{});
+      cluster.network.run_for(4s);
+    }
+    EXPECT_EQ(recording.close_reason.has_value(), token != "token") << token;
+  }
+}
+
 TEST_F(WireTest, GapBecomesBlackAfterEarlierFrames) {
   send_frames(0, 0);
   send_frames(3, 3);
