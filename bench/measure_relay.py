@@ -14,14 +14,16 @@ import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
-from processes import find_child, move_to_cores, run_on_cores, split_cores
+from processes import find_children, move_to_cores, run_on_cores, split_cores
 
 DEFAULT_BINARY = str(Path(__file__).resolve().parents[1] / "build/release/bin/privacy-relay")
 FRAMES_PER_SECOND = 30
 SLOT_UTILIZATION = 0.6
 MAX_P99_DELAY_MS = 45
 MAX_BLANK_PPM = 10
+MAX_SAMPLED_WORKERS = 256  # Reading the counters of more workers would disturb the measurement.
 SUMMARY_FORMAT = ("{relay_cpu_us_per_frame:.1f} us/frame, {frames_per_second:.0f} frames/s, "
                   "p50 {p50_delay_ms:.1f} ms, p99 {p99_delay_ms:.1f} ms, {blank_ppm:.0f} blank ppm, "
                   "{wrong_frames} wrong, {mebibytes:.0f} MiB; "
@@ -38,16 +40,19 @@ class Load:
     service_ms: float = 13.0  # The median; the 99th percentile is twice as long.
     viewers: int = 0
     threads: int = 1
+    relays: int = 1
     seconds: int = 10
 
-    def format_scenario(self, seed: int) -> str:
+    def get_worker_count(self) -> int:
         busy_slots = self.streams * FRAMES_PER_SECOND * max(self.service_ms, 2) / 1000
-        worker_count = self.workers or max(8, math.ceil(busy_slots / self.slots / SLOT_UTILIZATION))
+        return self.workers or max(8, math.ceil(busy_slots / self.slots / SLOT_UTILIZATION))
+
+    def format_scenario(self, seed: int) -> str:
         return f"""
             seed = {seed}
             warmup_s = 6
             duration_s = {6 + self.seconds}
-            cluster = {{relays = 1, workers = {worker_count}, failure_domains = 4}}
+            cluster = {{relays = {self.relays}, workers = {self.get_worker_count()}, failure_domains = 4}}
             [worker]
             slots = {self.slots}
             service_median_ms = {self.service_ms}
@@ -72,26 +77,33 @@ class RelayResult:
     cpu_us_per_frame: float
     has_passed: bool
     summary: str
+    report: dict[str, Any]
 
 
-def measure_relay(command: Sequence[str], load: Load, seed: int) -> RelayResult:
-    """`command` is the executable, followed by further options of its bench subcommand."""
-    relay_cores, load_cores = split_cores(load.threads)
+def measure_relay(command: Sequence[str], load: Load, seed: int,
+                  cores: tuple[list[int], list[int]] | None = None) -> RelayResult:
+    """`command` is the executable, followed by further options of its bench subcommand.
+
+    `cores` are those of the relays and those of everything else.
+    """
+    relay_cores, load_cores = cores or split_cores(load.threads * load.relays)
     with tempfile.TemporaryDirectory() as directory:
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(load.format_scenario(seed))
         # Admission must not limit the load; its margin still spreads the streams evenly over the loops.
-        frame_limit = 2 * load.streams * FRAMES_PER_SECOND / load.threads + 1000
+        frame_limit = 2 * load.streams * FRAMES_PER_SECOND / len(relay_cores) + 1000
         arguments = [command[0], "bench", scenario_path, "--report", report_path, "--quiet",
                      "--directory", Path(directory, "cluster"), "--relay-threads", load.threads,
                      "--relay-max-frames-per-second", frame_limit,
                      "--relay-max-ingress-bytes-per-second", 1e11,
                      "--relay-max-egress-bytes-per-second", 1e11, *command[1:]]
+        if load.get_worker_count() > MAX_SAMPLED_WORKERS:
+            arguments.append("--skip-worker-counters")
         with run_on_cores(load_cores, arguments, stdout=subprocess.DEVNULL) as bench:
-            while bench.poll() is None and (relay_pid := find_child(bench.pid, "relay")) is None:
+            while bench.poll() is None and len(find_children(bench.pid, "relay")) < load.relays:
                 time.sleep(0.05)
             time.sleep(0.5)  # The relay's threads have started, and the warm-up has not ended.
-            if bench.poll() is None and relay_pid is not None:
+            for relay_pid in find_children(bench.pid, "relay"):
                 move_to_cores(relay_pid, relay_cores)
             bench.wait()
         if not report_path.exists() or not report_path.read_text():
@@ -99,7 +111,7 @@ def measure_relay(command: Sequence[str], load: Load, seed: int) -> RelayResult:
         report = json.loads(report_path.read_text())
     summary = SUMMARY_FORMAT.format(mebibytes=report["relay_peak_rss_bytes"] / 2**20, **report)
     failures = "".join(f"; FAILED: {failure}" for failure in report["failures"])
-    return RelayResult(report["relay_cpu_us_per_frame"], report["passed"], summary + failures)
+    return RelayResult(report["relay_cpu_us_per_frame"], report["passed"], summary + failures, report)
 
 
 def main() -> None:

@@ -33,13 +33,14 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def find_child(parent_pid: int, subcommand: str) -> int | None:
+def find_children(parent_pid: int, subcommand: str) -> list[int]:
+    pids = []
     for children_path in Path(f"/proc/{parent_pid}/task").glob("*/children"):
         with contextlib.suppress(OSError):  # The thread or child has exited.
             for pid in children_path.read_text().split():
                 if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2] == [subcommand]:
-                    return int(pid)
-    return None
+                    pids.append(int(pid))
+    return pids
 
 
 def move_to_cores(pid: int, cores: Sequence[int]) -> None:

@@ -113,6 +113,10 @@ bool run_bench(BenchArguments& arguments) {
     return true;
   }
   validate_options(arguments);
+  if (!arguments.options.samples_worker_counters &&
+      std::ranges::count(scenario.limits, "dispatches_per_frame", &bench::Limit::field) > 0) {
+    throw std::runtime_error("max_dispatches_per_frame cannot be checked with --skip-worker-counters");
+  }
   // Fails early on a bad path, and leaves no earlier report behind if the run aborts.
   write_report(arguments.report_path, "");
   return arguments.options.directory.empty() ? run_in_temporary_directory(arguments, scenario)
@@ -154,6 +158,8 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--seed", arguments->seed, "Replaces the scenario's seed");
   command.add_option("--directory", options.directory, "Keeps the configuration, logs and store data here");
   command.add_flag("!--quiet", options.shows_progress, "Prints no progress");
+  command.add_flag("!--skip-worker-counters", options.samples_worker_counters,
+                   "Does not read the workers' counters, which disturbs CPU figures with over 256 workers");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

@@ -132,6 +132,9 @@ void NodeMonitor::record_cpu_time(const std::string& role_name, Duration time, D
 void NodeMonitor::sample_counters(std::size_t node_id, Duration time) {
   const Scenario& scenario = context_.scenario;
   const bool is_worker = context_.get_node(node_id).role == Role::kWorker;
+  if (is_worker && !context_.options.samples_worker_counters) {
+    return;
+  }
   const bool is_boundary = time == scenario.warmup || time > scenario.duration;
   if (is_worker) {
     context_.fetch_json(node_id, "/debug/stats", kSampleTimeout,
