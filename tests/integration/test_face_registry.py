@@ -8,6 +8,7 @@ import time
 import pytest
 
 from cluster import wait_until
+from store_members import copy_disk, kill_members, replace_disk, wait_for_members
 
 FIRST_FACE = b"first-identity-0" + bytes(range(256))
 SECOND_FACE = b"second-identity0" + b"\r\n" * 2040
@@ -161,6 +162,30 @@ def test_writes_survive_a_crash_of_the_whole_cluster_and_are_stored_encrypted(st
     assert read_face(cluster.controllers[1], 1) == FIRST_FACE
     assert read_face(cluster.controllers[1], 2) is None
     register_face(cluster, 2, SECOND_FACE)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_deleted_face_does_not_return_from_store_members_that_lack_the_deletion(start_cluster, tmp_path, disk):
+    cluster = start_cluster(relays=0, workers=0, settings="[registry]\nlease_ms = 2000")
+    member_c, member_b, member_a = cluster.stores
+    register_face(cluster, 1, FIRST_FACE)
+    old_disk = copy_disk(member_b, tmp_path / "old") if disk == "old" else None
+    member_c.kill()
+    run_face_command(cluster, "delete", "--creator", 1)
+    # The controllers restart too, so that only the disk of A has the deletion.
+    kill_members([member_a, member_b, *cluster.controllers])
+    replace_disk(member_b, old_disk)
+    for node in [member_b, member_c, *cluster.controllers]:
+        node.start()
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        assert wait_until(lambda: send_face_request(cluster.controllers[0], "GET", 1)).status == 503
+        time.sleep(0.1)
+    member_a.start()
+    wait_for_members(cluster)
+    for controller in cluster.controllers:
+        controller.wait_until_ready()
+        assert read_face(controller, 1) is None
 
 
 def test_write_for_a_live_creator_waits_for_the_lease_of_a_paused_relay(start_cluster):
