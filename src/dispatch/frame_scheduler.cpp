@@ -248,6 +248,7 @@ void FrameScheduler::send_attempt(PendingFrame& frame, const WorkerChoice& selec
   link.load_face(*selection.member->hold, face);
   link.send_attempt(frame.get_attempt_id(frame.attempts.size()), frame.verification, remaining,
                     (attempt.is_hash_only ? kDispatchHashOnly : 0) | (frame.is_burst ? kDispatchBurst : 0));
+  link.set_delivery_deadline(health_.get_delivery_deadline());
   frame.add_attempt(attempt);
 }
 

@@ -41,9 +41,15 @@ class HealthView : ControllerLinks::Observer {
 
   // The time since this relay sent the newest report that a majority of controllers has answered.
   [[nodiscard]] Duration get_update_age(TimePoint now) const { return now - majority_report_time_; }
+  // The time by which a frame that is dispatched now must have reached its worker's host. A quarantine that
+  // this relay has not heard of began after that report, so this is less than 2 s after it (P3).
+  [[nodiscard]] TimePoint get_delivery_deadline() const {
+    return majority_report_time_ + kMaxUpdateAge + kDeliveryAllowance;
+  }
   [[nodiscard]] int get_healthy_count() const { return healthy_count_; }
 
  private:
+  static constexpr Duration kDeliveryAllowance = 250ms;
   static constexpr TimePoint kNever{-std::chrono::hours(1)};
 
   struct Opinion {

@@ -9,6 +9,9 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20U;
+// Replaces the delivery deadline while this process is paused. With Linux's minimum retransmission
+// timeout, the last transmission is about 1.4 s after the first.
+constexpr Duration kRetransmissionTimeout = 1500ms;
 constexpr Duration kMaxBatchDuration = 4ms;
 // The kernel builds packets of at most 64 KiB, so a longer write saves little more.
 constexpr std::size_t kMaxSharedWriteBytes = std::size_t{64} << 10U;
@@ -121,6 +124,7 @@ bool WorkerLink::handle_message(const Message& message) {
     if (!is_ready_) {
       return false;
     }
+    connection_->limit_retransmission(kRetransmissionTimeout);
     delegate_.on_link_ready(*this);
     return true;
   }

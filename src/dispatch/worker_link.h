@@ -62,6 +62,8 @@ class WorkerLink : ConnectionHandler {
   void load_face(FaceHold& hold, const Face& face);
   void send_attempt(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
                     std::uint32_t flags);
+  // The connection fails, and its output is discarded, unless the attempts sent so far arrive by `deadline`.
+  void set_delivery_deadline(TimePoint deadline) { connection_->set_delivery_deadline(deadline); }
   void cancel_attempt(std::uint64_t attempt_id);
 
   // True if a real frame may be sent now.

@@ -38,6 +38,9 @@ class Channel::Handle final : public Connection {
     channel_.schedule_service();
   }
 
+  void limit_retransmission(Duration timeout) override { channel_.limit_retransmission(timeout); }
+  void set_delivery_deadline(TimePoint deadline) override { channel_.set_delivery_deadline(deadline); }
+
   void set_reading_enabled(bool is_enabled) override {
     channel_.is_reading_enabled_ = is_enabled;
     channel_.schedule_service();
@@ -214,6 +217,11 @@ void Channel::transmit(ByteView ciphertext) {
   if (bytes.empty()) {
     return;
   }
+  // After a pause of the process, a write can precede the timer.
+  if (delivery_.is_output_queued && read_boot_clock() >= delivery_.time) {
+    abort_output();
+    return;
+  }
   const ssize_t result = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && errno != EAGAIN) {
     // The read side reports the failure, after the messages that the peer sent before it, such as an Error.
@@ -230,6 +238,7 @@ void Channel::transmit(ByteView ciphertext) {
   } else {
     unsent_ = unsent_.empty() ? Buffer::copy_from(bytes.subspan(byte_count)) : unsent_.slice(byte_count);
   }
+  delivery_.record_write(byte_count, get_queued_bytes() == 0);
 }
 
 void Channel::update_watchers() {
@@ -305,7 +314,8 @@ bool Channel::is_suspended() const {
 }
 
 bool Channel::has_undelivered_output() const {
-  return !is_suspended() && (get_queued_bytes() > 0 || (socket_ && has_unacknowledged_bytes(socket_)));
+  // The FIN counts as one byte, and a peer delays its acknowledgment.
+  return !is_suspended() && (get_queued_bytes() > 0 || (socket_ && count_unacknowledged_bytes(socket_) > 1));
 }
 
 }  // namespace privacy_relay

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "net/delivery_deadline.h"
 #include "net/message_reader.h"
 #include "net/poller.h"
 #include "net/resolver.h"
@@ -18,7 +19,8 @@ enum class ConnectionFailure : std::uint8_t { kConnect, kHandshake, kTimeout, kT
 
 // The socket and TLS state behind one Connection. The loop owns it and destroys it only between callbacks,
 // so a handler may destroy its Connection at any time, and queued messages outlive the Connection.
-// Setup is in channel_setup.cpp; transfer and teardown are in channel.cpp.
+// Setup is in channel_setup.cpp; transfer and teardown are in channel.cpp; channel_deadline.cpp discards
+// late output.
 class Channel {
  public:
   Channel(LoopCore& core, SslPointer session, std::string peer_address);
@@ -35,6 +37,8 @@ class Channel {
   // Runs the step that LoopCore::schedule_handshake() deferred.
   void continue_handshake();
   void schedule_service();
+  // Runs when an injected partition starts or ends.
+  void apply_partition();
   void close(ConnectionFailure failure, std::string reason);
 
   [[nodiscard]] bool is_destructible() const {
@@ -67,6 +71,11 @@ class Channel {
   void transmit(ByteView ciphertext);
   void update_watchers();
 
+  void limit_retransmission(Duration timeout);
+  void set_delivery_deadline(TimePoint deadline);
+  void check_delivery();
+  void abort_output();
+
   void release_handle();
   void end_input(std::string reason);
   void start_lingering();
@@ -94,6 +103,7 @@ class Channel {
   ConnectionHandler* handler_ = nullptr;
   MessageReader reader_;
   SendQueue send_queue_;
+  DeliveryDeadline delivery_;
   // Ciphertext that was received but not decrypted, and ciphertext that the kernel has not accepted.
   Buffer unread_;
   Buffer unsent_;

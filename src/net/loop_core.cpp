@@ -138,7 +138,7 @@ void LoopCore::add_watcher(int descriptor, int events, std::function<void()> cal
 void LoopCore::set_partitioned(bool is_partitioned) {
   is_partitioned_ = is_partitioned;
   for (const auto& [key, channel] : channels_) {
-    channel->schedule_service();
+    channel->apply_partition();
   }
 }
 

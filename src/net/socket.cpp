@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -23,7 +24,8 @@ constexpr int kUserTimeoutMilliseconds = 30'000;
 // The kernel reduces it to net.core.somaxconn.
 constexpr int kListenBacklog = 65'535;
 
-void set_option(const FileDescriptor& socket, int level, int name, int value) {
+template <typename Value>
+void set_option(const FileDescriptor& socket, int level, int name, const Value& value) {
   if (setsockopt(socket.get(), level, name, &value, sizeof(value)) != 0) {
     throw std::system_error(errno, std::generic_category(), fmt::format("cannot set socket option {}", name));
   }
@@ -112,10 +114,20 @@ int get_socket_error(const FileDescriptor& socket) {
   return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number : errno;
 }
 
-bool has_unacknowledged_bytes(const FileDescriptor& socket) {
+std::size_t count_unacknowledged_bytes(const FileDescriptor& socket) {
   int byte_count = 0;
-  // The FIN counts as one byte, and a peer delays its acknowledgment.
-  return ioctl(socket.get(), SIOCOUTQ, &byte_count) == 0 && byte_count > 1;
+  return ioctl(socket.get(), SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;
+}
+
+void enable_abortive_close(const FileDescriptor& socket, Duration timeout) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void set_dropping_packets(const FileDescriptor& socket, bool is_dropping) {
+  // The program's result is the number of bytes to keep.
+  sock_filter instruction{.code = BPF_RET | BPF_K, .k = is_dropping ? 0 : UINT32_MAX};
+  set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{.len = 1, .filter = &instruction});
 }
 
 }  // namespace privacy_relay

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/file_descriptor.h"
+#include "base/types.h"
 
 namespace privacy_relay {
 
@@ -29,6 +30,11 @@ union SocketAddress {
 
 // Returns the result of a connection attempt as an errno value.
 [[nodiscard]] int get_socket_error(const FileDescriptor& socket);
-[[nodiscard]] bool has_unacknowledged_bytes(const FileDescriptor& socket);
+[[nodiscard]] std::size_t count_unacknowledged_bytes(const FileDescriptor& socket);
+// Closing the socket resets the connection and discards its send queue. So does output that stays
+// unacknowledged for `timeout`.
+void enable_abortive_close(const FileDescriptor& socket, Duration timeout);
+// Fault injection: while set, the kernel drops every packet that arrives for the socket.
+void set_dropping_packets(const FileDescriptor& socket, bool is_dropping);
 
 }  // namespace privacy_relay

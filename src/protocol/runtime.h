@@ -51,6 +51,13 @@ class Connection {
   // Bytes that the kernel has not accepted yet. Callers use it to bound their queues.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
   virtual void request_drain_notification() = 0;
+  // Makes the kernel abandon output that stays unacknowledged for `timeout`, also while this process is
+  // paused, and discard it when the socket is closed or the process dies. Requires an established connection.
+  virtual void limit_retransmission(Duration timeout) = 0;
+  // If the peer's host has not acknowledged every message sent so far by `deadline`, the rest is discarded
+  // and on_closed follows. Requires limit_retransmission(). A later call replaces the deadline; it must not
+  // be earlier.
+  virtual void set_delivery_deadline(TimePoint deadline) = 0;
   // While disabled, no message is delivered and the peer sees backpressure.
   virtual void set_reading_enabled(bool is_enabled) = 0;
   // A longer message is answered with an Error and closes the connection before its body is buffered.

@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kMaxQuarantineDelay = 2s;
 
+bool is_canary(const DispatchHeader& header) {
+  return (to_integer(header.binding.stream) & kCanaryIdBit) != 0;
+}
+
 }  // namespace
 
 void QuarantineChecker::set_corrupt(const SimulatedRuntime& worker, bool is_corrupt) {
@@ -26,18 +30,34 @@ void QuarantineChecker::observe_send(const SimulatedRuntime& sender, const Simul
   }
   CorruptWorker& worker = entry->second;
   const auto header = parse_header<DispatchHeader>(message).value_or(DispatchHeader{});
-  if ((to_integer(header.binding.stream) & kCanaryIdBit) != 0) {
+  if (is_canary(header)) {
     worker.canaries.emplace(sender.get_index(), header.attempt_id);
-  } else if (worker.failure_time && network_.now() > *worker.failure_time + kMaxQuarantineDelay) {
-    violations_.record_violation(
-        Property::kQuarantine,
-        fmt::format("{} sent a frame to {} {:.3f} s after it failed a canary", sender.get_name(),
-                    receiver.get_name(), to_seconds(network_.now() - *worker.failure_time)));
+  } else {
+    check_delay(sender, receiver, "was sent");
+  }
+}
+
+void QuarantineChecker::check_delay(const SimulatedRuntime& relay, const SimulatedRuntime& worker,
+                                    std::string_view event) {
+  const auto entry = corrupt_workers_.find(worker.get_index());
+  if (entry == corrupt_workers_.end()) {
+    return;
+  }
+  const Duration delay = network_.now() - entry->second.failure_time.value_or(network_.now());
+  if (delay > kMaxQuarantineDelay) {
+    violations_.record_violation(Property::kQuarantine,
+                                 fmt::format("{} {} a frame of {} {:.3f} s after it failed a canary",
+                                             worker.get_name(), event, relay.get_name(), to_seconds(delay)));
   }
 }
 
 void QuarantineChecker::observe_delivery(const SimulatedRuntime& sender, const SimulatedRuntime& receiver,
                                          const Message& message) {
+  // What a worker reads when it resumes reached its host during the pause.
+  if (message.type == MessageType::kDispatch && network_.now() != receiver.get_last_resume_time() &&
+      !is_canary(parse_header<DispatchHeader>(message).value_or(DispatchHeader{}))) {
+    check_delay(sender, receiver, "received");
+  }
   const auto entry = corrupt_workers_.find(sender.get_index());
   if (message.type != MessageType::kResult || entry == corrupt_workers_.end() || entry->second.failure_time) {
     return;

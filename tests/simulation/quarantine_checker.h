@@ -10,8 +10,8 @@
 
 namespace privacy_relay::simulation {
 
-// After a relay has received a corrupt answer to a canary, no relay may send that worker a real frame
-// more than 2 s later, for as long as the worker stays corrupt.
+// After a relay has received a corrupt answer to a canary, that worker may neither be sent nor receive a real
+// frame more than 2 s later, for as long as the worker stays corrupt.
 class QuarantineChecker {
  public:
   QuarantineChecker(const SimulatedNetwork& network, ViolationLog& violations)
@@ -31,6 +31,8 @@ class QuarantineChecker {
     std::set<std::pair<std::size_t, std::uint64_t>> canaries;
     std::optional<TimePoint> failure_time;
   };
+
+  void check_delay(const SimulatedRuntime& relay, const SimulatedRuntime& worker, std::string_view event);
 
   const SimulatedNetwork& network_;
   ViolationLog& violations_;

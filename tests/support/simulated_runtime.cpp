@@ -185,6 +185,7 @@ void SimulatedRuntime::resume() {
     return;
   }
   state_ = State::kRunning;
+  last_resume_time_ = network_.now();
   network_.retry_blocked_sockets();
   for (const auto& timer : std::exchange(paused_timers_, {})) {
     timer->schedule_event();

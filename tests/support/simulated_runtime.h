@@ -56,6 +56,8 @@ class SimulatedRuntime : public Runtime {
   // Timer expiries and delivered messages so far.
   [[nodiscard]] std::uint64_t get_callback_count() const { return callback_count_; }
   [[nodiscard]] bool is_running() const { return state_ == State::kRunning; }
+  // On the network's clock.
+  [[nodiscard]] TimePoint get_last_resume_time() const { return last_resume_time_; }
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
 
  private:
@@ -82,6 +84,7 @@ class SimulatedRuntime : public Runtime {
   std::size_t index_;
   Duration clock_offset_;
   Duration extra_latency_{};
+  TimePoint last_resume_time_;
   std::string name_;
   std::map<std::uint64_t, SimulatedSocket*> sockets_;  // Open sockets by ID.
   std::vector<std::shared_ptr<TimerState>> paused_timers_;

@@ -12,6 +12,7 @@ class SimulatedSocket::Handle : public Connection {
  public:
   explicit Handle(std::shared_ptr<SimulatedSocket> socket) : socket_(std::move(socket)) {}
   ~Handle() override {
+    socket_->discard_blocked_output();
     socket_->send_packet(PacketKind::kClose);
     socket_->close_socket();
   }
@@ -24,6 +25,14 @@ class SimulatedSocket::Handle : public Connection {
   void request_drain_notification() override {
     socket_->is_drain_requested_ = true;
     socket_->schedule_event(socket_->network_.now() + 1ns);
+  }
+  void limit_retransmission(Duration /*timeout*/) override { socket_->is_close_abortive_ = true; }
+  void set_delivery_deadline(TimePoint deadline) override {
+    const TimePoint time = socket_->network_.now() + (deadline - socket_->node_->now());
+    socket_->later_packet_count_ = 0;
+    if (std::exchange(socket_->delivery_deadline_, time) == TimePoint::max()) {
+      socket_->schedule_delivery_check();
+    }
   }
   void set_reading_enabled(bool is_enabled) override {
     if (!std::exchange(socket_->is_reading_enabled_, is_enabled) && is_enabled) {
@@ -104,6 +113,38 @@ void SimulatedSocket::send_packet(PacketKind kind, Message message) {
     latency += node_->extra_latency_ + peer_node_->extra_latency_;
   }
   peer_->enqueue_packet(kind, std::move(message), latency);
+  ++later_packet_count_;
+}
+
+void SimulatedSocket::schedule_delivery_check() {
+  delivery_check_time_ = std::max(delivery_deadline_, network_.now());
+  schedule_event(delivery_check_time_);
+}
+
+// Runs while the process is paused too, instead of the kernel's retransmission timeout.
+void SimulatedSocket::check_delivery() {
+  if (network_.now() < delivery_deadline_) {
+    schedule_delivery_check();
+    return;
+  }
+  delivery_deadline_ = delivery_check_time_ = TimePoint::max();
+  if (peer_ != nullptr && peer_->incoming_.size() > later_packet_count_ && discard_blocked_output()) {
+    send_packet(PacketKind::kReset);
+    incoming_.clear();
+    peer_->peer_ = nullptr;
+    peer_ = nullptr;
+    has_missed_deadline_ = true;
+  }
+}
+
+bool SimulatedSocket::discard_blocked_output() {
+  if (!is_close_abortive_ || peer_ == nullptr || state_ == State::kClosed ||
+      network_.is_reachable(*node_, *peer_node_)) {
+    return false;
+  }
+  peer_->incoming_.clear();
+  peer_->incoming_bytes_ = 0;
+  return true;
 }
 
 void SimulatedSocket::send_message(MessageType type, ByteView head, const Buffer& payload) {
@@ -147,6 +188,7 @@ void SimulatedSocket::abort(bool is_silent) {
   if (peer_ != nullptr && peer_->state_ == State::kListening) {
     peer_->close_socket();
   } else if (peer_ != nullptr) {
+    discard_blocked_output();
     peer_->drop_random_suffix();
     peer_->is_peer_lost_ = is_silent;
     if (!is_silent) {
@@ -201,8 +243,13 @@ void SimulatedSocket::handle_event() {
   if (state_ == State::kClosed) {
     return;
   }
+  if (network_.now() >= delivery_check_time_) {
+    check_delivery();
+  }
   if (!node_->is_running()) {
     wait_for_unblocking();
+  } else if (has_missed_deadline_) {
+    report_closure("output was not delivered before its deadline");
   } else if (state_ == State::kConnecting && network_.now() >= connect_deadline_) {
     if (peer_ != nullptr && peer_->state_ == State::kListening) {
       peer_->close_socket();

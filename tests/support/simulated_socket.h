@@ -52,6 +52,10 @@ class SimulatedSocket : public EventTarget {
   [[nodiscard]] bool deliver_next_packet();
   [[nodiscard]] bool accept_connection();
   void deliver_message(const Message& message);
+  void schedule_delivery_check();
+  void check_delivery();
+  // Returns true if the close is abortive and a partition holds the output.
+  bool discard_blocked_output();
   void drop_random_suffix();
   void close_socket();
   void report_closure(const std::string& reason);
@@ -74,6 +78,11 @@ class SimulatedSocket : public EventTarget {
   std::size_t unacknowledged_bytes_ = 0;  // Sent to a lost peer.
   std::uint64_t id_ = 0;
   TimePoint connect_deadline_;
+  bool is_close_abortive_ = false;
+  bool has_missed_deadline_ = false;
+  TimePoint delivery_deadline_ = TimePoint::max();  // On the network's clock.
+  TimePoint delivery_check_time_ = TimePoint::max();
+  std::size_t later_packet_count_ = 0;  // Sent after the delivery deadline was set.
   std::string peer_address_;
 };
 

@@ -168,5 +168,17 @@ TEST_F(DispatchTest, WitnessNeedsTwoFailureDomains) {
   EXPECT_EQ(verified_count, 0);
 }
 
+TEST_F(DispatchTest, FramesThatAPartitionHoldsNeverReachTheirWorkers) {
+  start_cluster(6);
+  network.set_isolated(relay_node, true);
+  stream_frames(3);
+  network.run_for(1800ms);
+  network.heal_all();
+  network.run_for(3s);
+  EXPECT_EQ(count_all_real_frames(), 0);
+  stream_frames(10);
+  EXPECT_EQ(verified_count, 10);
+}
+
 }  // namespace
 }  // namespace privacy_relay
