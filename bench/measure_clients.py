@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the command-line and Python clients against a local cluster, and checks what they receive.
 
-CPU time per frame excludes start-up: a run of one frame is subtracted. With several --binary options, the
+CPU time per frame excludes start-up: a short run is subtracted. With several --binary options, the
 clients run alternately, against a cluster of the last one.
 """
 import argparse
@@ -23,7 +23,8 @@ from measure_relay import DEFAULT_BINARY
 from processes import run_on_cores
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
-FRAME_COUNT = 121
+SHORT_FRAME_COUNT = 15
+FRAME_COUNT = 135
 SIZES = {"12 KB": (8, 6), "720p": (80, 45), "1080p": (120, 68)}
 PYTHON_CLIENT = "{python} {action} {path} --frame-bytes {frame_bytes} --token {token}"
 # A publisher and its subscriber, as shell commands. Only the process after `exec` is measured.
@@ -76,13 +77,14 @@ def run_pair(binary: str, commands: tuple[str, str], size: tuple[int, int], fram
     python = shlex.join([sys.executable, str(BENCH_DIRECTORY / "python_client.py")])
     lines = []
     for command, action, path in zip(commands, ("publish", "subscribe"), ("input", "output")):
-        token = subprocess.check_output([binary, "token", "--action", action, "--creator", creator], text=True)
+        token = subprocess.check_output([binary, "token", "--action", action, "--creator", creator]).decode()
         lines.append(command.format(binary=shlex.quote(binary), python=python, action=action, path=path,
                                     columns=size[0], rows=size[1], frame_bytes=12 + 256 * size[0] * size[1],
                                     token=token.strip()) + f" --creator {creator} --frames {frame_count}")
     subscriber = TimedCommand(lines[1])
     usages = [TimedCommand(lines[0]).wait_for_usage(), subscriber.wait_for_usage()]
-    if frame_count == FRAME_COUNT and "--format" not in commands[1] and not filecmp.cmp("input", "output", False):
+    is_comparable = frame_count == FRAME_COUNT and "--format" not in commands[1]
+    if is_comparable and not filecmp.cmp("input", "output", shallow=False):
         raise SystemExit(f"the output of {lines[1]} differs from the input")
     return usages
 
@@ -91,22 +93,23 @@ def measure_streams(binaries: list[str], round_count: int) -> None:
     for size_name, size in SIZES.items():
         write_frames(Path("input"), *size)
         for (names, commands), _, binary in itertools.product(PAIRS.items(), range(round_count), binaries):
-            first, whole = (run_pair(binary, commands, size, count) for count in (1, FRAME_COUNT))
-            costs = ", ".join(f"{name} {(end.cpu_seconds - start.cpu_seconds) / (FRAME_COUNT - 1) * 1e6:.0f} us"
-                              for name, start, end in zip(names, first, whole))
-            rate = (FRAME_COUNT - 1) / (whole[0].wall_seconds - first[0].wall_seconds)
-            print(f"{binary}: {size_name}: {costs}; {rate:.1f} frames/s of 30; "
-                  f"one frame takes {first[0].wall_seconds * 1000:.0f} ms", flush=True)
+            short_run = run_pair(binary, commands, size, SHORT_FRAME_COUNT)
+            long_run = run_pair(binary, commands, size, FRAME_COUNT)
+            frame_count = FRAME_COUNT - SHORT_FRAME_COUNT
+            costs = ", ".join(f"{name} {(long.cpu_seconds - short.cpu_seconds) / frame_count * 1e6:.0f} us"
+                              for name, short, long in zip(names, short_run, long_run))
+            rate = frame_count / (long_run[0].wall_seconds - short_run[0].wall_seconds)
+            print(f"{binary}: {size_name}: {costs}; {rate:.1f} of 30 frames/s", flush=True)
 
 
 def measure_commands(binaries: list[str]) -> None:
     Path("face").write_bytes(os.urandom(512))
-    for command in ("--version", "token --action face --creator 0", "face register --creator 0 --file face",
+    for command in ("--version", "token --action face --creator 0", "face register --creator 0 face",
                     "face get --creator 0", "status"):
         for binary in binaries:
-            usages = [TimedCommand(f"exec {shlex.quote(binary)} {command}").wait_for_usage() for _ in range(21)]
-            print(f"{binary}: {command}: {statistics.median(usage.wall_seconds for usage in usages) * 1000:.1f} ms",
-                  flush=True)
+            line = f"exec {shlex.quote(binary)} {command}"
+            seconds = statistics.median(TimedCommand(line).wait_for_usage().wall_seconds for _ in range(21))
+            print(f"{binary}: {command}: {seconds * 1000:.1f} ms", flush=True)
 
 
 def main() -> None:

@@ -29,6 +29,9 @@ SUMMARY_FORMAT = ("{relay_cpu_us_per_frame:.1f} us/frame, {frames_per_second:.0f
                   "{wrong_frames} wrong, {mebibytes:.0f} MiB; "
                   "worker {roles[worker][cpu_us_per_frame]:.0f} us, "
                   "clients {roles[generator][cpu_us_per_frame]:.0f} us")
+CHURN_FORMAT = ("; {rate:.0f} admissions/s offered, {refused_streams} refused, p99 {p99_admission_ms:.1f} ms; "
+                "cores: busiest controller {roles[controller][max_process_cpu_cores]:.2f}, "
+                "relays {roles[relay][cpu_cores]:.2f}, clients {roles[generator][cpu_cores]:.2f}")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,10 +44,12 @@ class Load:
     viewers: int = 0
     threads: int = 1
     relays: int = 1
+    session_seconds: float = 0.0  # The mean lifetime of a stream, which another replaces. 0 is unlimited.
+    frame_rate: float = FRAMES_PER_SECOND
     seconds: int = 10
 
     def get_worker_count(self) -> int:
-        busy_slots = self.streams * FRAMES_PER_SECOND * max(self.service_ms, 2) / 1000
+        busy_slots = self.streams * self.frame_rate * max(self.service_ms, 2) / 1000
         return self.workers or max(8, math.ceil(busy_slots / self.slots / SLOT_UTILIZATION))
 
     def format_scenario(self, seed: int) -> str:
@@ -60,11 +65,12 @@ class Load:
             [[streams]]
             count = {self.streams}
             ramp_s = 4
-            fps = {FRAMES_PER_SECOND}
+            fps = {self.frame_rate}
             mean_frame_bytes = {self.frame_bytes}
             max_strangers = 6
             subscribers = {self.viewers}
             subscriber_zipf = 1.0
+            {f'mean_session_s = {self.session_seconds}' if self.session_seconds else ''}
             [expect]
             min_admitted_streams = {self.streams}
             max_p99_delay_ms = {MAX_P99_DELAY_MS}
@@ -91,7 +97,7 @@ def measure_relay(command: Sequence[str], load: Load, seed: int,
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(load.format_scenario(seed))
         # Admission must not limit the load; its margin still spreads the streams evenly over the loops.
-        frame_limit = 2 * load.streams * FRAMES_PER_SECOND / len(relay_cores) + 1000
+        frame_limit = 2 * load.streams * load.frame_rate / len(relay_cores) + 1000
         arguments = [command[0], "bench", scenario_path, "--report", report_path, "--quiet",
                      "--directory", Path(directory, "cluster"), "--relay-threads", load.threads,
                      "--relay-max-frames-per-second", frame_limit,
@@ -110,6 +116,8 @@ def measure_relay(command: Sequence[str], load: Load, seed: int,
             raise SystemExit(f"{command[0]} bench exited with {bench.returncode} and wrote no report")
         report = json.loads(report_path.read_text())
     summary = SUMMARY_FORMAT.format(mebibytes=report["relay_peak_rss_bytes"] / 2**20, **report)
+    if load.session_seconds:
+        summary += CHURN_FORMAT.format(rate=load.streams / load.session_seconds, **report)
     failures = "".join(f"; FAILED: {failure}" for failure in report["failures"])
     return RelayResult(report["relay_cpu_us_per_frame"], report["passed"], summary + failures, report)
 

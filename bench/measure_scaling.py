@@ -56,8 +56,9 @@ def main() -> None:
         return [statistics.mean(result.report["roles"][role]["cpu_us_per_frame"] for result in results)
                 for results in runs[name]]
 
+    single_cost = statistics.median(get_costs("1 loop", "relay"))
     for name in configurations:
-        efficiency = statistics.median(get_costs("1 loop", "relay")) / statistics.median(get_costs(name, "relay"))
+        efficiency = single_cost / statistics.median(get_costs(name, "relay"))
         costs = "; ".join(role + "".join(f" {cost:.1f}" for cost in get_costs(name, role))
                           for role in ("relay", "worker", "generator"))
         results = [result for results in runs[name] for result in results]

@@ -26,9 +26,9 @@ async def publish_frames(cluster: Cluster, arguments: argparse.Namespace) -> Non
 async def receive_frames(cluster: Cluster, arguments: argparse.Namespace) -> None:
     while True:
         try:
-            async with Subscriber(cluster, arguments.creator, arguments.token, first_sequence=0) as subscriber:
+            async with Subscriber(cluster, arguments.creator, arguments.token, first_sequence=0) as frames:
                 with arguments.path.open("wb") as output:
-                    async for frame in subscriber:
+                    async for frame in frames:
                         if frame.content is None:
                             sys.exit(f"frame {frame.sequence} is black: {frame.black_reason!r}")
                         output.write(frame.content)

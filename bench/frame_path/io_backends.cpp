@@ -7,13 +7,12 @@
 
 #include <atomic>
 #include <cstring>
-#include <system_error>
 #include <thread>
 #include <vector>
 
 #include "base/system_clock.h"
+#include "loopback_pair.h"
 #include "net/event_loop.h"
-#include "net/socket.h"
 #include "security/openssl_support.h"
 
 namespace privacy_relay {
@@ -25,24 +24,6 @@ constexpr unsigned kQueueSize = 4096;
 constexpr unsigned kBufferCount = 512;
 constexpr std::uint64_t kSendTag = std::uint64_t{1} << 32U;
 constexpr Duration kRunTime = 2s;
-
-void check_call(bool has_succeeded, const char* name) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category(), name);
-  }
-}
-
-// Returns both ends of a blocking loopback connection.
-std::pair<FileDescriptor, FileDescriptor> connect_pair(const FileDescriptor& listener) {
-  SocketAddress address{};
-  socklen_t size = sizeof(address);
-  check_call(getsockname(listener.get(), &address.generic, &size) == 0, "getsockname");
-  FileDescriptor outgoing = start_connecting(address);
-  check_call(fcntl(outgoing.get(), F_SETFL, 0) == 0 && fcntl(listener.get(), F_SETFL, 0) == 0, "fcntl");
-  FileDescriptor accepted(accept(listener.get(), nullptr, nullptr));
-  check_call(static_cast<bool>(accepted), "accept");
-  return {std::move(outgoing), std::move(accepted)};
-}
 
 // Sockets are indexed as workers, then egress, then publishers. Bytes go from a publisher to its worker,
 // and from a worker to egress. Each is copied once, where the relay would decrypt and encrypt it.
