@@ -24,9 +24,15 @@ demo: build
 	scripts/install-packages demo
 	scripts/demo
 
-bench-peers: build
+# It compares with the system's OpenSSL, and then with the one in OPENSSL_DIRECTORY/lib. Where micromamba is
+# installed, that defaults to conda-forge's OpenSSL 3.5 or later, whose AES-GCM uses the VAES instructions.
+OPENSSL_DIRECTORY ?= $(if $(shell command -v micromamba),build/openssl)
+bench-peers: build $(OPENSSL_DIRECTORY)
 	scripts/install-packages bench
-	@bench/compare_peers.py
+	@bench/compare_peers.py $(OPENSSL_DIRECTORY:%=--library-directory %/lib)
+
+build/openssl:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge 'openssl>=3.5,<4'
 
 lint: build
 	scripts/install-packages demo test

@@ -1,80 +1,112 @@
 #!/usr/bin/python3
 """Compares the frames per core-second of one relay with those of HAProxy and nginx.
 
-The last line is the ratio of the relay's median to the best median of a proxy. docs/performance.md describes
-the method.
+All three use the same OpenSSL for handshakes and for records: first the system's, and then the one in
+--library-directory. The last line is the ratio for the last of these. docs/performance.md describes the
+method.
 """
 import argparse
+import os
+import re
 import resource
 import statistics
+import subprocess
 import time
 from collections import defaultdict
+from pathlib import Path
 
 from measure_proxy import PROXY_COMMANDS, measure_proxy
-from measure_relay import DEFAULT_BINARY, Load, measure_relay
+from measure_relay import DEFAULT_BINARY, Load, RelayResult, measure_relay
 
-STREAM_COUNTS = (1000, 800, 600, 500, 400, 300, 200, 100, 50)
+STREAM_COUNTS = (1000, 900, 800, 700, 600, 500, 400, 300, 200, 100, 50)
 # The proxies are also measured with fewer connections than there are streams, which suits their caches.
 SMALL_CONNECTION_COUNT = 200
-# Both use the proxies' OpenSSL for handshakes. The default encrypts records with libIPSec_MB.
-RELAY_OPTIONS: dict[str, list[str]] = {
-    "relay": [], "relay with OpenSSL's cipher": ["--relay-use-openssl-cipher"]}
+INVARIANT_COUNTERS = ("wrong_frames", "duplicate_frames", "reordered_frames", "missing_frames",
+                      "stale_reference_frames")
 
 
-def find_stream_count(command: list[str], max_stream_count: int) -> int:
-    for stream_count in (count for count in STREAM_COUNTS if count <= max_stream_count):
-        result = measure_relay(command, Load(streams=stream_count, seconds=5), seed=1)
-        print(f"calibration, {stream_count} streams: {result.summary}", flush=True)
-        if result.has_passed:
-            return stream_count
-    raise SystemExit(f"the relay missed its limits even with {STREAM_COUNTS[-1]} streams")
+def read_library_version() -> str:
+    output = subprocess.run(["openssl", "version"], check=True, capture_output=True, text=True).stdout
+    return str(re.findall(r"Library: (OpenSSL \S+)", output)[0])
+
+
+def run_relay(label: str, command: list[str], load: Load) -> RelayResult:
+    result = measure_relay(command, load, seed=time.time_ns() % 2**31)
+    print(f"{label}, {load.streams} streams: {result.summary}", flush=True)
+    if any(result.report[name] for name in INVARIANT_COUNTERS):
+        raise SystemExit("the relay's output was wrong")
+    return result
+
+
+def compare_at_load(binary: str, load: Load, round_count: int,
+                    library_directory: Path | None) -> float | None:
+    """Return the best proxy's median cost over the relay's, or None if the relay missed a limit."""
+    relay_costs, default_results = [], []
+    proxy_costs = defaultdict(list)
+    for _ in range(round_count):
+        relay = run_relay("relay", [binary, "--relay-use-openssl-cipher"], load)
+        if not relay.has_passed:
+            return None
+        if library_directory and {path.parent for path in relay.tls_libraries} != {library_directory}:
+            raise SystemExit(f"the relay loaded {relay.tls_libraries}, expected files in {library_directory}")
+        relay_costs.append(relay.cpu_us_per_frame)
+        for name in PROXY_COMMANDS:
+            for connection_count in sorted({load.streams, min(load.streams, SMALL_CONNECTION_COUNT)}):
+                label = f"{name}, {connection_count} connections"
+                proxy = measure_proxy(name, connection_count, load.frame_bytes, load.seconds)
+                if proxy.tls_libraries != relay.tls_libraries:
+                    raise SystemExit(f"{name} loaded {proxy.tls_libraries}, the relay {relay.tls_libraries}")
+                proxy_costs[label].append(proxy.cpu_us_per_frame)
+                print(f"{label}: {proxy.cpu_us_per_frame:.1f} us/frame", flush=True)
+        default_results.append(run_relay("relay with libIPSec_MB", [binary], load))
+
+    proxy_cost, label = min((statistics.median(costs), label) for label, costs in proxy_costs.items())
+    relay_cost = statistics.median(relay_costs)
+    default_cost = statistics.median(result.cpu_us_per_frame for result in default_results)
+    miss_count = sum(not result.has_passed for result in default_results)
+    print(f"best proxy ({label}): {1e6 / proxy_cost:.0f} frames per core-second\n"
+          f"relay ({load.streams} streams): {1e6 / relay_cost:.0f} frames per core-second, "
+          f"{proxy_cost / relay_cost:.2f} times as many; "
+          f"{min(min(costs) for costs in proxy_costs.values()) / max(relay_costs):.2f} for its worst run "
+          "against the best run of any proxy\n"
+          f"relay with libIPSec_MB (the default; not like for like): {1e6 / default_cost:.0f} frames per "
+          f"core-second, {proxy_cost / default_cost:.2f} times as many; {miss_count} runs missed a limit")
+    return proxy_cost / relay_cost
+
+
+def compare_with_library(arguments: argparse.Namespace, library_directory: Path | None) -> float:
+    """Return the ratio at the largest stream count at which the relay meets its limits in every round."""
+    os.environ["LD_LIBRARY_PATH"] = str(library_directory or "")
+    print(f"== {read_library_version()}", flush=True)
+    for stream_count in (count for count in STREAM_COUNTS if count <= arguments.max_streams):
+        load = Load(streams=stream_count, seconds=arguments.seconds)
+        if ratio := compare_at_load(arguments.binary, load, arguments.rounds, library_directory):
+            return ratio
+    raise SystemExit(f"the relay missed its limits at every stream count up to {arguments.max_streams}")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=DEFAULT_BINARY)
-    parser.add_argument("--streams", type=int, nargs=2, metavar=("DEFAULT", "OPENSSL"),
-                        help="stream count for each cipher (default: the largest that meets the limits)")
+    parser.add_argument("--library-directory", type=Path, help="holds libssl.so.3 and libcrypto.so.3")
+    parser.add_argument("--max-streams", type=int, default=STREAM_COUNTS[0], help="the first load to try")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=10, help="measured time of each run")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.library_directory and not (arguments.library_directory / "libssl.so.3").exists():
+        parser.error(f"--library-directory {arguments.library_directory} has no libssl.so.3")
+    return arguments
 
 
 def main() -> None:
     arguments = parse_arguments()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    commands = {name: [str(arguments.binary)] + options for name, options in RELAY_OPTIONS.items()}
-    stream_counts = arguments.streams or []
-    for command in list(commands.values())[len(stream_counts):]:
-        stream_counts.append(find_stream_count(command, min(stream_counts, default=STREAM_COUNTS[0])))
-
-    proxy_costs = defaultdict(list)
-    relay_results = defaultdict(list)
-    for _ in range(arguments.rounds):
-        for name in PROXY_COMMANDS:
-            for connection_count in sorted({stream_counts[0], min(stream_counts[0], SMALL_CONNECTION_COUNT)}):
-                label = f"{name}, {connection_count} connections"
-                cost = measure_proxy(name, connection_count, Load.frame_bytes, arguments.seconds)
-                proxy_costs[label].append(cost)
-                print(f"{label}: {cost:.1f} us/frame", flush=True)
-        for (name, command), stream_count in zip(commands.items(), stream_counts):
-            load = Load(streams=stream_count, seconds=arguments.seconds)
-            relay_results[name].append(measure_relay(command, load, seed=time.time_ns() % 2**31))
-            print(f"{name}, {stream_count} streams: {relay_results[name][-1].summary}", flush=True)
-
-    proxy_cost, label = min((statistics.median(costs), label) for label, costs in proxy_costs.items())
-    print(f"best proxy ({label}): {1e6 / proxy_cost:.0f} frames per core-second")
-    ratios = {}
-    for name, results in reversed(relay_results.items()):
-        relay_cost = statistics.median(result.cpu_us_per_frame for result in results)
-        if all(result.has_passed for result in results):
-            ratios[name] = proxy_cost / relay_cost
-            print(f"{name}: {1e6 / relay_cost:.0f} frames per core-second, {ratios[name]:.2f} times as many")
-        else:
-            print(f"{name}: a run missed its limits; use fewer --streams or an idle machine")
-    if "relay" not in ratios:
-        raise SystemExit(1)
-    print(f"ratio: {ratios['relay']:.2f}")
+    ratio = compare_with_library(arguments, None)
+    if arguments.library_directory:
+        system_summary = f"with the system's {read_library_version()} in all three: {ratio:.2f}"
+        ratio = compare_with_library(arguments, arguments.library_directory.resolve())
+        print(system_summary)
+    print(f"with {read_library_version()} in all three, for handshakes and records:\nratio: {ratio:.2f}")
 
 
 if __name__ == "__main__":

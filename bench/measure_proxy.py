@@ -1,20 +1,33 @@
 """Measures the CPU time per frame of HAProxy or nginx on one saturated core, with TLS on both sides."""
 import contextlib
 import re
+import signal
 import socket
 import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import NamedTuple
 
-from processes import read_cpu_seconds, run_on_cores, split_cores
+from processes import read_cpu_seconds, read_tls_libraries, run_on_cores, split_cores
 
 TEMPLATE_DIRECTORY = Path(__file__).resolve().parent / "peers"
 PROXY_COMMANDS = {"haproxy": ["haproxy", "-db", "-f", "haproxy.cfg"],
                   "nginx": ["nginx", "-e", "stderr", "-p", ".", "-c", "nginx.conf"]}
 BACKEND_COMMAND = ["haproxy", "-db", "-f", "backend.cfg"]
-# All TLS handshakes finish within this time, and are not measured.
-WARMUP_SECONDS = 4
+# A TLS handshake costs as much as about ten frames, so this keeps handshakes under 1% of the result.
+MAX_HANDSHAKES_PER_FRAME = 0.001
+MAX_WARMUP_SECONDS = 30
+
+
+class BackendCounts(NamedTuple):
+    frame_count: int
+    handshake_count: int
+
+
+class ProxyResult(NamedTuple):
+    cpu_us_per_frame: float
+    tls_libraries: set[Path]
 
 
 def reserve_port(stack: contextlib.ExitStack) -> int:
@@ -43,35 +56,59 @@ def write_files(directory: Path, substitutions: dict[str, int]) -> None:
     (directory / "server.pem").write_bytes(pem.stdout)
 
 
-def read_request_count(directory: Path) -> int:
+def read_backend_counts(directory: Path) -> BackendCounts:
     with socket.socket(socket.AF_UNIX) as connection:
         connection.connect(str(directory / "backend.sock"))
         connection.sendall(b"show info\n")
-        return int(re.findall(r"^CumReq: (\d+)", connection.makefile().read(), re.MULTILINE)[0])
+        fields = dict(re.findall(r"^(\w+): (\d+)$", connection.makefile().read(), re.MULTILINE))
+    return BackendCounts(int(fields["CumReq"]), int(fields["CumSslConns"]))
 
 
-def measure_proxy(name: str, connection_count: int, frame_bytes: int, seconds: int) -> float:
-    """Return microseconds of CPU time per frame. Each connection sends a frame when its last one returns."""
+def is_steady(start: BackendCounts, end: BackendCounts) -> bool:
+    # The added handshake excludes the time before the first frames, in which the counts barely change.
+    handshake_count = end.handshake_count - start.handshake_count + 1
+    return handshake_count < MAX_HANDSHAKES_PER_FRAME * (end.frame_count - start.frame_count)
+
+
+def wait_until_steady(directory: Path) -> None:
+    for _ in range(MAX_WARMUP_SECONDS):
+        start = read_backend_counts(directory)
+        time.sleep(1)
+        if is_steady(start, read_backend_counts(directory)):
+            return
+    raise SystemExit(f"the proxy still opens backend connections after {MAX_WARMUP_SECONDS} s")
+
+
+def measure_proxy(name: str, connection_count: int, frame_bytes: int, seconds: int) -> ProxyResult:
+    """Each connection sends a frame when its last one returns.
+
+    The backend and wrk have one thread each. More threads would sleep more often, and on loopback the proxy
+    pays for waking them: see journal/peer-comparison.md.
+    """
     proxy_cores, load_cores = split_cores(1)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         proxy_port, backend_port = reserve_port(stack), reserve_port(stack)
         write_files(directory,
                     {"PROXY_PORT": proxy_port, "BACKEND_PORT": backend_port, "FRAME_BYTES": frame_bytes})
-        stack.enter_context(run_on_cores(load_cores[:4], BACKEND_COMMAND, cwd=directory))
+        stack.enter_context(run_on_cores(load_cores[:1], BACKEND_COMMAND, cwd=directory))
         proxy = stack.enter_context(run_on_cores(proxy_cores, PROXY_COMMANDS[name], cwd=directory))
         wait_for_port(backend_port)
         wait_for_port(proxy_port)
-        arguments = ["wrk", "--threads", 2, "--connections", connection_count, "--timeout", "20s",
-                     "--script", "post_frame.lua", "--duration", WARMUP_SECONDS + seconds + 1,
-                     f"https://127.0.0.1:{proxy_port}"]
+        arguments = ["wrk", "--threads", 1, "--connections", connection_count, "--timeout", "20s",
+                     "--script", "post_frame.lua", "--duration", "1h", f"https://127.0.0.1:{proxy_port}"]
         generator = stack.enter_context(
-            run_on_cores(load_cores[-2:], arguments, cwd=directory, stdout=subprocess.PIPE))
-        time.sleep(WARMUP_SECONDS)
-        start_seconds, start_count = read_cpu_seconds(proxy.pid), read_request_count(directory)
+            run_on_cores(load_cores[-1:], arguments, cwd=directory, stdout=subprocess.PIPE))
+        wait_until_steady(directory)
+        start_seconds, start = read_cpu_seconds(proxy.pid), read_backend_counts(directory)
         time.sleep(seconds)
-        end_seconds, end_count = read_cpu_seconds(proxy.pid), read_request_count(directory)
+        end_seconds, end = read_cpu_seconds(proxy.pid), read_backend_counts(directory)
+        tls_libraries = read_tls_libraries(proxy.pid)
+        generator.send_signal(signal.SIGINT)  # It prints its summary.
         output = generator.communicate()[0]
         if generator.returncode != 0 or "Non-2xx" in output or "Socket errors" in output:
             raise SystemExit(f"{name} did not forward every frame:\n{output}")
-    return (end_seconds - start_seconds) * 1e6 / (end_count - start_count)
+    if not is_steady(start, end):
+        raise SystemExit(f"{name} opened backend connections while it was measured: from {start} to {end}")
+    return ProxyResult((end_seconds - start_seconds) * 1e6 / (end.frame_count - start.frame_count),
+                       tls_libraries)

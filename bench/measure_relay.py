@@ -16,7 +16,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from processes import find_children, move_to_cores, run_on_cores, split_cores
+from processes import find_children, move_to_cores, read_tls_libraries, run_on_cores, split_cores
 
 DEFAULT_BINARY = str(Path(__file__).resolve().parents[1] / "build/release/bin/privacy-relay")
 FRAMES_PER_SECOND = 30
@@ -84,6 +84,7 @@ class RelayResult:
     has_passed: bool
     summary: str
     report: dict[str, Any]
+    tls_libraries: set[Path]
 
 
 def measure_relay(command: Sequence[str], load: Load, seed: int,
@@ -93,6 +94,7 @@ def measure_relay(command: Sequence[str], load: Load, seed: int,
     `cores` are those of the relays and those of everything else.
     """
     relay_cores, load_cores = cores or split_cores(load.threads * load.relays)
+    tls_libraries = set()
     with tempfile.TemporaryDirectory() as directory:
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(load.format_scenario(seed))
@@ -111,6 +113,7 @@ def measure_relay(command: Sequence[str], load: Load, seed: int,
             time.sleep(0.5)  # The relay's threads have started, and the warm-up has not ended.
             for relay_pid in find_children(bench.pid, "relay"):
                 move_to_cores(relay_pid, relay_cores)
+                tls_libraries |= read_tls_libraries(relay_pid)
             bench.wait()
         if not report_path.exists() or not report_path.read_text():
             raise SystemExit(f"{command[0]} bench exited with {bench.returncode} and wrote no report")
@@ -119,7 +122,8 @@ def measure_relay(command: Sequence[str], load: Load, seed: int,
     if load.session_seconds:
         summary += CHURN_FORMAT.format(rate=load.streams / load.session_seconds, **report)
     failures = "".join(f"; FAILED: {failure}" for failure in report["failures"])
-    return RelayResult(report["relay_cpu_us_per_frame"], report["passed"], summary + failures, report)
+    return RelayResult(report["relay_cpu_us_per_frame"], report["passed"], summary + failures, report,
+                       tls_libraries)
 
 
 def main() -> None:

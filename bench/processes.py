@@ -1,6 +1,7 @@
 """Starts processes on chosen cores and reads their CPU time."""
 import contextlib
 import os
+import re
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -31,6 +32,12 @@ def read_cpu_seconds(pid: int) -> float:
     """Return the user and system time of all threads, which is also what `privacy-relay bench` reports."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_tls_libraries(pid: int) -> set[Path]:
+    """Return the paths of the libssl and libcrypto that the process has loaded."""
+    mappings = Path(f"/proc/{pid}/maps").read_text()
+    return {Path(path) for path in re.findall(r" (/.*/lib(?:ssl|crypto)\.so.*)", mappings)}
 
 
 def find_children(parent_pid: int, subcommand: str) -> list[int]:
