@@ -11,8 +11,10 @@ using State = SentAttempt::State;
 constexpr Duration kTickPeriod = 2ms;
 // A later tick means that this process did not run, which is not held against any worker.
 constexpr Duration kMaxTickLag = 5ms;
-// Executed attempts beyond the verifier's quorum.
-constexpr std::uint32_t kExtraAttemptCount = 2;
+// Attempts of one frame, apart from refused ones.
+constexpr std::uint32_t kMaxExecutedCount = 4;
+// Wrong results beyond which the input, not a worker, is suspected.
+constexpr std::uint32_t kMaxWrongCount = 2;
 // Unfinished frames that a stream may have beyond its normal number before further ones are a burst.
 constexpr double kBurstThreshold = 2;
 
@@ -20,8 +22,20 @@ bool is_wrong(const SentAttempt& attempt) {
   return attempt.state == State::kWrong;
 }
 
+bool is_executed(const SentAttempt& attempt) {
+  return attempt.state != State::kRefused && !attempt.is_obsolete;
+}
+
 bool is_awaited(const SentAttempt& attempt) {
   return attempt.is_unanswered() && !attempt.is_obsolete;
+}
+
+std::uint32_t count_remaining_attempts(const PendingFrame& frame) {
+  if (frame.attempts.size() == PendingFrame::kMaxAttemptCount ||
+      frame.count_attempts(is_wrong) > kMaxWrongCount) {
+    return 0;
+  }
+  return kMaxExecutedCount - frame.count_attempts(is_executed);
 }
 
 prometheus::Counter& add_attempt_counter(const Metrics& metrics, const std::string& kind) {
@@ -163,10 +177,7 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
         (!demand.needs_output || frame.count_attempts(is_output_on_time) > 0)) {
       break;
     }
-    const std::uint32_t executed_count = frame.count_attempts(
-        [](const SentAttempt& attempt) { return attempt.state != State::kRefused && !attempt.is_obsolete; });
-    if (executed_count >= pool_.get_quorum_size() + kExtraAttemptCount ||
-        frame.attempts.size() == PendingFrame::kMaxAttemptCount) {
+    if (count_remaining_attempts(frame) == 0) {
       if (frame.count_attempts(is_awaited) == 0) {
         fail_frame(frame, now);
       }
@@ -236,12 +247,14 @@ void FrameScheduler::send_attempt(PendingFrame& frame, const WorkerChoice& selec
   const Face& face = *frame.verification.face;
   const Duration remaining = frame.deadline - now;
   const Duration late_delay = timing_.get_overdue_delay() + selection.expected_delay;
+  const Duration latest_hedge_delay =
+      timing_.get_latest_hedge_delay(remaining, is_first_attempt, count_remaining_attempts(frame));
   // A burst attempt yields to every other, so its delay says nothing about the worker before the deadline.
   const SentAttempt attempt{
       .link = &link,
       .source = link.get_source(),
       .send_time = now,
-      .hedge_time = now + std::min(late_delay, timing_.get_latest_hedge_delay(remaining, is_first_attempt)),
+      .hedge_time = now + std::min(late_delay, latest_hedge_delay),
       .overdue_time = now + (frame.is_burst ? std::max(late_delay, remaining) : late_delay),
       .is_hash_only = is_first_attempt && frame.count_attempts(is_awaited) > 0,
       .is_cold = selection.member->hold->get_state(face) != FaceHold::State::kLoaded};
@@ -384,7 +397,7 @@ void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {
   } else if (frame.attempts.empty() && select_worker(frame, nullptr, pool_, now).member == nullptr) {
     reason = BlackReason::kNoWorker;
   }
-  stream.is_input_suspect |= wrong_count > kExtraAttemptCount;
+  stream.is_input_suspect |= wrong_count > kMaxWrongCount;
   frame.finish();
   stream.sink.on_frame_failed(frame.sequence, reason);
 }

@@ -54,9 +54,14 @@ void HedgeTiming::update_quantiles() {
                median_ + kJitterAllowance);
 }
 
-Duration HedgeTiming::get_latest_hedge_delay(Duration remaining, bool is_first_attempt) const {
-  // Later attempts are rare, so they can be hedged early without exhausting the budget.
-  return std::max((remaining - median_) / 2, is_first_attempt ? affordable_delay_ : median_ / 4);
+Duration HedgeTiming::get_latest_hedge_delay(Duration remaining, bool is_first_attempt,
+                                             std::uint32_t attempt_count) const {
+  const Duration slack = remaining - median_;
+  if (is_first_attempt) {
+    return std::max(slack / 2, affordable_delay_);
+  }
+  // Later attempts are rare, so they can share the slack evenly without exhausting the budget.
+  return std::max(slack / std::max(2U, attempt_count), median_ / 8);
 }
 
 void RetryBudget::set_stream_count(std::size_t stream_count) {

@@ -17,7 +17,9 @@ class HedgeTiming {
   // The age at which an attempt is later than nearly all healthy ones.
   [[nodiscard]] Duration get_overdue_delay() const { return overdue_delay_; }
   // The latest age at which a hedge is still useful to an attempt that has `remaining` time.
-  [[nodiscard]] Duration get_latest_hedge_delay(Duration remaining, bool is_first_attempt) const;
+  // `attempt_count` is the number of attempts that the frame may still have, including this one.
+  [[nodiscard]] Duration get_latest_hedge_delay(Duration remaining, bool is_first_attempt,
+                                                std::uint32_t attempt_count) const;
 
  private:
   static constexpr std::size_t kSampleCount = 512;

@@ -13,6 +13,8 @@ constexpr double kMinServiceSeconds = 0.001;
 // Faults are correlated within a domain, so a further attempt prefers another one.
 constexpr double kSameDomainFactor = 4;
 constexpr double kRefusedFactor = 4;
+// A worker that has refused a frame would refuse it again until a slot becomes free.
+constexpr Duration kRefusalBackoff = 4ms;
 // Utilization that a newly healthy worker is charged with, per second that remains of its ramp.
 constexpr double kRampUtilizationPerSecond = 0.7;
 // A frame that joins others in one write saves a system call, a packet and a wake-up of the worker. It may
@@ -22,14 +24,16 @@ constexpr double kMaxSharedWriteLoad = 1.0;
 constexpr double kExcluded = std::numeric_limits<double>::infinity();
 
 // Returns the factor by which the earlier attempts of `frame` raise the cost of `link`.
-double get_history_factor(const PendingFrame& frame, const WorkerLink& link, std::uint32_t quorum_size) {
+double get_history_factor(const PendingFrame& frame, const WorkerLink& link, std::uint32_t quorum_size,
+                          TimePoint now) {
   double factor = 1;
   bool has_other_domain_partner = false;
   bool has_same_domain_partner = false;
   for (const SentAttempt& attempt : frame.attempts) {
     const bool is_same_domain = attempt.source.failure_domain_hash == link.get_source().failure_domain_hash;
     if (attempt.source.worker_incarnation == link.get_source().worker_incarnation) {
-      if (attempt.state != SentAttempt::State::kRefused && !attempt.is_obsolete) {
+      if (attempt.state == SentAttempt::State::kRefused ? now - attempt.send_time < kRefusalBackoff
+                                                        : !attempt.is_obsolete) {
         return kExcluded;
       }
       factor *= kRefusedFactor;
@@ -79,7 +83,7 @@ WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_v
     const double load = utilization + ramp;
     double cost = (service + kMinServiceSeconds) * (1 + kLoadWeight * load * load) + 2 * face_load;
     if (!frame.attempts.empty()) {
-      cost *= get_history_factor(frame, link, pool.get_quorum_size());
+      cost *= get_history_factor(frame, link, pool.get_quorum_size(), now);
     } else if (load <= kMaxSharedWriteLoad && link.can_share_write(now)) {
       cost *= kSharedWriteFactor;
     }

@@ -96,8 +96,10 @@ bool Scheduler::can_finish_in_time(const Attempt& attempt) const {
   Duration needed = estimate_.get_mean() / 2;
   if (free_slots_.empty()) {
     const std::size_t start_count = queue_.count_ahead_of(attempt, attempt.arrival_time) + 1;
-    needed = estimate_.get_upper_bound() +
-             estimate_.get_mean() * static_cast<int>(start_count) / static_cast<int>(slots_.size());
+    const Duration wait =
+        estimate_.get_mean() * static_cast<int>(start_count) / static_cast<int>(slots_.size());
+    // A late hedge has less time than the upper bound on any worker, so a short wait is its best option.
+    needed = std::min(estimate_.get_upper_bound() + wait, estimate_.get_mean() + 2 * wait);
   }
   if (attempt.has_face_in(State::kQueued)) {
     needed += synthetic_time_.get_reference_load_time();

@@ -58,6 +58,23 @@ TEST_F(DispatchTest, EmitsOnlyBlackAndAccusesNoWorkerOfAFrameThatFailsEverywhere
   EXPECT_EQ(count_evidence(wire::FRAME_WRONG), 0);
 }
 
+TEST_F(DispatchTest, ExecutesFourAttemptsUnlessThreeAreWrong) {
+  start_cluster(6);
+  stream_frames(100);
+  for (const auto& [mode, expected_count] : {std::pair{FaultMode::kStall, 4}, {FaultMode::kEcho, 3}}) {
+    for (const TestWorker& worker : workers) {
+      worker.worker->set_fault({.mode = mode});
+    }
+    const std::uint64_t frame_count = count_all_real_frames();
+    stream_frames(1);
+    EXPECT_EQ(count_all_real_frames() - frame_count, expected_count);
+    for (const TestWorker& worker : workers) {
+      worker.worker->set_fault({});
+    }
+    network.run_for(5s);
+  }
+}
+
 TEST_F(DispatchTest, RetriesAttemptsOfAKilledWorker) {
   start_cluster(6);
   for (int count = 0; count < 24; ++count) {

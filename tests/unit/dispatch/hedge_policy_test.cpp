@@ -18,7 +18,7 @@ TEST(HedgeTiming, HedgesAtMostTheBudgetForAnyServiceDistribution) {
     for (int count = 0; count < 20'000; ++count) {
       const Duration latency = from_seconds(seconds(random));
       if (latency >
-          std::min(timing.get_overdue_delay(), timing.get_latest_hedge_delay(kFrameDeadline, true))) {
+          std::min(timing.get_overdue_delay(), timing.get_latest_hedge_delay(kFrameDeadline, true, 4))) {
         ++hedge_count;
       }
       timing.record_latency(latency);

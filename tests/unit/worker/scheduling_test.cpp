@@ -36,6 +36,21 @@ TEST_F(WorkerTest, RefusesOnArrivalWhatCannotFinishInTime) {
   }
 }
 
+TEST_F(WorkerTest, QueuesALateAttemptWhoseWaitIsShort) {
+  options.config.slot_count = 8;
+  options.config.service_median = 40ms;
+  options.config.service_p99 = 80ms;
+  start_worker();
+  for (int index = 0; index < 200; ++index) {
+    expect_result(dispatch(1s));
+  }
+  for (int index = 0; index < 8; ++index) {
+    dispatch(1s);
+  }
+  dispatch(62ms);  // Less than the upper bound of the service time.
+  expect_result(dispatch(45ms), ResultStatus::kOverloaded);
+}
+
 TEST_F(WorkerTest, BoundsTheQueueWhateverTheDeadlines) {
   start_worker();
   for (int index = 0; index < 1 + 128; ++index) {
