@@ -160,6 +160,13 @@ class Publisher::Session : private ConnectionHandler {
     return connection_ && silence_.get_silence(runtime_.now()) < Duration{};
   }
 
+  [[nodiscard]] CurrentRelayState get_relay_state() const {
+    if (!connection_) {
+      return CurrentRelayState::kLost;
+    }
+    return is_relay_responsive() ? CurrentRelayState::kResponsive : CurrentRelayState::kSilent;
+  }
+
   // After a move, the placement names the current relay as the standby until the leader replaces it.
   [[nodiscard]] const std::string& get_standby_address() const {
     const wire::Placement& placement = grant_.placement;
@@ -174,6 +181,12 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void continue_move(TimePoint now) {
+    std::vector<wire::RelayEndpoint> candidates = get_other_relays();
+    if (!connection_ && !candidates.empty() && standby_.is_confirmed(candidates[0].address())) {
+      // Without a connection there is no relay to stay with, so the probe would only cost a round trip.
+      open_stream(candidates[0], standby_.take_connection(candidates[0].address()));
+      return;
+    }
     if (!move_) {
       const auto on_selected = [this](wire::RelayEndpoint relay, std::unique_ptr<Connection> connection) {
         open_stream(std::move(relay), std::move(connection));
@@ -182,12 +195,11 @@ class Publisher::Session : private ConnectionHandler {
           std::make_unique<RelaySearch>(runtime_, controllers_, grant_, standby_,
                                         RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }});
     }
-    std::vector<wire::RelayEndpoint> candidates = get_other_relays();
     const bool is_relay_placed = candidates.size() < get_placement_relays(grant_.placement).size();
     if (is_relay_placed && (!connection_ || silence_.get_silence(now) >= kHalfOpenTimeout)) {
       candidates.push_back(relay_);
     }
-    if (const std::optional<wire::Error> error = move_->advance(candidates, is_relay_responsive())) {
+    if (const std::optional<wire::Error> error = move_->advance(candidates, get_relay_state())) {
       stop(error);
     }
   }

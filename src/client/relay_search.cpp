@@ -33,7 +33,8 @@ RelaySearch::RelaySearch(Runtime& runtime, ControllerSession& controllers, Strea
       resume_interval_(kMinResumeInterval) {}
 
 std::optional<wire::Error> RelaySearch::advance(const std::vector<wire::RelayEndpoint>& candidates,
-                                                bool is_current_relay_responsive) {
+                                                CurrentRelayState current_state) {
+  const bool is_current_relay_responsive = current_state == CurrentRelayState::kResponsive;
   // A relay that still serves the stream outweighs a controller that does not know it.
   if (auto refusal = std::exchange(refusal_, std::nullopt);
       refusal && (refusal->code() == wire::STREAM_REPLACED || !is_current_relay_responsive)) {
@@ -46,8 +47,7 @@ std::optional<wire::Error> RelaySearch::advance(const std::vector<wire::RelayEnd
                       fmt::format("no relay of stream {} was reachable for {} s",
                                   grant_.placement.stream_id(), to_seconds(kOutageTimeout)));
   }
-  // Any relay is better than none, but leaving a responsive relay pays only for a ready one.
-  selector_.set_candidates(candidates, is_current_relay_responsive);
+  selector_.set_candidates(candidates, current_state);
   if (!resume_request_ && now >= next_resume_time_ &&
       (selector_.have_all_failed() || now - placement_time_ >= kResumeDelay)) {
     resume_request_ =

@@ -17,7 +17,7 @@ class RelaySearch {
 
   // Call it at least every 50 ms. Returns an error if the stream cannot continue.
   [[nodiscard]] std::optional<wire::Error> advance(const std::vector<wire::RelayEndpoint>& candidates,
-                                                   bool is_current_relay_responsive);
+                                                   CurrentRelayState current_state);
 
  private:
   void handle_resume_response(const wire::PlacementResponse& response);

@@ -69,9 +69,12 @@ class RelaySelector::Probe : private ConnectionHandler {
     const Duration prompt_time = is_standby_connection ? kStandbyAnswerTime : kPromptAnswerTime;
     const auto pong = message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt;
     const TimePoint now = selector_.runtime_.now();
-    if (!pong || !pong->has_stream() || (!pong->is_ready() && selector_.requires_ready_relay_)) {
+    // Any relay is better than none, but leaving a responsive relay pays only for a ready one.
+    const bool requires_ready_relay = selector_.current_state_ == CurrentRelayState::kResponsive;
+    if (!pong || !pong->has_stream() || (!pong->is_ready() && requires_ready_relay)) {
       schedule_retry();
-    } else if (now - selector_.start_time_ > prompt_time && !std::exchange(has_yielded_, true)) {
+    } else if (selector_.current_state_ == CurrentRelayState::kSilent &&
+               now - selector_.start_time_ > prompt_time && !std::exchange(has_yielded_, true)) {
       // No relay answered promptly, so the publisher's own uplink may just have recovered from a stall.
       // One more round trip lets the current relay answer first, and keeps the frames queued for it.
       is_waiting_ = false;
@@ -128,8 +131,8 @@ RelaySelector::RelaySelector(Runtime& runtime, StreamId stream, StandbyConnectio
 RelaySelector::~RelaySelector() = default;
 
 void RelaySelector::set_candidates(const std::vector<wire::RelayEndpoint>& candidates,
-                                   bool requires_ready_relay) {
-  requires_ready_relay_ = requires_ready_relay;
+                                   CurrentRelayState current_state) {
+  current_state_ = current_state;
   std::vector<std::unique_ptr<Probe>> previous = std::exchange(probes_, {});
   for (const wire::RelayEndpoint& relay : candidates) {
     const auto match = std::find_if(previous.begin(), previous.end(), [&](const auto& probe) {

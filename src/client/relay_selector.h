@@ -10,6 +10,8 @@
 
 namespace privacy_relay {
 
+enum class CurrentRelayState : std::uint8_t { kLost, kSilent, kResponsive };
+
 // The first phase of a move: connects to candidate relays and pings them until one can take the stream.
 // It changes nothing on any relay, so destroying it abandons the move.
 class RelaySelector {
@@ -25,7 +27,7 @@ class RelaySelector {
 
   // `candidates` is in order of preference: each is tried once those before it have failed or are slow.
   // Connections to candidates of an earlier call are kept.
-  void set_candidates(const std::vector<wire::RelayEndpoint>& candidates, bool requires_ready_relay);
+  void set_candidates(const std::vector<wire::RelayEndpoint>& candidates, CurrentRelayState current_state);
   // True if there are candidates, and the last attempt on each has failed. They are still retried.
   [[nodiscard]] bool have_all_failed() const;
 
@@ -39,7 +41,7 @@ class RelaySelector {
   StandbyConnection& standby_;
   Callbacks callbacks_;
   TimePoint start_time_;
-  bool requires_ready_relay_ = false;
+  CurrentRelayState current_state_ = CurrentRelayState::kLost;
   std::vector<std::unique_ptr<Probe>> probes_;
 };
 

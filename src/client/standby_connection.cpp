@@ -41,8 +41,10 @@ void StandbyConnection::on_connected(Connection& /*connection*/) {
 }
 
 void StandbyConnection::on_message(Connection& connection, const Message& message) {
-  if (message.type == MessageType::kPong) {
+  if (const auto pong =
+          message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt) {
     state_ = State::kIdle;
+    has_stream_ = pong->has_stream();
   } else {
     on_closed(connection, {});
   }

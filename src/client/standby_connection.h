@@ -20,6 +20,10 @@ class StandbyConnection : private ConnectionHandler {
   // caller must set its handler. A Pong may still arrive on it, and it may be half open. No new connection
   // to `address` is made until the next set_address().
   [[nodiscard]] std::unique_ptr<Connection> take_connection(const std::string& address);
+  // True if the connection leads to `address`, whose relay has the stream and has answered every Ping.
+  [[nodiscard]] bool is_confirmed(const std::string& address) const {
+    return address == address_ && connection_ && state_ == State::kIdle && has_stream_;
+  }
 
  private:
   enum class State : std::uint8_t { kConnecting, kAwaitingPong, kIdle };
@@ -36,6 +40,7 @@ class StandbyConnection : private ConnectionHandler {
   std::string address_;
   std::unique_ptr<Connection> connection_;
   State state_ = State::kConnecting;
+  bool has_stream_ = false;  // From the last Pong.
   std::unique_ptr<Timer> timer_;
 };
 

@@ -201,9 +201,26 @@ TEST_P(FailoverTest, MovesAndTheEndUseTheStandbyConnection) {
   EXPECT_EQ(publisher.runtime.get_connect_count(), connect_count);
 }
 
-TEST_P(FailoverTest, HalfOpenStandbyConnectionIsReplacedDuringTheMove) {
+TEST_P(FailoverTest, CrashBlanksNothingForAPublisherWithAn80MillisecondRoundTrip) {
+  publisher.runtime.set_extra_latency(40ms);
   network.run_for(3s);
   relays[0].runtime.kill();
+  EXPECT_EQ(finish_stream(), 0);
+}
+
+TEST_P(FailoverTest, CrashWithAPausedStandbyContinuesOnAThirdRelay) {
+  network.run_for(3s);
+  relays[1].runtime.pause();
+  relays[0].runtime.kill();
+  network.run_for(3s);
+  relays[1].runtime.resume();
+  finish_stream();
+  EXPECT_FALSE(subscriber.frames.back().black_reason);
+}
+
+TEST_P(FailoverTest, HalfOpenStandbyConnectionIsReplacedDuringTheMove) {
+  network.run_for(3s);
+  relays[0].backend.is_isolated = true;
   // The first message to the standby is the probe's Ping on the standby connection.
   bool is_dropped = false;
   network.set_send_interceptor(
