@@ -71,7 +71,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
 
   void handle_response(std::size_t controller_index, const wire::PlacementResponse& response) {
     const wire::Error& error = response.error();
-    if (error.code() == wire::NOT_LEADER) {
+    if (error.code() == wire::NOT_LEADER && !is_single_attempt_) {
       fail_attempt(controller_index, error.description(), {});
     } else if (error.code() == wire::UNAVAILABLE) {
       leader_cause_ = error.description();
@@ -111,7 +111,8 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   void send_attempt() {
     is_waiting_ = true;
     session_.links_[controller_index_]->send(type_, body_);
-    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
+    timer_->arm_at(is_single_attempt_ ? deadline_
+                                      : std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
   }
 
   void on_timer() {

@@ -41,20 +41,16 @@ class ControllerSession {
     return start_request(type, request.request_id(), request, timeout, std::move(on_response), std::nullopt);
   }
 
-  // Sends `request` once to each controller except the one that send_request() would try first. `on_done`
-  // runs once for each returned request, after its response, a reset or a timeout.
+  // Sends `request` once to one controller, and passes on its NOT_LEADER too.
   template <typename Request>
-  [[nodiscard]] std::vector<std::unique_ptr<PlacementRequest>> send_to_followers(
-      MessageType type, Request request, Duration timeout, const ResponseCallback& on_done) {
-    std::vector<std::unique_ptr<PlacementRequest>> requests;
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      if (index != leader_index_) {
-        request.set_request_id(runtime_.generate_random());
-        requests.push_back(start_request(type, request.request_id(), request, timeout, on_done, index));
-      }
-    }
-    return requests;
+  [[nodiscard]] std::unique_ptr<PlacementRequest> send_to_controller(std::size_t index, MessageType type,
+                                                                     Request request, Duration timeout,
+                                                                     ResponseCallback on_response) {
+    request.set_request_id(runtime_.generate_random());
+    return start_request(type, request.request_id(), request, timeout, std::move(on_response), index);
   }
+
+  [[nodiscard]] std::size_t get_controller_count() const { return links_.size(); }
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
   // leader that is cut off from the others keeps answering from its old state.

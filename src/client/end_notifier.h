@@ -2,70 +2,49 @@
 
 #include <functional>
 #include <memory>
-#include <utility>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "client/controller_session.h"
+#include "client/stream_grant.h"
 #include "protocol/client.pb.h"
-#include "protocol/codec.h"
 
 namespace privacy_relay {
 
-// Tells a stream's other relays and every controller where it ended, for subscribers that lose the primary
-// before its last frame. Whoever does not answer within a second is skipped.
+// Makes a stream's end known to its other relays and to a majority of the controllers, for subscribers that
+// lose the primary before its last frame.
 class EndNotifier : private ConnectionHandler {
  public:
   // `on_done` runs once, from a timer, and may destroy the notifier. Without a notice that is immediate.
-  EndNotifier(Runtime& runtime, std::function<void()> on_done)
-      : runtime_(runtime), timer_(runtime.create_timer(std::move(on_done))) {
-    timer_->arm_at(runtime.now());
-  }
+  EndNotifier(Runtime& runtime, ControllerSession& controllers, const StreamGrant& grant,
+              std::function<void()> on_done);
 
-  // `connection` leads to `relay`, or is nullptr.
+  // `connection` leads to `relay`, or is nullptr. A relay that does not answer within a second is skipped.
   void notify_relay(const wire::RelayEndpoint& relay, std::unique_ptr<Connection> connection,
-                    const wire::PublishOpen& notice) {
-    connections_.push_back(connection ? std::move(connection)
-                                      : runtime_.connect(relay.address(), Role::kRelay, *this));
-    connections_.back()->set_handler(*this);
-    send_proto(*connections_.back(), MessageType::kPublishOpen, notice);
-    timer_->arm_at(runtime_.now() + kTimeout);
-  }
-
-  void notify_controllers(ControllerSession& controllers, const wire::ResumeRequest& notice) {
-    const auto on_response = [this](const wire::PlacementResponse& /*response*/) {
-      ++response_count_;
-      complete_if_answered();
-    };
-    requests_ = controllers.send_to_followers(MessageType::kResumeRequest, notice, kTimeout, on_response);
-    requests_.push_back(controllers.send_request(MessageType::kResumeRequest, notice, kTimeout, on_response));
-    timer_->arm_at(runtime_.now() + kTimeout);
-  }
+                    const wire::PublishOpen& notice);
+  // `primary` is the connection on which a relay has confirmed the end, or nullptr. That relay normally
+  // informs the controllers, which saves each of them a handshake. Otherwise the notifier does.
+  void notify_controllers(SequenceNumber end_sequence, std::unique_ptr<Connection> primary);
 
  private:
-  static constexpr Duration kTimeout = 1s;
-
-  void on_message(Connection& connection, const Message& message) override {
-    if (message.type != MessageType::kPong) {
-      on_closed(connection, {});
-    }
-  }
-
-  void on_closed(Connection& connection, const std::string& /*reason*/) override {
-    std::erase_if(connections_, [&](const auto& entry) { return entry.get() == &connection; });
-    complete_if_answered();
-  }
-
-  void complete_if_answered() {
-    if (connections_.empty() && response_count_ == requests_.size()) {
-      timer_->arm_at(runtime_.now());
-    }
-  }
+  void on_message(Connection& connection, const Message& message) override;
+  void on_closed(Connection& connection, const std::string& reason) override;
+  void update_state();
+  void send_reports();
 
   Runtime& runtime_;
+  ControllerSession& controllers_;
+  const StreamGrant& grant_;
+  std::function<void()> on_done_;
   std::unique_ptr<Timer> timer_;
-  std::vector<std::unique_ptr<Connection>> connections_;
+  TimePoint start_time_;
+  std::vector<std::unique_ptr<Connection>> relay_connections_;
+  std::unique_ptr<Connection> primary_;
+  std::optional<SequenceNumber> unrecorded_end_;
   std::vector<std::unique_ptr<PlacementRequest>> requests_;
-  std::size_t response_count_ = 0;
+  std::set<std::size_t> answered_controllers_;
+  TimePoint next_report_time_;
 };
 
 }  // namespace privacy_relay

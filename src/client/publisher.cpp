@@ -8,6 +8,7 @@
 #include "client/relay_search.h"
 #include "client/resend_queue.h"
 #include "client/silence_detector.h"
+#include "protocol/codec.h"
 
 namespace privacy_relay {
 namespace {
@@ -114,6 +115,7 @@ class Publisher::Session : private ConnectionHandler {
     redirect_ = update.redirect();
     schedule_update();
     if (update.is_ended()) {
+      is_end_recorded_ = update.is_end_recorded();
       stop(std::nullopt);
     }
     if (!std::exchange(is_epoch_confirmed_, true)) {
@@ -252,14 +254,16 @@ class Publisher::Session : private ConnectionHandler {
   // is an ordinary move, in which the last frames are resent instead of becoming black.
   void stop(const std::optional<wire::Error>& error) {
     move_.reset();
-    connection_.reset();
     previous_connection_.reset();
     result_ = error;
-    end_notifier_ = std::make_unique<EndNotifier>(runtime_, [this] { report_result(); });
+    end_notifier_ =
+        std::make_unique<EndNotifier>(runtime_, controllers_, grant_, [this] { report_result(); });
     // After UNKNOWN_STREAM, the primary may have reported the end to the leader and then failed.
-    if (is_ending_ && (!error || error->code() == wire::UNKNOWN_STREAM)) {
+    if (is_ending_ &&
+        (!error || error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE)) {
       send_end_notices();
     }
+    connection_.reset();
     standby_.set_address({});
   }
 
@@ -270,9 +274,10 @@ class Publisher::Session : private ConnectionHandler {
     for (const wire::RelayEndpoint& relay : get_other_relays()) {
       end_notifier_->notify_relay(relay, standby_.take_connection(relay.address()), relay_notice);
     }
-    wire::ResumeRequest controller_notice = grant_.create_resume_request();
-    controller_notice.set_end_sequence(to_integer(frames_.get_next_sequence()));
-    end_notifier_->notify_controllers(controllers_, controller_notice);
+    if (!is_end_recorded_) {
+      end_notifier_->notify_controllers(frames_.get_next_sequence(),
+                                        result_ ? nullptr : std::move(connection_));
+    }
   }
 
   void report_result() {
@@ -303,6 +308,7 @@ class Publisher::Session : private ConnectionHandler {
   std::unique_ptr<RelaySearch> move_;
 
   bool is_ending_ = false;
+  bool is_end_recorded_ = false;
   std::unique_ptr<EndNotifier> end_notifier_;
   std::optional<wire::Error> result_;
   bool is_finished_ = false;

@@ -27,7 +27,9 @@ class Controller::Implementation {
                    .lease = config.registry.lease,
                    .face_key = options.face_key},
                   metrics),
-        placement_service_(runtime, leader_, registry_, authorizer, options.ticket_key, metrics),
+        stream_ends_(runtime, get_peer_addresses(config.get_controller_addresses(), options.index), metrics),
+        placement_service_(runtime, leader_, registry_, stream_ends_, authorizer, options.ticket_key,
+                           metrics),
         election_(runtime, store, options.index, create_election_callbacks()),
         context_{
             runtime,
@@ -111,6 +113,7 @@ class Controller::Implementation {
   std::uint64_t next_session_id_ = 0;
   Registry registry_;
   std::unique_ptr<Leader> leader_;
+  StreamEndLog stream_ends_;
   PlacementService placement_service_;
   Election election_;
   SessionContext context_;

@@ -64,9 +64,10 @@ void Session::on_message(Connection& connection, const Message& message) {
     return;
   }
   const Role role = connection.get_peer_role();
-  const bool is_valid = role == Role::kRelay    ? handle_relay_message(message)
-                        : role == Role::kWorker ? handle_worker_message(message)
-                                                : handle_client_message(message);
+  const bool is_valid = role == Role::kRelay        ? handle_relay_message(message)
+                        : role == Role::kWorker     ? handle_worker_message(message)
+                        : role == Role::kController ? handle_peer_message(message)
+                                                    : handle_client_message(message);
   if (!is_valid) {
     context_.rejected_message_counter.Increment();
     send_malformed_error(connection, message);
@@ -108,6 +109,7 @@ bool Session::handle_relay_message(const Message& message) {
         if (context_.leader) {
           context_.leader->handle_status(*relay_, status);
         }
+        confirm_end(status.assignment().placement());
       });
     default:
       return false;
@@ -123,6 +125,27 @@ bool Session::handle_worker_message(const Message& message) {
          handle_proto<wire::WorkerHeartbeat>(message, [this](const auto& heartbeat) {
            context_.health.handle_heartbeat(*worker_, heartbeat);
          });
+}
+
+bool Session::handle_peer_message(const Message& message) {
+  return message.type == MessageType::kStreamEnds &&
+         handle_proto<wire::StreamEnds>(message, [this](const auto& batch) {
+           for (const wire::StreamEnd& end : batch.ends()) {
+             context_.placement_service.record_end(end);
+           }
+         });
+}
+
+void Session::confirm_end(const wire::Placement& placement) {
+  if (!placement.has_end_sequence()) {
+    return;
+  }
+  wire::StreamEnd end;
+  end.set_stream_id(placement.stream_id());
+  end.set_creator_id(placement.creator_id());
+  end.set_end_sequence(placement.end_sequence());
+  context_.placement_service.record_end(end);
+  send_proto(MessageType::kStreamEnd, end);
 }
 
 bool Session::handle_client_message(const Message& message) {

@@ -42,11 +42,14 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   // Each returns false if the type is unexpected or the body is invalid.
   [[nodiscard]] bool handle_relay_message(const Message& message);
   [[nodiscard]] bool handle_worker_message(const Message& message);
+  [[nodiscard]] bool handle_peer_message(const Message& message);
   [[nodiscard]] bool handle_client_message(const Message& message);
   template <typename Request>
   [[nodiscard]] bool handle_placement_request(const Message& message);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
+  // Records and acknowledges the end in a relay's status, if it has one.
+  void confirm_end(const wire::Placement& placement);
   void unregister_node();
   // Closes the session of a record that a new connection replaces, and removes the record.
   static void evict_peer(Peer& peer);

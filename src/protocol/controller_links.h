@@ -10,6 +10,13 @@
 
 namespace privacy_relay {
 
+// Returns `addresses` without the one at `own_index`.
+[[nodiscard]] inline std::vector<std::string> get_peer_addresses(std::vector<std::string> addresses,
+                                                                 std::size_t own_index) {
+  addresses.erase(addresses.begin() + static_cast<std::ptrdiff_t>(own_index));
+  return addresses;
+}
+
 // Keeps one connection to each controller, and reconnects after a failure.
 class ControllerLinks {
  public:

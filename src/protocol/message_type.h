@@ -58,6 +58,8 @@ enum class MessageType : std::uint16_t {
   kReleaseStream = 0x0408,
   kStreamStatus = 0x0409,
   kRelayLoad = 0x040a,
+  kStreamEnd = 0x040b,
+  kStreamEnds = 0x040c,
 
   // Face registry and leases: registry.proto
   kLeaseRequest = 0x0501,

@@ -18,12 +18,6 @@ constexpr std::size_t kMaxRecordsPerRequest = 256;
 // Record responses are optional, so they are dropped for a controller that has stopped reading.
 constexpr std::size_t kMaxQueuedResponseBytes = std::size_t{4} << 20U;
 
-std::vector<std::string> get_peer_addresses(const RegistryOptions& options) {
-  std::vector<std::string> addresses = options.controller_addresses;
-  addresses.erase(addresses.begin() + static_cast<std::ptrdiff_t>(options.controller_index));
-  return addresses;
-}
-
 Message make_hello(std::size_t controller_index) {
   wire::RegistryHello hello;
   hello.set_controller_index(static_cast<std::uint32_t>(controller_index));
@@ -49,7 +43,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
         cache_(options.max_idle_cache_bytes,
                [this](const wire::FaceRecord& record) { leases_.publish_record(record); }),
         leases_(runtime, cache_, options.lease, metrics),
-        peers_(runtime, get_peer_addresses(options), make_hello(options.controller_index)),
+        peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
+               make_hello(options.controller_index)),
         log_(runtime, store, cache_, options.controller_index, options.face_key,
              {.on_progress = [this] { schedule_step(); },
               .on_gap = [this](std::uint64_t revision) { leases_.reload_faces(revision); },

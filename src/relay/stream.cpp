@@ -206,6 +206,13 @@ void Stream::complete_end() {
   set_state(wire::STREAM_ENDED);
 }
 
+void Stream::confirm_end_record(std::size_t controller_index, std::size_t majority_size) {
+  end_recorders_.insert(controller_index);
+  if (end_recorders_.size() >= majority_size && !std::exchange(is_end_recorded_, true)) {
+    update_publisher();
+  }
+}
+
 void Stream::detach_publisher(bool has_moved) {
   publisher_ = nullptr;
   if (has_moved && !end_sequence_) {
@@ -231,6 +238,7 @@ void Stream::update_publisher() {
       (is_released_ || is_handing_over_) && context_.redirect == wire::REDIRECT_NONE;
   update.set_redirect(is_moved_by_leader ? wire::REDIRECT_GRACEFUL : context_.redirect);
   update.set_is_ended(is_end_confirmed_);
+  update.set_is_end_recorded(is_end_recorded_);
   publisher_->send_publish_update(update);
 }
 

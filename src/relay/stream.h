@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "relay/fanout.h"
 #include "relay/frame_pipeline.h"
@@ -46,6 +47,8 @@ class Stream {
   void detach_publisher(bool has_moved);
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
   void update_publisher();
+  // The controller has recorded the end. The publisher is told when `majority_size` controllers have.
+  void confirm_end_record(std::size_t controller_index, std::size_t majority_size);
 
   void sweep(TimePoint now);
 
@@ -96,6 +99,8 @@ class Stream {
   std::uint64_t skipped_count_ = 0;
   std::optional<SequenceNumber> end_sequence_;
   bool is_end_confirmed_ = false;
+  std::set<std::size_t> end_recorders_;  // Controller indices.
+  bool is_end_recorded_ = false;
   bool is_replaced_ = false;
 };
 

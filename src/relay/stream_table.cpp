@@ -13,6 +13,10 @@ bool is_valid_rate(double rate) {
   return std::isfinite(rate) && rate > 0;
 }
 
+bool has_end_sequence(const wire::StreamStatus& status) {
+  return status.assignment().placement().has_end_sequence();
+}
+
 }  // namespace
 
 StreamTable::StreamTable(RelayContext& context, ControllerLinks& links) : context_(context), links_(links) {
@@ -52,6 +56,16 @@ bool StreamTable::is_drained() const {
                      [](const auto& entry) { return entry.second.is_drained(); });
 }
 
+void StreamTable::on_link_up(std::size_t controller_index) {
+  for (const auto& [id, stream] : streams_) {
+    if (stream.get_state() == wire::STREAM_ENDED) {
+      if (const wire::StreamStatus status = stream.get_status(); has_end_sequence(status)) {
+        links_.send(controller_index, MessageType::kStreamStatus, status);
+      }
+    }
+  }
+}
+
 void StreamTable::on_link_down(std::size_t controller_index) {
   if (leader_index_ == controller_index) {
     leader_index_.reset();
@@ -74,6 +88,11 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
     const auto release = accept_leader_message<wire::ReleaseStream>(controller_index, message);
     if (Stream* stream = release ? find_stream(StreamId{release->stream_id()}) : nullptr) {
       stream->release(*release);
+    }
+  } else if (message.type == MessageType::kStreamEnd) {
+    const auto end = parse_proto<wire::StreamEnd>(message);
+    if (Stream* stream = end ? find_stream(StreamId{end->stream_id()}) : nullptr) {
+      stream->confirm_end_record(controller_index, links_.get_majority_size());
     }
   }
 }
@@ -125,7 +144,7 @@ void StreamTable::send_inventory(std::size_t controller_index) {
   for (const auto& [id, stream] : streams_) {
     // A new leader needs the end of a released stream for subscribers that still look for it.
     wire::StreamStatus status = stream.get_status();
-    if (!stream.is_released() || status.assignment().placement().has_end_sequence()) {
+    if (!stream.is_released() || has_end_sequence(status)) {
       *inventory.add_streams() = std::move(status);
     }
   }
@@ -134,8 +153,11 @@ void StreamTable::send_inventory(std::size_t controller_index) {
 
 // Without a leader the change is not lost: the next inventory contains it.
 void StreamTable::send_status(const Stream& stream) {
-  if (leader_index_) {
-    links_.send(*leader_index_, MessageType::kStreamStatus, stream.get_status());
+  const wire::StreamStatus status = stream.get_status();
+  if (has_end_sequence(status)) {
+    links_.broadcast(MessageType::kStreamStatus, status);
+  } else if (leader_index_) {
+    links_.send(*leader_index_, MessageType::kStreamStatus, status);
   }
 }
 

@@ -19,6 +19,7 @@ class StreamTable : private ControllerLinks::Observer {
   [[nodiscard]] bool is_drained() const;
 
  private:
+  void on_link_up(std::size_t controller_index) override;
   void on_link_down(std::size_t controller_index) override;
   void on_link_message(std::size_t controller_index, const Message& message) override;
 

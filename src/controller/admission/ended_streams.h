@@ -9,7 +9,7 @@
 
 namespace privacy_relay {
 
-// What a controller remembers of streams that have recently ended.
+// What the leader remembers of streams that have recently ended.
 class EndedStreams {
  public:
   // `is_resumable` means that a timeout ended the stream while its publisher may have been on another relay.
@@ -71,10 +71,10 @@ class EndedStreams {
   }
 
   static constexpr Duration kResumeDuration = 30s;
-
- private:
   // As long as a relay keeps an ended stream.
   static constexpr Duration kLocateDuration = 5s;
+
+ private:
   static constexpr std::size_t kMaxStreamCount = 50'000;
 
   struct Record {

@@ -52,14 +52,24 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
   return content;
 }
 
+wire::Placement create_ended_placement(std::uint64_t stream_id, std::uint64_t creator_id,
+                                       std::uint64_t end_sequence) {
+  wire::Placement placement;
+  placement.set_stream_id(stream_id);
+  placement.set_creator_id(creator_id);
+  placement.set_end_sequence(end_sequence);
+  return placement;
+}
+
 }  // namespace
 
 PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
-                                   Registry& registry, const Authorizer& authorizer, std::string ticket_key,
-                                   Metrics metrics)
+                                   Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
+                                   std::string ticket_key, Metrics metrics)
     : runtime_(runtime),
       leader_(leader),
       registry_(registry),
+      ends_(ends),
       authorizer_(authorizer),
       ticket_key_(std::move(ticket_key)),
       metrics_(std::move(metrics)) {}
@@ -104,13 +114,14 @@ void PlacementService::handle_request(const wire::ResumeRequest& request, Respon
       ticket ? find_access_error(request.token(), Action::kPublish, ticket->creator_id())
              : make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid");
   if (ticket && request.has_end_sequence() && (!error || error->code() == wire::NOT_LEADER)) {
-    wire::Placement ended;
-    ended.set_stream_id(ticket->stream_id());
-    ended.set_creator_id(ticket->creator_id());
-    ended.set_end_sequence(request.end_sequence());
-    reported_ends_.add_stream(runtime_.now(), ended, false);
+    wire::StreamEnd end;
+    end.set_stream_id(ticket->stream_id());
+    end.set_creator_id(ticket->creator_id());
+    end.set_end_sequence(request.end_sequence());
+    ends_.add_end(end);
     if (leader_) {
-      const wire::Assignment assignment = leader_->end_stream(ended);
+      const wire::Assignment assignment =
+          leader_->end_stream(create_ended_placement(end.stream_id(), end.creator_id(), end.end_sequence()));
       reply(&assignment, nullptr);
       return;
     }
@@ -124,14 +135,29 @@ void PlacementService::handle_request(const wire::ResumeRequest& request, Respon
 
 void PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
-  if (const auto error = find_access_error(request.token(), Action::kSubscribe, request.creator_id())) {
+  const CreatorId creator{request.creator_id()};
+  const StreamId stream{request.stream_id()};
+  const StreamEndLog::Entry* end = ends_.find_end(stream, creator);
+  wire::Assignment ended;
+  if (end != nullptr) {
+    *ended.mutable_placement() =
+        create_ended_placement(request.stream_id(), request.creator_id(), to_integer(end->end_sequence));
+  }
+  const auto error = find_access_error(request.token(), Action::kSubscribe, request.creator_id());
+  // For a recent end, only the leader knows which relays may still have the last frames.
+  if ((!error || error->code() == wire::NOT_LEADER) && end != nullptr &&
+      runtime_.now() - end->record_time > EndedStreams::kLocateDuration) {
+    reply(&ended, nullptr);
+  } else if (error) {
     reply(nullptr, &*error);
   } else {
-    const CreatorId creator{request.creator_id()};
-    const StreamId stream{request.stream_id()};
-    reported_ends_.expire_streams(runtime_.now());
-    leader_->locate_stream(creator, stream, reported_ends_.find_placement(runtime_.now(), stream, creator),
-                           reply);
+    leader_->locate_stream(creator, stream, end != nullptr ? &ended.placement() : nullptr, reply);
+  }
+}
+
+void PlacementService::record_end(const wire::StreamEnd& end) {
+  if (ends_.add_end(end) && leader_ && leader_->has_stream(StreamId{end.stream_id()})) {
+    leader_->end_stream(create_ended_placement(end.stream_id(), end.creator_id(), end.end_sequence()));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/admission/leader.h"
+#include "controller/admission/stream_end_log.h"
 #include "protocol/authorizer.h"
 #include "registry/registry.h"
 
@@ -18,11 +19,13 @@ class PlacementService {
 
   // `leader` is null while this controller does not lead.
   PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader, Registry& registry,
-                   const Authorizer& authorizer, std::string ticket_key, Metrics metrics);
+                   StreamEndLog& ends, const Authorizer& authorizer, std::string ticket_key, Metrics metrics);
 
   void handle_request(const wire::AdmitRequest& request, Respond respond);
   void handle_request(const wire::ResumeRequest& request, Respond respond);
   void handle_request(const wire::LocateRequest& request, Respond respond);
+  // Takes an end from a publisher, a relay or another controller.
+  void record_end(const wire::StreamEnd& end);
 
  private:
   [[nodiscard]] Leader::Reply create_reply(const char* request_name, std::uint64_t request_id,
@@ -33,12 +36,11 @@ class PlacementService {
   const Runtime& runtime_;
   const std::unique_ptr<Leader>& leader_;
   Registry& registry_;
+  StreamEndLog& ends_;
   const Authorizer& authorizer_;
   std::string ticket_key_;
   Metrics metrics_;
   std::size_t pending_face_count_ = 0;
-  // Every controller records the ends that publishers report, because it may be the next leader.
-  EndedStreams reported_ends_;
 };
 
 }  // namespace privacy_relay

@@ -12,6 +12,9 @@ constexpr std::size_t kProberCount = 3;
 constexpr Duration kMinFlushInterval = 10ms;
 // A batch is one message to every relay, so this bounds the message rate while many verdicts change.
 constexpr Duration kFlushIntervalPerRelay = 250us;
+// Reports are acknowledged meanwhile, so this adds to the 1.75 s for which a relay's frames can outlast a
+// quarantine that it has not heard of (P3).
+constexpr Duration kMaxFlushInterval = 150ms;
 constexpr Duration kMinProbeRequestInterval = 50ms;
 
 std::uint64_t compute_rendezvous_score(const WorkerMember& worker, const RelayMember& relay) {
@@ -182,8 +185,8 @@ void HealthBroadcaster::flush() {
   encoded_removals_.clear();
   flush_timer_->cancel();
   is_flush_scheduled_ = false;
-  earliest_flush_ =
-      runtime_.now() + std::max(kMinFlushInterval, kFlushIntervalPerRelay * std::ssize(membership_.relays));
+  earliest_flush_ = runtime_.now() + std::clamp(kFlushIntervalPerRelay * std::ssize(membership_.relays),
+                                                kMinFlushInterval, kMaxFlushInterval);
 }
 
 void HealthBroadcaster::assign_probers(WorkerMember& worker) {

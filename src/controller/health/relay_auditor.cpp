@@ -29,7 +29,9 @@ bool RelayAuditor::record_wrong_canary(TimePoint now, RelayMember& relay, Worker
     return true;
   }
   if (relay.is_outlier) {
-    return false;
+    // Its last pass shows that it can verify. Nothing is deferred, because the next pass would apply it all.
+    relay.accused_workers.insert(incarnation);
+    return !accuses_many_workers(relay);
   }
   worker.last_accuser_address = relay.get_address();
   worker.last_accused_at = now;
@@ -79,7 +81,9 @@ void RelayAuditor::evaluate_relays(TimePoint now) {
     if (now - since >= (disagrees ? kOutlierDelay : kRecoveryDelay)) {
       relay.is_outlier = disagrees;
       relay.outlier_change_since.reset();
-      relay.accused_workers.clear();
+      if (!disagrees) {
+        relay.accused_workers.clear();
+      }
       relay.deferred_workers.clear();
       relay.has_failed_healthy_worker = disagrees;
       callbacks_.on_outlier_changed(relay);

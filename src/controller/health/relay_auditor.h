@@ -7,8 +7,8 @@
 namespace privacy_relay {
 
 // Keeps one faulty relay from emptying the worker pool. A relay that sees workers fail which other relays
-// see working becomes an outlier: it is drained and its evidence only triggers canaries from the others,
-// until it agrees with them again.
+// see working becomes an outlier: it is drained until it agrees with them again. Of its evidence, only the
+// first wrong canaries after a passed one count; the later ones trigger canaries from the others.
 class RelayAuditor {
  public:
   struct Callbacks {

@@ -39,8 +39,10 @@ void WorkerJudge::apply_evidence(TimePoint now, RelayMember& relay, const wire::
     quarantine(now, *worker, Cause::kWrongCanary);
   }
   if (relay.is_outlier) {
-    // Its evidence quarantines no worker, but may be true, so the other probers repeat the canary.
-    if (kind == wire::CANARY_WRONG && is_healthy) {
+    if (kind == wire::CANARY_PASSED) {
+      auditor_.record_pass(relay);
+    } else if (kind == wire::CANARY_WRONG && is_healthy) {
+      // It may be true even if it quarantined no worker, so the other probers repeat the canary.
       broadcaster_.request_probes(*worker);
     }
     return;

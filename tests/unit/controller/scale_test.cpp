@@ -72,6 +72,15 @@ TEST(DISABLED_Scale, EveningPeak) {
   plane.controllers[leader]->resign_leadership([] {});
   measure_phase(plane, *plane.controller_hosts[next_leader], "a new leader rebuilds", 1s);
   EXPECT_EQ(plane.get_leader_status().stream_count, kStreamCount);
+
+  for (const auto& relay : plane.relays) {
+    for (auto& [stream_id, status] : relay->streams) {
+      status.mutable_assignment()->mutable_placement()->set_end_sequence(1);
+      relay->set_stream_state(stream_id, wire::STREAM_ENDED, status.epoch());
+    }
+  }
+  measure_phase(plane, *plane.controller_hosts[next_leader], "every stream ends", 1s);
+  EXPECT_LT(plane.get_leader_status().stream_count, kStreamCount / 100);
 }
 
 }  // namespace

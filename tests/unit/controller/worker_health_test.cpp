@@ -199,6 +199,19 @@ TEST(WorkerHealth, WrongCanaryOfADrainedRelayTriggersCanariesFromTheOthers) {
   EXPECT_EQ(plane.get_leader_status().healthy_worker_count, 32);
 }
 
+TEST(WorkerHealth, WorkerThatFailsOnlyOnADrainedRelayIsQuarantined) {
+  ControlPlane plane;
+  plane.relays[0]->reachable_worker_count = 2;
+  plane.relays[0]->suspect_worker_count = 8;
+  ASSERT_TRUE(plane.wait_until([&] { return plane.relays[0]->is_draining; }, 2s));
+  for (std::size_t index = 0; index < 6; ++index) {
+    plane.relays[0]->report_evidence(*plane.workers[index], wire::CANARY_WRONG);
+    EXPECT_TRUE(wait_for_quarantine(plane, index, 120ms)) << "worker " << index;
+    plane.network.run_for(1s);
+  }
+  EXPECT_TRUE(plane.relays[0]->is_draining);
+}
+
 TEST(WorkerHealth, RelayThatBlocksMostWorkersIsDrainedUnlessAllDo) {
   ControlPlane plane;
   for (const auto& relay : plane.relays) {
