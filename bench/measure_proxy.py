@@ -14,6 +14,8 @@ from processes import read_cpu_seconds, read_tls_libraries, run_on_cores, split_
 TEMPLATE_DIRECTORY = Path(__file__).resolve().parent / "peers"
 PROXY_COMMANDS = {"haproxy": ["haproxy", "-db", "-f", "haproxy.cfg"],
                   "nginx": ["nginx", "-e", "stderr", "-p", ".", "-c", "nginx.conf"]}
+# Puts the heap on huge pages, which saves a proxy about 6%.
+PROXY_ENVIRONMENT = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=8388608"]
 BACKEND_COMMAND = ["haproxy", "-db", "-f", "backend.cfg"]
 # A TLS handshake costs as much as about ten frames, so this keeps handshakes under 1% of the result.
 MAX_HANDSHAKES_PER_FRAME = 0.001
@@ -92,7 +94,8 @@ def measure_proxy(name: str, connection_count: int, frame_bytes: int, seconds: i
         write_files(directory,
                     {"PROXY_PORT": proxy_port, "BACKEND_PORT": backend_port, "FRAME_BYTES": frame_bytes})
         stack.enter_context(run_on_cores(load_cores[:1], BACKEND_COMMAND, cwd=directory))
-        proxy = stack.enter_context(run_on_cores(proxy_cores, PROXY_COMMANDS[name], cwd=directory))
+        proxy = stack.enter_context(
+            run_on_cores(proxy_cores, PROXY_ENVIRONMENT + PROXY_COMMANDS[name], cwd=directory))
         wait_for_port(backend_port)
         wait_for_port(proxy_port)
         arguments = ["wrk", "--threads", 1, "--connections", connection_count, "--timeout", "20s",

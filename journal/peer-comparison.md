@@ -1,0 +1,52 @@
+# A sound comparison with HAProxy and nginx
+
+## Problem
+
+The first comparison gave a ratio of 2.04 that I could not defend. The relay encrypted with libIPSec_MB and the proxies
+with OpenSSL 3.0, and identical proxy runs cost between 63 and 135 µs per frame.
+
+## Why the proxies varied
+
+I sampled each proxy's CPU time and the inter-processor interrupts (IPIs) of the load cores every 0.5 s. There were three
+causes, and two of them were faults of the harness that made the proxies look worse.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| On loopback a sender pays for waking the receiver, about 17 µs per IPI in this virtual machine. The backend had 4 threads and `wrk` 2, so they slept often. | HAProxy: 0.4 to 0.5 IPIs per frame and 92 to 109 µs. With one thread each: 0.1 IPIs and 77 to 82 µs. | One thread each |
+| The warm-up was a fixed time, and TLS handshakes could outlast it. HAProxy also closes idle backend connections once a quarter of its descriptors are in use. | HAProxy at 1,000 connections: 388 to 591 µs after 4.5 s. With both fixes: 69 and 91 µs. | Wait until the backend sees under 1 handshake per 1,000 frames, and fail if the measured time has more; raise the pool ratios |
+| The host moves virtual CPUs between its core complexes, and other guests share its caches. | A cache line's round trip between two fixed virtual CPUs is either about 115 or about 450 ns, and changes within a second. One nginx process cost 58 to 108 µs within 4 s. | None from inside the guest: longer runs, alternation and medians |
+
+I tried to prove the third cause by measuring that round trip after each 200 ms slice of a proxy, and found no
+correlation in 80 slices. The probe may itself move the CPUs. So the third row is the remaining explanation, not a proven one.
+
+## Tuning the proxies
+
+Whole runs cannot resolve 10%. So all variants ran at once, each with its own backend and `wrk`, and `SIGSTOP` and `SIGCONT`
+gave them the core in turns of 200 ms. OpenSSL 3.6.5, 200 connections, a busy machine, 12 turns each:
+
+| Variant | HAProxy, median µs (quartiles) | nginx | Kept |
+| --- | --- | --- | --- |
+| Backend with 4 threads, `wrk` with 2 | 101 (87 to 113) | 92 (85 to 100) | |
+| One thread each | 88 (82 to 102) | 79 (73 to 90) | Yes |
+| Edge-triggered polling | 87 (80 to 104) | Its default | No difference |
+| HTTP/2 to the backend, so that frames share writes | 102 (95 to 116) | Not supported | No |
+| The same with 64 KiB buffers and edge triggering | 98 (80 to 104) | | No |
+| 32 (HAProxy) or 16 (nginx) events per poll | 102 (87 to 108) | 84 (79 to 93) | No |
+| `proxy_buffering on` | | 86 (79 to 89) | No |
+| `proxy_request_buffering off` | | 83 (81 to 87) | No |
+| A header buffer of 1 KiB | | 81 (74 to 87) | No |
+| Heap on huge pages (a second series, 25 turns) | 94 against 100 | 88 against 94 | Yes |
+| 32 connections | 67 (51 to 72) | 59 (52 to 70) | No, see below |
+
+Fewer connections suit a proxy's caches, but 32 connections are not this job: 32 streams would use 6% of the core. The script
+measures each proxy with as many connections as the relay has streams, and also with 200, and takes whichever is cheaper.
+
+## The same library
+
+`relay.use_openssl_cipher` makes the relay use OpenSSL for records too. `LD_LIBRARY_PATH` selects the version for all
+three programs, and the script compares the `libssl` and `libcrypto` in each one's `/proc/PID/maps`. It measures the system's
+OpenSSL 3.0 and then conda-forge's 3.5 or later. The relay still frames its own records while the proxies call `SSL_read` and
+`SSL_write`; that is a difference in design, and the cipher code is the same.
+
+The search for the stream count and the measurement are now one loop. A relay run that misses the delay or blank limit
+discards all rounds at that count, so a ratio never includes a load that the relay failed. A wrong frame ends the script.
