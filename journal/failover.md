@@ -111,5 +111,4 @@ found each of these.
    controller, and a new leader uses the report when a subscriber asks. A follower does not answer by itself: it lacks
    the placement, so the subscriber would get black for frames that a relay still has.
 
-The end is not written to the store, which would cost a write per stream and fail during a store outage.
-docs/guarantees.md lists the cases in which a subscription still ends with an error instead of black frames.
+That still lost the end after a restart of the next leader; [stream-ends.md](stream-ends.md) has the present design.

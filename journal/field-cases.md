@@ -13,7 +13,9 @@ connection loses.
 | Put the highest epoch in the assignment, and evict at once | Not built: after a graceful move the assignment can overtake the old connection's last frames, which would become black. |
 | The same, after 2 s | Chosen. The test fails without it and passes with it; simulation seeds 1 to 100 pass. |
 
-Without a leader the old relay still hears nothing, and subscribers follow the higher epoch as before.
+Without a leader the old relay hears nothing, and closes the silent connection after 10 s. No output depends on it:
+subscribers watch the standby and follow its higher epoch, which `test_failover.py` checks with a primary that is never
+told. A message between relays would only free one socket earlier, so there is none.
 
 ## Controllers grew with every stream
 

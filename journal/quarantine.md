@@ -65,8 +65,12 @@ workers before it is drained. When all workers are really faulty, the relays con
 A deferred wrong canary always made the other probers repeat it, but one from a relay that was already drained was
 dropped, which left the worker to the periodic canaries. Now both request canaries, and the unit test sees each
 quarantine within 220 ms. The drained relay gets no request itself, because its next wrong answer would trigger
-another. Probation instead of a repeat would let that relay empty the pool. The residual: a worker that fails only on
-the drained relay is not quarantined. That case is indistinguishable from the relay's own fault.
+another. Probation instead of a repeat would let that relay empty the pool.
+
+I first called a worker that fails only on the drained relay indistinguishable from the relay's own fault. That holds
+only while the relay passes no canary. One that was drained for timeouts, or has recovered, shows with each pass that it
+can verify, so its next three accusations now apply like any other relay's. A relay that is always wrong gains nothing:
+its count of accusations survives the drain. `WorkerThatFailsOnlyOnADrainedRelayIsQuarantined` is the test.
 
 ## A stalled controller
 

@@ -87,3 +87,10 @@ lost, and the store recovered by itself after every round.
 
 SIGKILL loses etcd's buffers but not the page cache, so these runs do not prove recovery from power loss. That needs
 separate machines.
+
+## Should controllers persist their revision?
+
+A rollback goes unnoticed if every controller and relay that remembers the lost revision has restarted. A file on each
+controller would catch that. It was not built. The rollback needs two old disks or three empty ones, since the
+supervisor excludes it for one. The file would have to be synced before each acknowledgment to be complete, it would make
+controllers stateful, and whatever restores two store disks from a snapshot is likely to restore it too.

@@ -131,3 +131,21 @@ def test_crash_after_the_confirmed_end_completes_a_lagging_subscription(cluster,
     assert subscriber.returncode == 0, error_output
     assert b"not_retained" in error_output, "the relay had written every frame when it was killed"
     assert 0 < count_verified_frames(inputs, split_frames(output)) < len(inputs)
+
+
+def test_end_survives_the_loss_of_every_relay_and_a_restart_of_every_controller(cluster, tmp_path):
+    inputs = [create_frame(index, 64, 64) for index in range(14)]
+    (tmp_path / "input").write_bytes(b"".join(inputs))
+    subscriber = start_subscriber(cluster, 1)
+    # Nothing reads the subscriber's pipe, so the last frames and the end are still queued at the relay.
+    cluster.run_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
+    subscriber.send_signal(signal.SIGSTOP)
+    kill_together(cluster.relays)
+    for controller in cluster.controllers:
+        controller.kill()
+        controller.start()
+        wait_until(lambda: controller.get_metric("recorded_stream_ends") == 1)
+    subscriber.send_signal(signal.SIGCONT)
+    output, error_output = subscriber.communicate(timeout=40)
+    assert subscriber.returncode == 0, error_output
+    assert 0 < count_verified_frames(inputs, split_frames(output)) < len(inputs)

@@ -1,4 +1,5 @@
 """Canaries alone quarantine an idle faulty worker on every relay within 2 s (P3)."""
+import signal
 import time
 
 import pytest
@@ -66,3 +67,22 @@ def test_every_worker_can_be_quarantined(idle_cluster):
     wait_until(lambda: idle_cluster.find_leader().get_json("/v1/status")["is_admitting"])
     start_admitted_publisher(idle_cluster, 1)
     wait_for_output(idle_cluster, 1, None)
+
+
+@pytest.mark.parametrize("partitioned_role", ["relay", "worker"])
+def test_frames_that_a_partition_holds_are_never_delivered(start_cluster, partitioned_role):
+    cluster = start_cluster(relays=1, workers=1, failure_domains=1)
+    [worker] = cluster.workers
+    node = cluster.get_node(f"{partitioned_role}-0")
+    publisher = start_admitted_publisher(cluster, 1)
+    wait_for_output(cluster, 1, None)
+    node.set_partitioned(True)
+    time.sleep(QUARANTINE_LIMIT_SECONDS)
+    publisher.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    frame_count = worker.get_json("/debug/stats")["real_frame_count"]
+    node.set_partitioned(False)
+    wait_until(lambda: cluster.find_leader().get_json("/v1/status")["is_admitting"])
+    wait_until(lambda: count_healthy_workers(cluster) == {1})
+    time.sleep(1)
+    assert worker.get_json("/debug/stats")["real_frame_count"] == frame_count

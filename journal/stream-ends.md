@@ -1,0 +1,40 @@
+# Keeping the end of a stream
+
+## Problem
+
+A subscriber that loses every relay before a stream's last frames can complete its output with black only if
+something still knows the number of frames. That number reached the controllers in one way: the publisher sent it
+to each of them once, waited at most 1 s, and each kept it for 30 s. The subscription ended with an error, and P2
+lost frames, if the next leader had missed the report, had restarted or was asked later.
+
+Reading the code showed a fourth hole. The primary's `StreamStatus` already carried the number, but the leader
+recorded its own copy of the placement, which does not. So the publisher's report was the only source even when
+nothing failed.
+
+That report also cost the most at scale. A phone has no open connection to a controller when its stream ends, so
+each end was three TLS handshakes, three token checks and three ticket checks on the controllers' single threads.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Write each end to the store | Not built: a write for each stream, and no end during a store outage, which running streams must survive. |
+| The subscriber asks every controller | Not built: it does not survive a rolling restart, and each client library would need it. |
+| The publisher retries until a majority answers | Kept as the fallback. Alone, it keeps the handshakes and depends on the client library. |
+| The relay reports to every controller, and controllers exchange their records | Chosen. It uses connections that exist, and serves clients of the first release unchanged. |
+
+- **The relay confirms the end first, and the record in a second update.** Holding back the confirmation would be
+  simpler. But a relay that dies between reporting the end and confirming it leaves its publisher with
+  `UNKNOWN_STREAM`, and that interval would grow by a round trip.
+- **Records expire by count, not by age.** An age would have to travel with each record, or an exchange would renew
+  it. 200,000 records are about 10 MB.
+- **Any controller answers for an end that is 5 s old.** Before that a relay may still have the frames, and only the
+  leader knows which. My first version let only followers do so. `IsKnownToALeaderThatMissedIt` failed, because a
+  leader without any relay never finishes its rebuild and answers `UNAVAILABLE`.
+- **The publisher gives up after 8 s.** I first chose 15 s, about the time after which subscribers give up. But the
+  application waits that long whenever no majority is reachable, and `CrashBlanksNothingAndNeedsNoController`
+  requires a stream to finish within 10 s without controllers.
+
+## Evidence
+
+CONTROL
