@@ -41,6 +41,6 @@ and TCP's backoff would make the time of their recovery depend on the length of 
 | --- | --- | --- |
 | Real cluster, relay partitioned for 2.5 s: frames delivered afterwards | 3 | 0 |
 | The same, worker partitioned | 3 | 0 |
-SIMROW
+| Simulator with P3 checked at delivery, seeds 1 to 400: failures | 2 (5.1 and 7.1 s) | 0 |
 
 A paused worker still reads, when it resumes, what its host acknowledged during the pause. No sender can withdraw that.

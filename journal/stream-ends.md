@@ -37,4 +37,6 @@ each end was three TLS handshakes, three token checks and three ticket checks on
 
 ## Evidence
 
-CONTROL
+`tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in six
+situations. All six fail on the first release and pass now. `test_failover.py` repeats the rolling restart on a real
+cluster.
