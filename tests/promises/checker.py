@@ -2,36 +2,35 @@
 import argparse
 import base64
 import bisect
+import itertools
 import json
 import math
 import sys
 from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 
-from history import History
-from record_format import (BLACK_FRAME, DECLARED_FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
+import audit_checks
+import failure_checks
+import override_checks
+import shared_registry_checks
+from history import BLACK_HASHES, History, exclude_intervals, has_overlap
+from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            WORKER_SLOT_COUNT, create_identity, create_input_frame, create_reference_face,
-                           get_service_ms, hash_frame, read_events, stand_in)
+                           get_service_ms, get_written_identity, hash_frame, read_events, stand_in)
 
-BLACK_HASH = hash_frame(BLACK_FRAME)
 MAX_P99_DELAY_SECONDS = 0.15
 MAX_QUARANTINE_SECONDS = 2
 ADMISSION_UTILIZATION = 0.78
 # The documents say "unaffected" and "no effect". This allows for scheduling delays of a shared host.
 MAX_UNAFFECTED_BLACK_RATIO = 0.001
-# The longest quarantine is 16 s, and readmission takes 2 s of passed canaries.
-READMISSION_SECONDS = 18
-
-Frame = namedtuple("Frame", "time delay is_black stream")
+# The shortest quarantine is 1 s, and worker statistics are sampled about every 0.15 s.
+MIN_QUARANTINE_GAP_SECONDS = 0.7
 
 
-def exclude_intervals(frames, intervals):
-    """`frames` is sorted by time."""
-    is_included = bytearray([1]) * len(frames)
-    for interval in intervals:
-        first, last = (bisect.bisect(frames, time, key=lambda frame: frame.time) for time in interval)
-        is_included[first:last] = bytes(last - first)
-    return [frame for frame, flag in zip(frames, is_included) if flag]
+class Frame(namedtuple("Frame", "time delay is_black stream sequence")):
+    @property
+    def audit_records(self):
+        return self.stream.audit_records.get(self.sequence, ())
 
 
 def get_p99_delay(frames):
@@ -46,31 +45,44 @@ class Checker:
         self.violations = defaultdict(list)
         self.counts = Counter()
         # Frame 0 is written before admission, so its delay is not the relay's.
-        self.frames = sorted((Frame(time, output[0] - time, output[1] == BLACK_HASH, stream)
+        self.frames = sorted((Frame(time, output[0] - time, output[1] in BLACK_HASHES, stream, sequence)
                               for stream in history.admitted_streams
-                              for time, output in zip(stream.input_times[1:], stream.outputs[1:])),
+                              for sequence, (time, output) in
+                              enumerate(zip(stream.input_times[1:], stream.outputs[1:]), 1)),
                              key=lambda frame: frame.time)
+        self.unforced_frames = override_checks.exclude_forced_frames(history, self.frames)
+        self.acknowledgments = shared_registry_checks.Acknowledgments(history)
         for stream in history.admitted_streams:
             self.check_outputs(stream)
             self.check_frame_count(stream)
         self.check_delay()
         self.check_quarantine()
+        self.check_intermittent_quarantine()
         self.check_registry()
         self.check_admitted_load()
         self.check_unaffected_frames()
         self.check_liveness()
+        for module in (audit_checks, failure_checks, override_checks, shared_registry_checks):
+            module.run_checks(self)
 
     def report_violation(self, check, time, message):
         self.violations[check].append(f"at {self.history.format_time(time)}: {message}")
 
     def list_permitted_identities(self, creator, input_time, output_time):
         """Those of the last write acknowledged before the input, and of writes started before the output."""
+        if creator in self.history.shared_writes:
+            return self.acknowledgments.list_shared_identities(creator, input_time, output_time)
         writes = self.history.writes[creator]
         acknowledged_count = bisect.bisect(writes, input_time, key=lambda write: write["end_time"])
         started_count = bisect.bisect(writes, output_time, key=lambda write: write["time"])
-        return [None if write["is_deletion"] else create_identity(creator, write["index"] % IDENTITY_COUNT)
-                for write in writes[max(acknowledged_count - 1, 0):started_count]
+        return [get_written_identity(write) for write in writes[max(acknowledged_count - 1, 0):started_count]
                 ] + [None] * (acknowledged_count == 0)
+
+    def is_documented_leak(self, input_time, output_time):
+        """docs/verifiers.md: `witness` can accept a face that workers in two failure domains both skip."""
+        return self.history.verifier == "witness" and has_overlap(
+            [(fault["time"], fault["end_time"]) for fault in self.history.faults["worker"]
+             if fault["fault"] == "skip_face" and fault["failure_domain_count"] > 1], input_time, output_time)
 
     def check_outputs(self, stream):
         """Inputs are unique, so a reordered or repeated output also differs from the expected one."""
@@ -80,21 +92,27 @@ class Checker:
             name = f"frame {sequence} of stream {stream.index} (creator {stream.creator})"
             if output_time < input_time:
                 self.report_violation("P2 order", output_time, f"{name} was received before it was sent")
-            if output_hash == BLACK_HASH:
+            if output_hash in BLACK_HASHES:
                 self.counts["black frames"] += 1
                 continue
             self.counts["processed frames"] += 1
             identity = visible[0].encode("latin-1") if visible else None
-            input_frame = create_input_frame(stream.creator, stream.index, sequence)
+            input_frame = create_input_frame(stream.creator, stream.index, sequence, self.history.is_extended)
             reference_face = identity if identity in identities else None
             permitted = self.list_permitted_identities(stream.creator, input_time, output_time)
             if output_hash != hash_frame(stand_in.transform_frame(input_frame, reference_face)):
+                if len(visible) in (1, 2) and self.is_documented_leak(input_time, output_time):
+                    self.counts["P1 documented leaks of witness"] += 1
+                    continue
                 self.report_violation("P1", output_time, f"{name} is not its processed input: {visible=}")
             elif identity not in permitted:
                 self.report_violation("P4 frames", input_time, f"{name} shows {identity}, {permitted=}")
 
     def check_frame_count(self, stream):
         self.counts["admitted streams"] += 1
+        self.counts["inputs that the recorder sent over 40 ms late"] += sum(
+            later - earlier > 1 / FRAME_RATE + 0.04
+            for earlier, later in itertools.pairwise(stream.input_times[1:]))
         for client, event in stream.exits.items():
             if event["code"] != 0:
                 self.report_violation("P2 order", event["time"], f"{client} of stream {stream.index} exited "
@@ -131,6 +149,27 @@ class Checker:
                     self.report_violation("P3", canary_time, f"{node} with fault {fault['fault']} received a "
                                           f"frame {duration:.3f} s after a failed canary")
 
+    def check_intermittent_quarantine(self):
+        """Such a worker can pass later canaries, so it must be without frames for one quarantine."""
+        history = self.history
+        relay_intervals = history.list_fault_intervals("relay", 1, 0, 0.5)
+        for fault in history.faults["worker"]:
+            # Relays count wrong canaries of all workers, and a paused relay counts earlier ones late.
+            if (fault["probability"] == 1 or len(fault["nodes"]) > 1 or
+                    has_overlap(relay_intervals, fault["time"], fault["time"])):
+                continue
+            samples = fault["samples"].get(fault["nodes"][0], ())
+            canary_time = next((event["time"] for event in history.events["wrong_canary"]
+                                if event["time"] > fault["time"]), math.inf)
+            deadline = canary_time + MAX_QUARANTINE_SECONDS
+            gaps = [sample["time"] - sample["last_real_frame_ns"] / 1e9 for sample in samples
+                    if sample["time"] > canary_time and sample["last_real_frame_ns"] / 1e9 < deadline]
+            if samples and samples[-1]["time"] > deadline + MIN_QUARANTINE_GAP_SECONDS:
+                self.counts["P3 intermittent faults"] += 1
+                if max(gaps, default=0) < MIN_QUARANTINE_GAP_SECONDS:
+                    self.report_violation("P3 intermittent", canary_time, f"{fault['nodes'][0]} with fault "
+                                          f"{fault['fault']} kept receiving frames after a wrong canary")
+
     def check_registry(self):
         """A creator has one writer, so no write conflicts and every read returns the preceding write."""
         for creator, writes in self.history.writes.items():
@@ -159,16 +198,17 @@ class Checker:
         """Capacity is from the workers' settings and the fault log, not from the controllers."""
         history = self.history
         creators = {stream.creator for stream in history.streams.values() if not stream.is_surge}
-        worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}))
+        worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
         self.counts["P5 refusals for capacity"] = sum(
             "NO_CAPACITY" in stream.admission["log"]
             for stream in history.streams.values() if stream.admission)
+        capacity_losses = override_checks.list_capacity_losses(history)
         for stream in history.admitted_streams:
             time = stream.admission["time"]
             # A fault has 1 s to meet a canary, and then the time that P3 allows.
-            faulty_count = sum(len(fault["nodes"]) for fault in history.faults["worker"]
-                               if fault["probability"] == 1 and time < fault["end_time"] and
-                               fault["time"] + 1 + MAX_QUARANTINE_SECONDS < stream.request_time)
+            faulty_count = sum(node_count for start_time, end_time, node_count in capacity_losses
+                               if time < end_time and
+                               start_time + 1 + MAX_QUARANTINE_SECONDS < stream.request_time)
             limit = ADMISSION_UTILIZATION * worker_capacity * (history.worker_count - faulty_count)
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
@@ -187,9 +227,8 @@ class Checker:
     def check_unaffected_frames(self):
         """Surges, one faulty worker, one faulty controller and any store fault must not cost frames."""
         history = self.history
-        frames = exclude_intervals(self.frames, history.list_fault_intervals("relay", 1, 0.5, 2) +
-                                   history.list_fault_intervals("controller", 2, 0.5, 5) +
-                                   history.list_fault_intervals("worker", 2, 0.5, READMISSION_SECONDS))
+        frames = exclude_intervals(self.unforced_frames,
+                                   history.list_outage_intervals("relay", "controller", "worker"))
         self.check_black_ratio("tolerated faults", frames)
         frames = [frame for frame in frames if not frame.stream.is_surge and
                   any(surge["time"] < frame.time < surge["end_time"] for surge in history.surges)]
@@ -204,7 +243,12 @@ class Checker:
         for event in history.events["drain"]:
             if event["code"] != 0:
                 self.report_violation("drain", event["time"], f"{event['node']} exited with {event['code']}")
+        for fault in itertools.chain(*history.faults.values()):
+            if fault["exited_nodes"]:
+                self.report_violation("liveness", fault["time"], f"{fault['exited_nodes']} exited by itself")
         for end in history.events["end"]:
+            for path in end["files_with_faces"]:
+                self.report_violation("files", end["time"], f"{path} contains a face")
             time = history.events["faults_finished"][0]["time"] + RECOVERY_SECONDS
             frames = [frame for frame in self.frames if frame.time > time]
             live_streams = {frame.stream.index for frame in frames if not frame.is_black}

@@ -5,14 +5,26 @@ import time
 
 from record_format import get_time
 
+from store_members import copy_disk, kill_members, replace_disk  # record_format extends sys.path.
+
 PROCESS_FAULTS = ["kill", "pause", "drain", "partition"]
 WORKER_MODES = ["slow", "stall", "echo", "stale", "garbage", "bit_flip", "skip_face", "wrong_reference"]
 FAULT_TYPES = {"worker": PROCESS_FAULTS + WORKER_MODES, "relay": PROCESS_FAULTS,
                "controller": PROCESS_FAULTS, "store": [*PROCESS_FAULTS, "empty_disk"]}
+# These are the names of `privacy-relay admin` commands.
+OVERRIDES = {"worker": ["quarantine-worker", "drain-worker"], "relay": ["drain-relay"]}
+EXTENDED_FAULT_TYPES = {**OVERRIDES, "controller": [], "store": ["old_disk", "old_majority"]}
+DISK_FAULT_NODE_COUNTS = {"empty_disk": 1, "old_disk": 1, "old_majority": 3}
 # Each fault draws its number of nodes from this list.
 NODE_COUNTS = {"worker": [1] * 16 + [2, 3, 6, 12], "relay": [1] * 6 + [2],
                "controller": [1] * 8 + [2, 3], "store": [1] * 6 + [2, 3]}
 MAX_GAP_SECONDS = {"worker": 8, "relay": 36, "controller": 36, "store": 30}
+
+
+def hold_fault(run, role, duration):
+    run.write_event("fault_applied", role=role)
+    time.sleep(duration)
+    run.write_event("fault_undo", role=role)
 
 
 def inject_process_fault(run, nodes, fault, duration):
@@ -21,7 +33,7 @@ def inject_process_fault(run, nodes, fault, duration):
             node.set_partitioned(True)
         else:
             node.send_signal({"pause": signal.SIGSTOP, "drain": signal.SIGTERM}.get(fault, signal.SIGKILL))
-    time.sleep(duration)
+    hold_fault(run, nodes[0].role, duration)
     for node in nodes:
         if fault == "partition":
             node.set_partitioned(False)
@@ -39,27 +51,72 @@ def inject_process_fault(run, nodes, fault, duration):
 def inject_worker_mode(run, nodes, mode, duration, probability):
     for node in nodes:
         node.set_fault(mode, probability=probability, delay_ms=400 if mode == "slow" else 0)
+    run.write_event("fault_applied", role="worker")
     end_time = get_time() + duration
     while get_time() < end_time:
         for node in nodes:
             run.write_event("worker_statistics", node=node.name, **node.get_json("/debug/stats"))
         time.sleep(0.1)
+    run.write_event("fault_undo", role="worker")
     for node in nodes:
         node.set_fault("none")
+
+
+def inject_old_disk(run, members):
+    """With three members, the first two then form a majority that lacks the writes of the last 2 s."""
+    disk = copy_disk(members[0], run.cluster.directory / "old-disk")
+    time.sleep(2)
+    kill_members(members[1:2])
+    time.sleep(2)
+    kill_members(members)
+    replace_disk(members[0], disk)
+    shutil.rmtree(disk, ignore_errors=True)
+    for member in members[:2]:
+        member.start()
+    for member in members[2:]:
+        time.sleep(3)
+        member.start()
+
+
+def inject_override(run, role, command, targets, duration):
+    def run_commands(*arguments):
+        deadline = get_time() + 120
+        for target in targets:
+            while run.cluster.run_command("admin", command, target, *arguments,
+                                          check=get_time() > deadline).returncode != 0:
+                time.sleep(0.2)
+    run_commands()
+    hold_fault(run, role, duration)
+    run_commands("--undo")
+
+
+def run_forced_black(run, generator, creators):
+    while not run.are_faults_finished.wait(generator.uniform(2, 10) * run.time_scale):
+        creator = generator.choice(creators)
+        run.write_event("fault_start", role="creator", fault="force-black", nodes=[creator], exited_nodes=[])
+        inject_override(run, "creator", "force-black", [creator], generator.uniform(3, 20) * run.time_scale)
+        run.write_event("fault_end", role="creator")
 
 
 def run_faults(run, generator, role):
     """A fault ends when its nodes are ready again, so at most one store member lacks its data."""
     candidates = [node for node in run.cluster.nodes if node.role == role]
     while not run.are_faults_finished.wait(generator.uniform(2, MAX_GAP_SECONDS[role]) * run.time_scale):
-        fault = generator.choice(FAULT_TYPES[role])
+        fault = generator.choice(FAULT_TYPES[role] + EXTENDED_FAULT_TYPES[role] * run.is_extended)
         node_count = generator.choice(NODE_COUNTS[role])
-        nodes = generator.sample(candidates, 1 if fault == "empty_disk" else min(node_count, len(candidates)))
+        node_count = DISK_FAULT_NODE_COUNTS.get(fault, node_count)
+        nodes = generator.sample(candidates, min(node_count, len(candidates)))
         probability = generator.choice([1, 1, 1, 0.3, 0.02]) if fault in WORKER_MODES else 1
-        run.write_event("fault_start", role=role, fault=fault, nodes=[node.name for node in nodes],
-                        probability=probability)
+        names = [node.name for node in nodes]
+        run.write_event("fault_start", role=role, fault=fault, nodes=names, probability=probability,
+                        failure_domain_count=len({node.failure_domain for node in nodes}),
+                        exited_nodes=[node.name for node in candidates if not node.is_running()])
         if fault in WORKER_MODES:
             inject_worker_mode(run, nodes, fault, generator.uniform(4, 7), probability)
+        elif fault in OVERRIDES.get(role, ()):
+            inject_override(run, role, fault, names, generator.uniform(3, 8))
+        elif fault in EXTENDED_FAULT_TYPES["store"]:
+            inject_old_disk(run, nodes)
         else:
             duration = generator.choice([0.2, 1, 3, 7]) * generator.uniform(0.7, 1.3)
             inject_process_fault(run, nodes, fault, duration)

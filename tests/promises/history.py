@@ -1,7 +1,20 @@
 """Groups the events of a record by stream, creator and fault."""
+import bisect
 import math
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
+
+from record_format import BASE_DIMENSIONS, MIXED_DIMENSIONS, create_black_frame, hash_frame
+
+# A black frame of unknown dimensions has one tile.
+BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
+                for dimensions in (*MIXED_DIMENSIONS, BASE_DIMENSIONS, (1, 1)) for step in (1, -1)}
+# For each role, the number of faulty nodes that may cost frames, and the seconds that recovery may take.
+# The longest quarantine is 16 s, and readmission takes 2 s of passed canaries.
+OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 18)}
+
+# `reason` is None for a verified frame, and the later fields are None for a black one.
+AuditRecord = namedtuple("AuditRecord", "sequence time relay reason worker face_version hash")
 
 
 @dataclass
@@ -15,18 +28,54 @@ class Stream:
     input_times: list = field(default_factory=list)
     outputs: list = field(default_factory=list)  # Of (time, hash, visible identities).
     exits: dict = field(default_factory=dict)
+    audit_records: dict = field(default_factory=dict)  # From a sequence number to a list of AuditRecord.
 
     @property
     def is_admitted(self):
         return bool(self.admission and self.admission["is_admitted"])
 
+    @property
+    def stream_id(self):
+        return int(self.admission["log"].split()[-1])
+
+    def list_audit_records(self, start_time, end_time):
+        """Those of the frames whose input is in the interval."""
+        first, last = (bisect.bisect(self.input_times, time) for time in (start_time, end_time))
+        return [record for sequence in range(first, last) for record in self.audit_records.get(sequence, ())]
+
+
+def has_overlap(intervals, start_time, end_time):
+    return any(start < end_time and start_time < end for start, end in intervals)
+
+
+def find_index_range(frames, interval):
+    """`frames` is sorted by time."""
+    return [bisect.bisect(frames, time, key=lambda frame: frame.time) for time in interval]
+
+
+def exclude_intervals(frames, intervals):
+    is_included = bytearray([1]) * len(frames)
+    for interval in intervals:
+        first, last = find_index_range(frames, interval)
+        is_included[first:last] = bytes(last - first)
+    return [frame for frame, flag in zip(frames, is_included) if flag]
+
+
+def select_interval(frames, start_time, end_time):
+    first, last = find_index_range(frames, (start_time, end_time))
+    return frames[first:last]
+
 
 class History:
-    """Writes, faults and surges are their start events plus `end_time`, which is infinite while pending."""
+    """Writes, faults and surges are their start events plus `end_time`, which is infinite while pending.
+
+    A fault is certainly in force from its `applied_time` until its `undo_time`.
+    """
 
     def __init__(self, events):
         self.streams = {}
         self.writes = defaultdict(list)
+        self.shared_writes = defaultdict(dict)  # By creator and write index, in the order of their start.
         self.faults = defaultdict(list)
         self.surges = []
         self.events = defaultdict(list)
@@ -35,6 +84,16 @@ class History:
         self.start_time = self.events["start"][0]["time"]
         self.worker_count = self.events["start"][0]["worker_count"]
         self.admitted_streams = [stream for stream in self.streams.values() if stream.is_admitted]
+        self.is_extended = self.events["start"][0]["is_extended"]
+        self.verifier = self.events["start"][0]["verifier"]
+        self.attach_audit_records()
+
+    def attach_audit_records(self):
+        streams = {stream.stream_id: stream for stream in self.admitted_streams}
+        for event in self.events.pop("audit", ()):
+            if stream := streams.get(event["stream_id"]):
+                for record in map(AuditRecord._make, event["records"]):
+                    stream.audit_records.setdefault(record.sequence, []).append(record)
 
     def add_event(self, event):
         time = event["time"]
@@ -58,11 +117,16 @@ class History:
             case "write_end":
                 write = self.writes[event["creator"]][-1]
                 write.update(end_time=time, status=event["status"], body=event["body"])
+            case "shared_write_start":
+                self.shared_writes[event["creator"]][event["index"]] = {**event, "end_time": math.inf}
+            case "shared_write_end":
+                write = self.shared_writes[event["creator"]][event["index"]]
+                write.update({**event, "time": write["time"], "end_time": time})
             case "fault_start":
-                fault = {**event, "end_time": math.inf, "samples": defaultdict(list)}
-                self.faults[event["role"]].append(fault)
-            case "fault_end":
-                self.faults[event["role"]][-1]["end_time"] = time
+                pending_times = dict.fromkeys(("applied_time", "undo_time", "end_time"), math.inf)
+                self.faults[event["role"]].append({**event, **pending_times, "samples": defaultdict(list)})
+            case "fault_applied" | "fault_undo" | "fault_end":
+                self.faults[event["role"]][-1][event["kind"].removeprefix("fault_") + "_time"] = time
             case "worker_statistics":
                 self.faults["worker"][-1]["samples"][event["node"]].append(event)
             case "surge_start":
@@ -78,3 +142,11 @@ class History:
     def list_fault_intervals(self, role, min_node_count, margin_before=0, margin_after=0):
         return [(fault["time"] - margin_before, fault["end_time"] + margin_after)
                 for fault in self.faults[role] if len(fault["nodes"]) >= min_node_count]
+
+    def list_outage_intervals(self, *roles):
+        """The periods in which faults of `roles` may cost frames."""
+        return [interval for role in roles
+                for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1])]
+
+    def list_writes(self, creator):
+        return self.writes.get(creator) or list(self.shared_writes.get(creator, {}).values())

@@ -42,20 +42,25 @@ def record_cpu_times(writer):
         time.sleep(SAMPLE_SECONDS)
 
 
-def record_metrics(writer, node, context):
-    """Each event has the series that changed since the previous one, without histogram buckets."""
-    connection = http.client.HTTPSConnection(node["http_address"], timeout=2, context=context)
-    previous = {}
+def poll_metrics(address, context, period):
+    """Yields the series other than histogram buckets, or none if the node does not answer."""
+    connection = http.client.HTTPSConnection(address, timeout=2, context=context)
     while True:
-        time.sleep(SAMPLE_SECONDS)
+        time.sleep(period)
         try:
             connection.request("GET", "/metrics")
             lines = connection.getresponse().read().decode().splitlines()
         except (OSError, http.client.HTTPException):
             connection.close()
-            continue
-        current = dict(line.removeprefix("privacy_relay_").rsplit(" ", 1) for line in lines
-                       if line.startswith("privacy_relay_") and "_bucket{" not in line)
+            lines = []
+        yield dict(line.removeprefix("privacy_relay_").rsplit(" ", 1) for line in lines
+                   if line.startswith("privacy_relay_") and "_bucket{" not in line)
+
+
+def record_metrics(writer, node, context):
+    """Each event has the series that changed since the previous one."""
+    previous = {}
+    for current in poll_metrics(node["http_address"], context, SAMPLE_SECONDS):
         writer.write_event("metrics", node=node["name"], values=dict(current.items() - previous.items()))
         previous = current
 

@@ -2,7 +2,6 @@
 
 A record is one JSON object per line, with `kind` and `time` (CLOCK_BOOTTIME seconds, as in /debug/stats).
 """
-import hashlib
 import json
 import multiprocessing
 import random
@@ -11,16 +10,20 @@ import threading
 import time
 from pathlib import Path
 
-sys.path += [str(Path(__file__).resolve().parents[1] / name) for name in ("reference", "integration")]
+import xxhash
+
+sys.path += [str(Path(__file__).resolve().parents[2] / name)
+             for name in ("tests/reference", "tests/integration", "clients/python")]
 import stand_in  # noqa: E402
 
 # Write N of a creator registers identity N modulo IDENTITY_COUNT. Every input shows all of these identities,
 # so the one that stays visible in an output identifies the write that the worker used.
 IDENTITY_COUNT = 12
 STRANGER_COUNT = 2
-TILE_COUNT = 16
-FRAME_BYTES = stand_in.HEADER_BYTES + TILE_COUNT * stand_in.TILE_BYTES
-BLACK_FRAME = stand_in.encode_frame(4, [bytes(stand_in.TILE_BYTES)] * TILE_COUNT)
+# (column_count, row_count) of 4 KB frames, and of the 4 KB, 12 KB and 100 KB streams of an extended run.
+BASE_DIMENSIONS = (4, 4)
+MIXED_DIMENSIONS = [(8, 2)] * 8 + [(8, 6)] * 7 + [(25, 16)]
+HASH_DIGIT_COUNT = 16
 FRAME_RATE = 25
 # Slightly higher than FRAME_RATE, so that `publish` does not accumulate a backlog of its own.
 DECLARED_FRAME_RATE = 26
@@ -28,6 +31,8 @@ WORKER_SLOT_COUNT = 2
 # This creator requests a stream RECOVERY_SECONDS after the last fault.
 PROBE_CREATOR = 1000
 RECOVERY_SECONDS = 15
+# In an extended run, several writers compete for each of these creators.
+SHARED_CREATORS = (1, 2, 3)
 
 
 def get_service_ms(stream_count):
@@ -43,24 +48,45 @@ def create_identity(creator, identity_index):
     return b"%08d%08d" % (creator, identity_index)
 
 
+def get_written_identity(write):
+    """`write` is a write's start event. A deletion leaves no identity visible."""
+    if write["is_deletion"]:
+        return None
+    return create_identity(write["creator"], write["index"] % IDENTITY_COUNT)
+
+
 def create_reference_face(creator, write_index):
     return create_identity(creator, write_index % IDENTITY_COUNT) + b"write %d" % write_index
 
 
-def create_input_frame(creator, stream, sequence):
+def get_dimensions(stream, sequence, is_extended):
+    """An extended run's streams rotate and shrink. Frame 0 is the largest, and sets the declared rate."""
+    if not is_extended:
+        return BASE_DIMENSIONS
+    dimensions = MIXED_DIMENSIONS[stream % len(MIXED_DIMENSIONS)]
+    return (dimensions, dimensions[::-1], BASE_DIMENSIONS)[sequence // 40 % 3]
+
+
+def create_black_frame(column_count, row_count):
+    return stand_in.encode_frame(column_count, [bytes(stand_in.TILE_BYTES)] * (column_count * row_count))
+
+
+def create_input_frame(creator, stream, sequence, is_extended=False):
     """The pixels are unique to `stream` and `sequence`. Strangers are identities of other creators."""
     generator = random.Random(stream << 32 | sequence)
     identities = [create_identity(creator, index) for index in range(IDENTITY_COUNT)]
     identities += [create_identity(creator + 1 + index, sequence % IDENTITY_COUNT)
                    for index in range(STRANGER_COUNT)]
     prefixes = [stand_in.FACE_MARKER + identity for identity in identities]
-    prefixes += [b"background"] * (TILE_COUNT - len(prefixes))
-    return stand_in.encode_frame(
-        4, [prefix + generator.randbytes(stand_in.TILE_BYTES - len(prefix)) for prefix in prefixes])
+    column_count, row_count = get_dimensions(stream, sequence, is_extended)
+    prefixes += [b"background"] * (column_count * row_count - len(prefixes))
+    tiles = [prefix + generator.randbytes(stand_in.TILE_BYTES - len(prefix)) for prefix in prefixes]
+    return stand_in.encode_frame(column_count, tiles)
 
 
 def hash_frame(frame):
-    return hashlib.sha256(frame).hexdigest()[:16]
+    """A prefix of the audit log's hash."""
+    return xxhash.xxh3_128_hexdigest(frame)[:HASH_DIGIT_COUNT]
 
 
 def list_visible_identities(frame):

@@ -14,8 +14,11 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import faults
-import workload
-from record_format import PROBE_CREATOR, RECOVERY_SECONDS, WORKER_SLOT_COUNT, RecordWriter, get_service_ms
+import observers
+from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
+                           get_service_ms)
+from registry_workload import read_face, run_shared_writer, run_writer
+from stream_workload import run_creator, run_stream, run_surges
 
 from cluster import Cluster, start_child  # record_format extends sys.path.
 
@@ -46,16 +49,20 @@ class Run:
 
     instance = None  # How a forked process finds its copy.
 
-    def __init__(self, cluster, writer, time_scale, process_count):
+    def __init__(self, cluster, writer, options):
         self.cluster = cluster
         self.write_event = writer.write_event
-        self.time_scale = time_scale
+        self.time_scale = options.time_scale
+        self.is_extended = options.is_extended
+        self.audit_directory = options.audit_directory
+        self.shared_write_indexes = itertools.count(1)
         self.write_counts = {}
         self.are_faults_finished = threading.Event()
         self.is_finished = multiprocessing.Event()
         self.stream_indexes = itertools.count(1)
         Run.instance = self
-        self.processes = ProcessPoolExecutor(process_count, multiprocessing.get_context("fork"))
+        self.processes = ProcessPoolExecutor(2 * options.stream_count + 1,
+                                             multiprocessing.get_context("fork"))
         self.processes.submit(int).result()  # Forks every process before the workload's threads exist.
 
     @staticmethod
@@ -85,12 +92,17 @@ def record_clients_and_faults(run, seed, duration, stream_count):
     creators = list(range(1, stream_count + 1))
     surge_creators = list(range(101, 101 + stream_count))
     all_creators = creators + surge_creators
-    threads = [run.start_thread(workload.run_creator, create_generator(creator), creator)
-               for creator in creators]
-    threads += [run.start_thread(workload.run_writer, create_generator(f"writer {index}"),
-                                 all_creators[index::8]) for index in range(8)]
-    threads += [run.start_thread(workload.run_monitor, node) for node in run.cluster.controllers]
-    surge_thread = run.start_thread(workload.run_surges, create_generator("surges"), surge_creators)
+    exclusive_creators = all_creators[len(SHARED_CREATORS) * run.is_extended:]
+    threads = [run.start_thread(run_creator, create_generator(creator), creator) for creator in creators]
+    threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
+                                 exclusive_creators[index::8]) for index in range(8)]
+    threads += [run.start_thread(observers.run_monitor, node) for node in run.cluster.controllers]
+    fault_threads = [run.start_thread(run_surges, create_generator("surges"), surge_creators)]
+    if run.is_extended:
+        threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
+                    for index in range(3)]
+        threads += [run.start_thread(observers.run_canary_monitor, node) for node in run.cluster.relays]
+        fault_threads.append(run.start_thread(faults.run_forced_black, create_generator("forced"), creators))
     # A restarted node is killed when its thread exits, and an executor keeps its threads until shutdown.
     with ThreadPoolExecutor(len(faults.FAULT_TYPES)) as executor:
         futures = [executor.submit(run.call_function, faults.run_faults, create_generator(role), role)
@@ -98,55 +110,92 @@ def record_clients_and_faults(run, seed, duration, stream_count):
         time.sleep(duration)
         run.are_faults_finished.set()
         wait(futures)
-        surge_thread.join()
+        for thread in fault_threads:
+            thread.join()
         run.write_event("faults_finished")
         time.sleep(RECOVERY_SECONDS)
-        threads.append(run.start_thread(workload.run_stream, PROBE_CREATOR, 1))
+        threads.append(run.start_thread(run_stream, PROBE_CREATOR, 1))
         time.sleep(3)
         run.write_event("load_finished")
         run.is_finished.set()
         for thread in threads:
             thread.join()
-        run.processes.shutdown()
         for creator in all_creators:
-            workload.read_face(run, create_generator("final read"), creator, is_final=True)
-        exited_nodes = [node.name for node in run.cluster.nodes if not node.is_running()]
-        run.write_event("end", exited_nodes=exited_nodes)
+            read_face(run, create_generator("final read"), creator, is_final=True)
+        record_final_state(run, [*all_creators, PROBE_CREATOR])
 
 
-def record_run(directory, seed, duration, stream_count=24, time_scale=1.0, client_core_count=0):
-    """Return the record's path. A surge requests `stream_count` more streams, of which half fit."""
-    print(f"seed {seed}", flush=True)
-    service_ms = get_service_ms(stream_count)
-    settings = (f"[worker]\nslot_count = {WORKER_SLOT_COUNT}\nservice_median_ms = {service_ms}\n"
-                f"service_p99_ms = {service_ms + 10}\n[relay]\naudit_directory = '{directory.resolve()}/audit'")
+def record_final_state(run, creators):
+    time.sleep(0.5)  # The audit log is written every 100 ms.
+    exited_nodes = [node.name for node in run.cluster.nodes if not node.is_running()]
+    for node in run.cluster.nodes:
+        node.kill()
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        list(executor.map(functools.partial(run.call_in_process, observers.record_audit_log), creators))
+    run.processes.shutdown()
+    files_with_faces = observers.list_files_with_faces([run.cluster.directory, run.audit_directory])
+    run.write_event("end", exited_nodes=exited_nodes, files_with_faces=files_with_faces)
+
+
+def create_cluster(options, node_cores):
+    """`witness` dispatches each frame twice, so it gets twice the slots for the same number of streams."""
+    service_ms = get_service_ms(options.stream_count)
+    settings = f"""
+        verifier = "{options.verifier}"
+        [worker]
+        slot_count = {WORKER_SLOT_COUNT * (2 if options.verifier == "witness" else 1)}
+        service_median_ms = {service_ms}
+        service_p99_ms = {service_ms + 10}
+        [relay]
+        thread_count = {2 if options.is_extended else 1}
+        audit_directory = '{options.audit_directory}'"""
+    cluster = PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
+                            failure_domains=4, settings=settings)
+    cluster.up_arguments += ["--base-port", options.base_port] if options.base_port else []
+    return cluster
+
+
+def record_run(arguments):
+    """Return the record's path. `arguments` is the command line."""
+    options = parse_arguments(arguments)
+    print(f"seed {options.seed}", flush=True)
     cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cores[-client_core_count:])
-    cluster = PinnedCluster(directory / "cluster", cores[:len(cores) - client_core_count], relays=4,
-                            workers=WORKER_COUNT, failure_domains=4, settings=settings)
-    writer = RecordWriter(directory / "record.jsonl")
+    os.sched_setaffinity(0, cores[-options.client_core_count:])
+    cluster = create_cluster(options, cores[:len(cores) - options.client_core_count])
+    writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
-        if client_core_count:
-            cluster.processes.append(
-                start_child([sys.executable, Path(__file__).with_name("host_monitor.py"), directory, *cores]))
-        writer.write_event("start", seed=seed, worker_count=WORKER_COUNT)
-        run = Run(cluster, writer, time_scale, 2 * stream_count + 1)
-        record_clients_and_faults(run, seed, duration, stream_count)
+        cluster.issue_token("subscribe", "*")  # Cached for the processes that Run forks.
+        if options.client_core_count:
+            cluster.processes.append(start_child([sys.executable, Path(__file__).with_name("host_monitor.py"),
+                                                  options.directory, *cores]))
+        writer.write_event("start", seed=options.seed, worker_count=WORKER_COUNT,
+                           is_extended=options.is_extended, verifier=options.verifier)
+        record_clients_and_faults(Run(cluster, writer, options), options.seed, options.duration,
+                                  options.stream_count)
     finally:
         writer.close()
         cluster.stop()
         shutil.rmtree(cluster.directory / "data", ignore_errors=True)
-    return directory / "record.jsonl"
+    return options.directory / "record.jsonl"
 
 
-if __name__ == "__main__":
+def parse_arguments(arguments):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="must not contain an earlier run")
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--duration", type=float, default=1800, help="seconds with faults")
     parser.add_argument("--time-scale", type=float, default=1, help="factor for the gaps between faults")
-    parser.add_argument("--client-core-count", type=int, default=0, help="cores that no node uses")
-    options = parser.parse_args()
-    record_run(options.directory, options.seed, options.duration, time_scale=options.time_scale,
-               client_core_count=options.client_core_count)
+    parser.add_argument("--stream-count", type=int, default=24, help="a surge requests as many again")
+    parser.add_argument("--client-core-count", type=int, default=0,
+                        help="cores that no node uses; also starts host_monitor.py")
+    parser.add_argument("--base-port", type=int, help="if the ephemeral port range includes 16384")
+    parser.add_argument("--extended", dest="is_extended", action="store_true", help="see README.md")
+    parser.add_argument("--verifier", choices=("checker", "witness"), default="checker")
+    options = parser.parse_args(arguments)
+    options.audit_directory = options.directory.resolve() / "audit"
+    return options
+
+
+if __name__ == "__main__":
+    record_run(sys.argv[1:])

@@ -3,37 +3,10 @@ import base64
 
 import pytest
 
-from checker import BLACK_HASH, Checker
-from record_format import (PROBE_CREATOR, create_input_frame, create_reference_face, hash_frame,
-                           list_visible_identities, stand_in)
-
-FRAME_COUNT = 20
-
-
-def create_event(kind, time, **fields):
-    return {"kind": kind, "time": time, **fields}
-
-
-def describe_output(frame):
-    return {"hash": hash_frame(frame), "visible": list_visible_identities(frame)}
-
-
-def create_stream_events(stream, creator, time, reference_face=None, is_surge=False):
-    events = [create_event("request", time - 0.5, stream=stream, creator=creator, is_surge=is_surge),
-              create_event("admission", time, stream=stream, is_admitted=True, log=""),
-              create_event("input_end", time + 3, stream=stream),
-              create_event("exit", time + 3, stream=stream, client="subscriber", code=0, log="")]
-    for sequence in range(FRAME_COUNT):
-        output = stand_in.transform_frame(create_input_frame(creator, stream, sequence), reference_face)
-        input_time = time + sequence / 10
-        events += [create_event("input", input_time, stream=stream),
-                   create_event("output", input_time + 0.03, stream=stream, **describe_output(output))]
-    return events
-
-
-def create_write_events(time, index, is_deletion=False):
-    return [create_event("write_start", time, creator=1, index=index, is_deletion=is_deletion),
-            create_event("write_end", time + 0.1, creator=1, status=200, body={"version": str(index)})]
+from record_format import PROBE_CREATOR, create_input_frame, create_reference_face, stand_in
+from synthetic_record import (BLACK_HASH, create_end_event, create_event, create_fault_events,
+                              create_start_event, create_stream_events, create_write_events, describe_output,
+                              list_failed_checks, select_events)
 
 
 @pytest.fixture
@@ -41,27 +14,20 @@ def events():
     """Stream 1 uses write 2 during a surge, and stream 2 follows a deletion and the last fault."""
     face = create_reference_face(1, 2)
     return [
-        create_event("start", 0, worker_count=12),
+        create_start_event(),
         *create_write_events(1, 1), *create_write_events(2, 2),
         create_event("read", 3, creator=1, is_final=False, status=200,
                      body={"version": "2", "reference_base64": base64.b64encode(face).decode()}),
-        create_event("surge_start", 4), *create_stream_events(1, 1, 5, face), create_event("surge_end", 9),
-        create_event("fault_start", 10, role="worker", fault="echo", nodes=["worker-0"], probability=1),
+        create_event("surge_start", 4), *create_stream_events(1, 1, 5, face, face_version=2),
+        create_event("surge_end", 9),
+        *create_fault_events("worker", "echo", ["worker-0"], 10, 15),
         *(create_event("worker_statistics", 10 + index, node="worker-0", canary_count=index,
                        last_real_frame_ns=10e9) for index in range(5)),
-        create_event("fault_end", 15, role="worker"), create_event("drain", 16, node="relay-0", code=0),
+        create_event("drain", 16, node="relay-0", code=0),
         create_event("faults_finished", 20), *create_write_events(36, 3, is_deletion=True),
-        *create_stream_events(2, 1, 37), *create_stream_events(3, PROBE_CREATOR, 41),
+        *create_stream_events(2, 1, 37, face_version=3), *create_stream_events(3, PROBE_CREATOR, 41),
         create_event("read", 45, creator=1, is_final=True, status=404, body={"version": "3"}),
-        create_event("end", 46, exited_nodes=[])]
-
-
-def select_events(events, kind, stream=None):
-    return [event for event in events if event["kind"] == kind and event.get("stream") == stream]
-
-
-def list_failed_checks(events):
-    return set(Checker(sorted(events, key=lambda event: event["time"])).violations)
+        create_end_event(46)]
 
 
 def test_correct_record_passes(events):
@@ -90,6 +56,8 @@ def describe_first_output(stream, reference_face):
     ("tolerated faults", "output", 2, 5, {"hash": BLACK_HASH}),
     ("drain", "drain", None, 0, {"code": 134}),
     ("liveness", "end", None, 0, {"exited_nodes": ["relay-0"]}),
+    ("liveness", "fault_start", None, 0, {"exited_nodes": ["worker-3"]}),
+    ("files", "end", None, 0, {"files_with_faces": ["relay-0.log"]}),
     ("liveness", "admission", 3, 0, {"is_admitted": False}),
     ("liveness", "write_end", None, -1, {"status": None}),
     ("liveness", "read", None, -1, {"is_final": False}),
@@ -102,7 +70,7 @@ def test_modified_event_fails(events, check, kind, stream, index, fields):
 def test_reordered_outputs_fail(events):
     first, second = select_events(events, "output", 1)[3:5]
     first["hash"], second["hash"] = second["hash"], first["hash"]
-    assert list_failed_checks(events) == {"P1"}
+    assert list_failed_checks(events) == {"P1", "audit"}
 
 
 def test_missing_output_fails(events):
@@ -123,3 +91,33 @@ def test_black_stream_after_the_faults_fails(events):
     for output in select_events(events, "output", 2):
         output["hash"] = BLACK_HASH
     assert "liveness" in list_failed_checks(events)
+
+
+@pytest.mark.parametrize("check, index, value", [
+    ("audit", 0, 20),  # The sequence number of a frame that was never published.
+    ("audit time", 1, 4.5),  # A time before the input.
+    ("audit time", 1, 6.5),  # A time after the output.
+    ("audit", 6, BLACK_HASH),
+    ("P4 versions", 5, 1),  # Older than the acknowledged version.
+    ("P4 versions", 5, 3),  # A deletion, although the face is visible.
+])
+def test_modified_audit_record_fails(events, check, index, value):
+    select_events(events, "audit")[0]["records"][5][index] = value
+    assert list_failed_checks(events) == {check}
+
+
+def test_audit_record_may_be_missing_only_before_a_relay_is_killed(events):
+    del select_events(events, "audit")[0]["records"][5]
+    assert list_failed_checks(events) == {"audit"}
+    assert list_failed_checks(events + create_fault_events("relay", "kill", ["relay-0"], 5.6, 6)) == set()
+
+
+@pytest.mark.parametrize("verifier, nodes, is_permitted", [
+    ("witness", ["worker-0", "worker-1"], True), ("witness", ["worker-0"], False),
+    ("checker", ["worker-0", "worker-1"], False)])
+def test_skipped_face_is_permitted_only_with_witness_and_two_failure_domains(events, verifier, nodes,
+                                                                             is_permitted):
+    events[0] = create_start_event(verifier)
+    select_events(events, "output", 1)[0].update(describe_first_output(1, create_reference_face(2, 0)))
+    events += create_fault_events("worker", "skip_face", nodes, 4.5, 6)
+    assert ("P1" not in list_failed_checks(events)) == is_permitted

@@ -1,0 +1,60 @@
+"""Records what an operator can see: controller status, relay metrics, the audit log and the nodes' files."""
+import datetime
+import json
+import re
+import time
+from collections import defaultdict
+
+from host_monitor import poll_metrics
+from record_format import HASH_DIGIT_COUNT, get_time, stand_in
+from registry_workload import REQUEST_ERRORS
+
+# Any face tile of a frame, or a reference face.
+FACE_PATTERNS = [re.compile(re.escape(stand_in.FACE_MARKER)), re.compile(rb"write (?<=\d{16}write )")]
+
+
+def run_monitor(run, controller):
+    token = run.cluster.issue_token("admin")
+    while not run.is_finished.wait(0.5):
+        try:
+            status = controller.send_request("GET", "/v1/status", token=token, timeout=1).json()
+        except REQUEST_ERRORS:
+            continue
+        if status.get("is_leader"):
+            run.write_event("status", node=controller.name, status=status)
+
+
+def run_canary_monitor(run, relay):
+    """A `wrong_canary` event follows the failure by up to one period."""
+    previous_count = 0
+    for metrics in poll_metrics(relay.http_address, run.cluster.create_tls_context(), 0.1):
+        if run.is_finished.is_set():
+            return
+        counts = [float(value) for name, value in metrics.items()
+                  if name.startswith("canaries_total") and 'outcome="wrong"' in name]
+        if sum(counts) > previous_count:
+            run.write_event("wrong_canary", node=relay.name)
+        previous_count = sum(counts) if counts else previous_count
+
+
+def record_audit_log(run, creator):
+    """Writes the answer of `privacy-relay audit` as one event for each stream; see history.AuditRecord."""
+    clock_offset = get_time() - time.time()
+    result = run.cluster.run_command("audit", "--directory", run.audit_directory, "--creator", creator,
+                                     check=False, timeout=300)
+    records = defaultdict(list)
+    for record in map(json.loads, result.stdout.splitlines()):
+        emission_time = datetime.datetime.fromisoformat(record["time"]).timestamp() + clock_offset
+        outcome = ([record["reason"], None, None, None] if record["outcome"] == "black" else
+                   [None, record["worker"], int(record["face_version"]),
+                    record["output_hash"][:HASH_DIGIT_COUNT]])
+        records[int(record["stream_id"])].append(
+            [record["sequence"], round(emission_time, 4), record["relay"].split(".")[0], *outcome])
+    for stream_id, stream_records in records.items():
+        run.write_event("audit", stream_id=stream_id, records=stream_records)
+
+
+def list_files_with_faces(directories):
+    paths = [path for directory in directories for path in directory.rglob("*") if path.is_file()]
+    return [str(path) for path, content in ((path, path.read_bytes()) for path in paths)
+            if any(pattern.search(content) for pattern in FACE_PATTERNS)]

@@ -1,0 +1,155 @@
+"""Publishers and subscribers that record what they send and receive."""
+import asyncio
+import itertools
+import struct
+import subprocess
+import threading
+import time
+
+from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, create_input_frame,
+                           get_dimensions, get_time, hash_frame, list_visible_identities, stand_in)
+
+import privacy_relay  # record_format extends sys.path.
+
+EXIT_TIMEOUT_SECONDS = 90
+# In an extended run, one stream in this many uses the Python client instead of the command line.
+PYTHON_STREAM_PERIOD = 5
+
+
+def record_exit(run, stream, client, process):
+    try:
+        process.wait(EXIT_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        process.kill()
+    with process.stderr:
+        run.write_event("exit", stream=stream, client=client, code=process.wait(),
+                        log=process.stderr.read().decode())
+
+
+def record_output(run, stream, frame):
+    run.write_event("output", stream=stream, hash=hash_frame(frame), visible=list_visible_identities(frame))
+
+
+def record_outputs(run, stream, subscriber):
+    with subscriber.stdout:
+        while header := subscriber.stdout.read(stand_in.HEADER_BYTES):
+            column_count, row_count = struct.unpack("<8xHH", header)
+            tiles = subscriber.stdout.read(column_count * row_count * stand_in.TILE_BYTES)
+            record_output(run, stream, header + tiles)
+
+
+def record_stream(run, stream, creator, duration, is_surge):
+    """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
+    run.write_event("request", stream=stream, creator=creator, is_surge=is_surge)
+    publisher = run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
+                                          DECLARED_FRAME_RATE, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    def send_frame(sequence):
+        frame = create_input_frame(creator, stream, sequence, run.is_extended)
+        run.write_event("input", stream=stream)
+        publisher.stdin.raw.write(frame)
+
+    send_frame(0)  # `publish` requests admission after it has read one frame.
+    line = publisher.stderr.readline().decode()
+    is_admitted = line.startswith("publishing stream")
+    run.write_event("admission", stream=stream, is_admitted=is_admitted, log=line)
+    if not is_admitted:
+        publisher.stdin.close()
+        record_exit(run, stream, "publisher", publisher)
+        return
+    subscriber = run.cluster.start_command("subscribe", "--creator", creator, "--from", 0,
+                                           stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    reader = threading.Thread(target=record_outputs, args=(run, stream, subscriber))
+    reader.start()
+    subscribed_line = []
+    line_reader = threading.Thread(target=lambda: subscribed_line.append(subscriber.stderr.readline()))
+    line_reader.start()
+    start_time = get_time()
+    try:
+        for sequence in itertools.count(1):
+            time.sleep(max(0, start_time + sequence / FRAME_RATE - get_time()))
+            if subscribed_line and line_reader:
+                run.write_event("subscription", stream=stream, log=subscribed_line[0].decode())
+                line_reader = None
+            # A stream that ends before its subscription is accepted could not be checked.
+            if not line_reader and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
+                break
+            send_frame(sequence)
+    except BrokenPipeError:
+        pass  # The exit event has the cause.
+    publisher.stdin.close()
+    run.write_event("input_end", stream=stream)
+    record_exit(run, stream, "publisher", publisher)
+    record_exit(run, stream, "subscriber", subscriber)
+    reader.join()
+
+
+async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
+    try:
+        async with privacy_relay.Subscriber(cluster, creator, run.cluster.issue_token("subscribe", "*"),
+                                            first_sequence=0) as subscriber:
+            is_subscribed.set()
+            async for frame in subscriber:
+                record_output(run, stream, frame.content or
+                              create_black_frame(frame.column_count or 1, frame.row_count or 1))
+    finally:
+        is_subscribed.set()
+
+
+async def record_python_clients(run, stream, creator, duration, is_surge):
+    cluster = privacy_relay.Cluster.from_config(run.cluster.config_path)
+    byte_rate = DECLARED_FRAME_RATE * len(create_black_frame(*get_dimensions(stream, 0, run.is_extended)))
+    publisher = privacy_relay.Publisher(cluster, creator, run.cluster.issue_token("publish", creator),
+                                        frames_per_second=DECLARED_FRAME_RATE, bytes_per_second=byte_rate)
+    run.write_event("request", stream=stream, creator=creator, is_surge=is_surge)
+    is_subscribed, reader = asyncio.Event(), None
+    try:
+        async with publisher:
+            run.write_event("admission", stream=stream, is_admitted=True,
+                            log=f"Python client, stream {publisher.stream_id}")
+            reader = asyncio.create_task(record_python_outputs(run, stream, cluster, creator, is_subscribed))
+            start_time = get_time()
+            for sequence in itertools.count():
+                await asyncio.sleep(start_time + sequence / FRAME_RATE - get_time())
+                if is_subscribed.is_set() and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
+                    break
+                frame = create_input_frame(creator, stream, sequence, run.is_extended)
+                run.write_event("input", stream=stream)
+                publisher.publish_frame(frame)
+            run.write_event("input_end", stream=stream)
+        await asyncio.wait_for(reader, EXIT_TIMEOUT_SECONDS)
+    except privacy_relay.RelayError as error:
+        if not reader:
+            run.write_event("admission", stream=stream, is_admitted=False, log=str(error))
+            return
+        run.write_event("input_end", stream=stream)
+        run.write_event("exit", stream=stream, client="Python client", code=1, log=str(error))
+
+
+def record_python_stream(run, *arguments):
+    asyncio.run(record_python_clients(run, *arguments))
+
+
+def run_stream(run, creator, duration, is_surge=False):
+    stream = next(run.stream_indexes)
+    uses_python = run.is_extended and stream % PYTHON_STREAM_PERIOD == 0
+    function = record_python_stream if uses_python else record_stream
+    run.call_in_process(function, stream, creator, duration, is_surge)
+
+
+def run_creator(run, generator, creator):
+    while not run.is_finished.wait(generator.uniform(0.2, 1.5)):
+        run_stream(run, creator, generator.uniform(5, 90))
+
+
+def run_surges(run, generator, creators):
+    while not run.are_faults_finished.wait(generator.uniform(10, 40) * run.time_scale):
+        run.write_event("surge_start")
+        duration = generator.uniform(4, 10)
+        threads = []
+        for creator in creators:
+            threads.append(run.start_thread(run_stream, creator, duration, True))
+            time.sleep(0.04)  # Starting all client processes at once would starve the nodes of CPU time.
+        for thread in threads:
+            thread.join()
+        run.write_event("surge_end")

@@ -1,0 +1,64 @@
+"""Builds records for the tests of the checker."""
+from checker import Checker
+from record_format import (BASE_DIMENSIONS, create_black_frame, create_input_frame, hash_frame,
+                           list_visible_identities, stand_in)
+
+BLACK_HASH = hash_frame(create_black_frame(*BASE_DIMENSIONS))
+FRAME_COUNT = 20
+
+
+def create_event(kind, time, **fields):
+    return {"kind": kind, "time": time, **fields}
+
+
+def create_start_event(verifier="checker"):
+    return create_event("start", 0, worker_count=12, is_extended=False, verifier=verifier)
+
+
+def describe_output(frame):
+    return {"hash": hash_frame(frame), "visible": list_visible_identities(frame)}
+
+
+def create_stream_events(stream, creator, time, reference_face=None, is_surge=False, face_version=0,
+                         relay="relay-0", black_reasons={}):
+    """The stream has 10 frames/s. `black_reasons` maps sequence numbers to their reasons."""
+    events = [create_event("request", time - 0.5, stream=stream, creator=creator, is_surge=is_surge),
+              create_event("admission", time, stream=stream, is_admitted=True, log=f"stream {stream}"),
+              create_event("input_end", time + 3, stream=stream),
+              create_event("exit", time + 3, stream=stream, client="subscriber", code=0, log="")]
+    records = []
+    for sequence in range(FRAME_COUNT):
+        output = stand_in.transform_frame(create_input_frame(creator, stream, sequence), reference_face)
+        outcome = [None, "worker-1", face_version, hash_frame(output)]
+        if reason := black_reasons.get(sequence):
+            output, outcome = create_black_frame(*BASE_DIMENSIONS), [reason, None, None, None]
+        input_time = time + sequence / 10
+        events += [create_event("input", input_time, stream=stream),
+                   create_event("output", input_time + 0.03, stream=stream, **describe_output(output))]
+        records.append([sequence, input_time + 0.02, relay, *outcome])
+    return [*events, create_event("audit", 1000, stream_id=stream, records=records)]
+
+
+def create_write_events(time, index, is_deletion=False, duration=0.1):
+    return [create_event("write_start", time, creator=1, index=index, is_deletion=is_deletion),
+            create_event("write_end", time + duration, creator=1, status=200, body={"version": str(index)})]
+
+
+def create_fault_events(role, fault, nodes, start_time, end_time, probability=1):
+    return [create_event("fault_start", start_time, role=role, fault=fault, nodes=nodes, exited_nodes=[],
+                         probability=probability, failure_domain_count=len(nodes)),
+            create_event("fault_applied", start_time + 0.01, role=role),
+            create_event("fault_undo", end_time - 0.01, role=role),
+            create_event("fault_end", end_time, role=role)]
+
+
+def create_end_event(time):
+    return create_event("end", time, exited_nodes=[], files_with_faces=[])
+
+
+def select_events(events, kind, stream=None):
+    return [event for event in events if event["kind"] == kind and event.get("stream") == stream]
+
+
+def list_failed_checks(events):
+    return set(Checker(sorted(events, key=lambda event: event["time"])).violations)
