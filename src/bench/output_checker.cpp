@@ -12,6 +12,18 @@ Buffer PlantedStream::create_next_frame() {
   return generator_.create_input(frame_count_++, segments_.back().identities);
 }
 
+Buffer PlantedStream::get_expected_output(std::uint64_t sequence, const Segment& segment,
+                                          std::uint32_t write_index) const {
+  if (cached_output_ && cached_output_->sequence == sequence && cached_output_->write_index == write_index) {
+    return cached_output_->content;
+  }
+  Buffer content = generator_.create_output(sequence, segment.identities, history_.get_identity(write_index));
+  if (has_viewers_) {
+    cached_output_ = {sequence, write_index, content};
+  }
+  return content;
+}
+
 ContentVerdict PlantedStream::check_content(const ObservedFrame& frame) const {
   if (frame.sequence >= frame_count_) {
     return ContentVerdict::kWrong;
@@ -29,8 +41,7 @@ ContentVerdict PlantedStream::check_content(const ObservedFrame& frame) const {
                     [&frame](const Segment& entry) { return entry.first_sequence <= frame.sequence; });
   const auto matches_any_write = [&](std::uint32_t begin_index, std::uint32_t end_index) {
     for (std::uint32_t write_index = begin_index; write_index < end_index; ++write_index) {
-      const Buffer expected =
-          generator_.create_output(frame.sequence, segment.identities, history_.get_identity(write_index));
+      const Buffer expected = get_expected_output(frame.sequence, segment, write_index);
       if (to_string_view(expected.view()) == to_string_view(frame.payload)) {
         return true;
       }

@@ -25,9 +25,9 @@ enum class ContentVerdict : std::uint8_t { kCorrect, kWrong, kStaleReference };
 // Creates the input frames of one stream and records which face version each of them requires.
 class PlantedStream {
  public:
-  // `history` must outlive this object.
-  PlantedStream(FrameGenerator generator, const CreatorHistory& history)
-      : generator_(generator), history_(history) {}
+  // `history` must outlive this object. With `has_viewers`, the last expected output is cached for them.
+  PlantedStream(FrameGenerator generator, const CreatorHistory& history, bool has_viewers = false)
+      : generator_(generator), history_(history), has_viewers_(has_viewers) {}
 
   // Returns the next frame. The caller must publish it before another write is acknowledged.
   [[nodiscard]] Buffer create_next_frame();
@@ -42,8 +42,19 @@ class PlantedStream {
     std::vector<Identity> identities;
   };
 
+  struct ExpectedOutput {
+    std::uint64_t sequence = 0;
+    std::uint32_t write_index = 0;
+    Buffer content;
+  };
+
+  [[nodiscard]] Buffer get_expected_output(std::uint64_t sequence, const Segment& segment,
+                                           std::uint32_t write_index) const;
+
   FrameGenerator generator_;
   const CreatorHistory& history_;
+  bool has_viewers_;
+  mutable std::optional<ExpectedOutput> cached_output_;
   std::vector<Segment> segments_;
   std::uint64_t frame_count_ = 0;
 };

@@ -22,7 +22,7 @@ StreamSession::StreamSession(LoadContext& context, ControllerSession& controller
       group_(context.scenario.stream_groups[stream.group_index]),
       planted_stream_(FrameGenerator(group_, context.scenario.seed, get_creator_id(session.creator_index),
                                      context.options.transform),
-                      context.get_history(session.creator_index)),
+                      context.get_history(session.creator_index), stream.viewer_count > 0),
       checker_(planted_stream_, context.statistics.violations),
       publisher_(context.runtime, controllers,
                  {get_creator_id(session.creator_index), group_.frames_per_second,

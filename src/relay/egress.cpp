@@ -16,9 +16,10 @@ constexpr double kMaxQueueSeconds = to_seconds(kBurstAllowance) + kBacklogSecond
 
 }  // namespace
 
-void Egress::send_frames(EgressCursor& cursor, const OutputWindow& window) {
+std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window) {
+  std::size_t byte_count = 0;
   if (!cursor.next_sequence) {
-    return;
+    return byte_count;
   }
   SequenceNumber& next = *cursor.next_sequence;
   while (next < window.get_emitted_end() && has_queue_space()) {
@@ -30,7 +31,7 @@ void Egress::send_frames(EgressCursor& cursor, const OutputWindow& window) {
       const std::uint64_t gap_size = to_integer(gap_end) - to_integer(next);
       if (gap_size > kMaxOutputRunFrames) {
         is_slow_ = true;
-        return;
+        break;
       }
       header.frame_count = static_cast<std::uint32_t>(gap_size);
       context_.metrics.unretained_frames.Increment(header.frame_count);
@@ -38,11 +39,13 @@ void Egress::send_frames(EgressCursor& cursor, const OutputWindow& window) {
     } else if (const auto* verified = std::get_if<VerifiedFrame>(&slot->output)) {
       header.dimensions = slot->dimensions;
       send_frame(header, *verified);
+      byte_count += verified->get_payload().size();
     } else {
       send_frame(header, std::get<BlackFrame>(slot->output));
     }
     next = next + header.frame_count;
   }
+  return byte_count;
 }
 
 void Egress::send_update(const wire::SubscriptionUpdate& update) {

@@ -22,7 +22,8 @@ class Egress {
   Egress(RelayContext& context, Connection& connection) : context_(context), connection_(connection) {}
 
   // Sends every emitted frame from the cursor on, and advances the cursor. Does nothing once is_slow().
-  void send_frames(EgressCursor& cursor, const OutputWindow& window);
+  // Returns the payload bytes.
+  std::size_t send_frames(EgressCursor& cursor, const OutputWindow& window);
   // Does nothing once is_slow().
   void send_update(const wire::SubscriptionUpdate& update);
   void send_failure(std::uint32_t subscription_id, const wire::Error& error);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "relay/egress.h"
@@ -18,9 +19,12 @@ struct StreamSubscription {
 };
 
 // Sends one stream's output and status to each of its subscriptions.
+//
+// A round sends the new frames to each subscription in turn. With many viewers it is spread over several
+// iterations of the event loop, so that the frames of other streams do not wait for all of it.
 class Fanout {
  public:
-  explicit Fanout(const OutputWindow& window) : window_(window) {}
+  Fanout(Runtime& runtime, const OutputWindow& window);
   Fanout(const Fanout&) = delete;
   Fanout& operator=(const Fanout&) = delete;
 
@@ -29,19 +33,32 @@ class Fanout {
   void remove_subscription(StreamSubscription& subscription);
   // `status` has the fields that are equal for all subscriptions.
   void set_status(wire::SubscriptionUpdate status);
+  // Starts a round, or schedules one after the current round.
   void send_frames();
   // Ends every subscription with `error`.
   void close(const wire::Error& error);
 
   [[nodiscard]] bool has_receiver() const { return receiver_count_ > 0; }
+  // Output from this number on may still be due to a subscription, and must not be evicted.
+  [[nodiscard]] SequenceNumber get_sent_end() const { return sent_end_; }
 
  private:
+  void start_round();
+  void continue_round();
   void send_status(StreamSubscription& subscription);
 
+  Runtime& runtime_;
   const OutputWindow& window_;
   wire::SubscriptionUpdate status_;
   std::vector<StreamSubscription*> subscriptions_;
   std::size_t receiver_count_ = 0;
+
+  std::unique_ptr<Timer> round_timer_;
+  bool is_round_active_ = false;
+  TimePoint round_start_time_;
+  std::size_t next_index_ = 0;  // In subscriptions_.
+  SequenceNumber round_end_{};  // The window's emitted end when the round started.
+  SequenceNumber sent_end_{};   // The round_end_ of the last complete round.
 };
 
 }  // namespace privacy_relay

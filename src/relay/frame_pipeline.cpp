@@ -23,7 +23,7 @@ Dimensions get_input_dimensions(const InputFrameHeader& header, const Buffer& in
 }  // namespace
 
 FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assignment,
-                             std::function<void()> on_output)
+                             std::function<void(TimePoint)> on_output)
     : context_(context),
       stream_(StreamId{assignment.placement().stream_id()}),
       creator_(CreatorId{assignment.placement().creator_id()}),
@@ -108,8 +108,11 @@ void FramePipeline::set_forced_black(bool is_forced_black) {
   }
 }
 
+void FramePipeline::evict_output(SequenceNumber sent_end, TimePoint now) {
+  window_.evict_emitted_before(now - context_.options.config.retention, sent_end);
+}
+
 void FramePipeline::sweep(TimePoint now) {
-  window_.evict_emitted_before(now - context_.options.config.retention);
   // The Route reports every frame by its deadline. This keeps P2 even if it does not.
   for (const OutputSlot* head = window_.get_head_slot();
        head != nullptr && head->deadline + kSweepPeriod < now; head = window_.get_head_slot()) {
@@ -152,8 +155,7 @@ void FramePipeline::emit_resolved_slots(TimePoint now) {
   }
   if (window_.get_emitted_end() != announced_end_) {
     announced_end_ = window_.get_emitted_end();
-    on_output_();
-    window_.evict_emitted_before(now - context_.options.config.retention);
+    on_output_(now);
   }
 }
 

@@ -15,7 +15,8 @@ namespace privacy_relay {
 class FramePipeline : private OutcomeSink {
  public:
   // `on_output` runs after the window's emitted end has advanced, possibly inside a method of this class.
-  FramePipeline(RelayContext& context, const wire::Assignment& assignment, std::function<void()> on_output);
+  FramePipeline(RelayContext& context, const wire::Assignment& assignment,
+                std::function<void(TimePoint)> on_output);
 
   // Connects to the creator's workers and follows the creator's face, unless it does so already.
   void open_route();
@@ -27,7 +28,9 @@ class FramePipeline : private OutcomeSink {
   // Declares that no frame below `sequence` will arrive.
   void skip_to(SequenceNumber sequence);
   void set_forced_black(bool is_forced_black);
-  // Evicts retained output, and resolves a frame whose outcome is overdue.
+  // Evicts the output below `sent_end` whose retention has ended.
+  void evict_output(SequenceNumber sent_end, TimePoint now);
+  // Resolves a frame whose outcome is overdue.
   void sweep(TimePoint now);
 
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
@@ -45,7 +48,7 @@ class FramePipeline : private OutcomeSink {
   StreamId stream_;
   CreatorId creator_;
   double frames_per_second_;
-  std::function<void()> on_output_;
+  std::function<void(TimePoint)> on_output_;
   RateLimiter rate_limiter_;
   bool is_forced_black_ = false;
   OutputWindow window_;

@@ -42,8 +42,8 @@ const OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
   return slot;
 }
 
-void OutputWindow::evict_emitted_before(TimePoint time) {
-  while (emitted_count_ > 0 && slots_[0].emission_time < time) {
+void OutputWindow::evict_emitted_before(TimePoint time, SequenceNumber sequence_limit) {
+  while (emitted_count_ > 0 && slots_[0].emission_time < time && slots_[0].sequence < sequence_limit) {
     evict_oldest_slot();
   }
 }

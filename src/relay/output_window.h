@@ -51,7 +51,8 @@ class OutputWindow {
   // Marks the head slot as emitted and returns it, if it is resolved.
   [[nodiscard]] const OutputSlot* emit_head_slot(TimePoint now);
 
-  void evict_emitted_before(TimePoint time);
+  // Keeps the slots from `sequence_limit` on.
+  void evict_emitted_before(TimePoint time, SequenceNumber sequence_limit);
   // Replaces all unresolved and verified output, retained output included, by black.
   void discard_output(BlackReason reason);
 

@@ -25,8 +25,8 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment,
                std::function<void(const Stream&)> on_status_change)
     : context_(context),
       on_status_change_(std::move(on_status_change)),
-      pipeline_(context, assignment, [this] { send_output(); }),
-      fanout_(pipeline_.get_window()) {
+      pipeline_(context, assignment, [this](TimePoint now) { send_output(now); }),
+      fanout_(context.runtime, pipeline_.get_window()) {
   assign(assignment);
 }
 
@@ -242,8 +242,9 @@ void Stream::update_publisher() {
   publisher_->send_publish_update(update);
 }
 
-void Stream::send_output() {
+void Stream::send_output(TimePoint now) {
   fanout_.send_frames();
+  pipeline_.evict_output(fanout_.get_sent_end(), now);
   complete_end();
 }
 
@@ -261,6 +262,7 @@ void Stream::update_subscriptions() {
 }
 
 void Stream::sweep(TimePoint now) {
+  pipeline_.evict_output(fanout_.get_sent_end(), now);
   pipeline_.sweep(now);
   if (is_closed()) {
     // A released stream is served until its publisher has found another relay.

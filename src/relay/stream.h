@@ -73,7 +73,7 @@ class Stream {
   void evict_publisher(wire::ErrorCode code, const std::string& description);
   void complete_end();
   void abandon();
-  void send_output();
+  void send_output(TimePoint now);
   void update_subscriptions();
 
   RelayContext& context_;

@@ -36,6 +36,48 @@ TEST(SubscriptionTest, LateSubscriberGetsBlackForEvictedFramesAndRetainedOutputF
   EXPECT_EQ(subscriber.frames.at(0).black_reason, BlackReason::kNotRetained);
 }
 
+// The parameter adds an invalid frame in the middle of the round. Its emission triggers an eviction.
+using FanoutTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(WithEviction, FanoutTest, testing::Bool());
+
+TEST_P(FanoutTest, YieldsToTheLoopAndSkipsNoViewerWithoutRetention) {
+  RelayCluster cluster(1, {.retention = 0ms});
+  TestPublisher publisher(cluster, 1, kLargeDimensions);
+  publisher.is_paused = true;
+  std::vector<std::unique_ptr<TestSubscriber>> viewers(200);
+  for (auto& viewer : viewers) {
+    viewer = std::make_unique<TestSubscriber>(cluster, publisher);
+  }
+  cluster.network.run_for(100ms);
+  std::size_t sent_count = 0;
+  cluster.network.set_send_interceptor(
+      [&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
+        sent_count += message.type == MessageType::kOutputFrame ? 1 : 0;
+        return true;
+      });
+  publisher.publish_frames(1);
+  ASSERT_TRUE(cluster.network.run_until([&] { return sent_count > 0; }));
+  EXPECT_LT(sent_count, viewers.size() / 2);
+  cluster.network.set_send_interceptor({});
+
+  // Viewers leave in the middle of the round.
+  cluster.relays[0].runtime.pause();
+  if (GetParam()) {
+    publisher.publisher.value().publish_frame({});
+  }
+  for (std::size_t index = 0; index < viewers.size(); index += 10) {
+    viewers[index].reset();
+  }
+  cluster.network.run_for(5ms);
+  cluster.relays[0].runtime.resume();
+  cluster.network.run_for(100ms);
+  std::erase(viewers, nullptr);
+  for (const auto& viewer : viewers) {
+    ASSERT_EQ(viewer->frames.size(), GetParam() ? 2 : 1);
+    EXPECT_EQ(viewer->frames[0].black_reason, std::nullopt);
+  }
+}
+
 TEST(SubscriptionTest, RefusalsNameTheirCause) {
   RelayCluster cluster;
   const TestPublisher publisher(cluster);
