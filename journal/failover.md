@@ -112,3 +112,12 @@ found each of these.
    the placement, so the subscriber would get black for frames that a relay still has.
 
 That still lost the end after a restart of the next leader; [stream-ends.md](stream-ends.md) has the present design.
+
+## A new leader with an old placement
+
+One random seed in 400 left a live stream without output for 60 s. Both current relays and the leader were lost, and a
+former standby that had been cut off reported an earlier placement. The new leader adopted it, found both of its relays
+available, and answered every request with it. The clients had a higher generation and ignored the answers. The
+`failed_generation` of a `ResumeRequest` would reveal that for the publisher, but not for a subscriber. So the leader now
+gives a placement of an earlier term a new generation when either client asks about it. Doing that for every stream
+after an election would cost two messages for each of 40,000 streams.

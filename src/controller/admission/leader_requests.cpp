@@ -113,6 +113,7 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
   const StreamId id{ticket.stream_id()};
   if (StreamRecord* stream = table_.find_stream(id)) {
     reconciler_.resume_stream(*stream);
+    installer_.renew_generation(*stream);
     reply_when_installed(*stream, reply);
     return;
   }
@@ -159,7 +160,7 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wi
     end_stream(*reported_end);
     ended = ended_streams.find_placement(runtime_.now(), followed_stream, creator);
   }
-  const StreamRecord* stream = table_.find_creator_stream(creator);
+  StreamRecord* stream = table_.find_creator_stream(creator);
   if (!rebuilt_at_) {
     send_refusal(reply, make_rebuilding_error());
   } else if (ended != nullptr && (stream == nullptr || ended->has_end_sequence())) {
@@ -176,6 +177,9 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wi
   } else if (!stream->is_disclosed) {
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream is being installed on its relays"));
   } else {
+    if (stream->get_id() == followed_stream) {
+      installer_.renew_generation(*stream);
+    }
     reply(&stream->assignment, nullptr);
   }
 }

@@ -28,6 +28,12 @@ void StreamInstaller::place_stream(StreamRecord& stream, RelayPair pair) {
   send_assignments(stream);
 }
 
+void StreamInstaller::renew_generation(StreamRecord& stream) {
+  if (stream.get_generation() >> kTermShift < term_) {
+    place_stream(stream, stream.relays);
+  }
+}
+
 void StreamInstaller::adopt_placement(StreamRecord& stream, const wire::Placement& placement,
                                       RelayPair pair) {
   *stream.assignment.mutable_placement() = placement;

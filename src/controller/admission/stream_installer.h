@@ -19,6 +19,9 @@ class StreamInstaller {
 
   // Issues a placement with a new generation. Requires a primary.
   void place_stream(StreamRecord& stream, RelayPair pair);
+  // Gives a placement of an earlier term a generation of this one. The relays that knew a later placement
+  // may be lost, and a client that has it would ignore this one forever.
+  void renew_generation(StreamRecord& stream);
   // Takes over a placement that an earlier leader issued. It is sent only by send_assignments().
   void adopt_placement(StreamRecord& stream, const wire::Placement& placement, RelayPair pair);
   // Sends the assignment to each relay of the pair that has not been sent this generation.

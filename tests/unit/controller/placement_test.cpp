@@ -243,6 +243,42 @@ TEST(Placement, NextLeaderKnowsTheEndThatItReceivedAsAFollower) {
   EXPECT_FALSE(locate_stream(grant.placement().creator_id() + 1).has_placement());
 }
 
+TEST(Placement, NewLeaderThatKnowsOnlyAnOldPlacementOverridesTheClients) {
+  for (const bool is_publisher : {true, false}) {
+    ControlPlane plane;
+    const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+    // The first standby misses its replacement, and is the only relay that still knows the stream.
+    ScriptedRelay& first_standby = plane.get_relay(grant.placement().standby());
+    plane.network.set_isolated(first_standby.runtime, true);
+    plane.network.run_for(2s);
+    const wire::Placement newest = plane.list_streams().at(0).assignment.placement();
+    ASSERT_GT(newest.generation(), grant.placement().generation());
+    const auto old_streams = first_standby.streams;
+    const std::size_t leader = plane.wait_for_leader();
+    plane.kill_controller(leader);
+    for (std::size_t index = 0; index < plane.relays.size(); ++index) {
+      const bool is_first_standby = plane.relays[index].get() == &first_standby;
+      plane.relays[index]->runtime.kill();
+      plane.start_relay(index);
+      if (is_first_standby) {
+        plane.relays[index]->streams = old_streams;
+      }
+    }
+    plane.network.heal_all();
+    plane.network.run_for(4s);
+
+    wire::LocateRequest request;
+    request.set_creator_id(newest.creator_id());
+    request.set_stream_id(newest.stream_id());
+    const wire::PlacementResponse response =
+        is_publisher
+            ? plane.send_resume_request(grant)
+            : plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request})
+                  .at(0);
+    EXPECT_GT(response.placement().generation(), newest.generation());
+  }
+}
+
 TEST(Placement, ReturnedRelayGetsItsShareBack) {
   ControlPlane plane({.domain_count = 4, .relay_frames_per_second = 6000});
   plane.admit_streams(200);
