@@ -38,7 +38,7 @@ add_module(relay dispatch registry config)
 add_module(client transform net)
 add_module(node http config CLI11::CLI11)
 add_module(cluster http config process)
-add_module(bench client cluster registry ZLIB::ZLIB)
+add_module(bench client cluster registry PkgConfig::isal)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(privacy-relay ${cli_sources})

@@ -114,10 +114,10 @@ def measure_commands(binaries: list[str]) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", action="append", type=os.path.abspath)
+    parser.add_argument("--binary", action="append")
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
-    binaries = arguments.binary or [DEFAULT_BINARY]
+    binaries = [os.path.abspath(binary) for binary in arguments.binary or [DEFAULT_BINARY]]
     os.environ["PYTHONPATH"] = str(BENCH_DIRECTORY.parent / "clients/python")
     os.environ["PRIVACY_RELAY_CONFIG"] = "cluster/privacy-relay.toml"
     with tempfile.TemporaryDirectory() as directory:

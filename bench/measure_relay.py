@@ -29,7 +29,7 @@ SUMMARY_FORMAT = ("{relay_cpu_us_per_frame:.1f} us/frame, {frames_per_second:.0f
                   "{wrong_frames} wrong, {mebibytes:.0f} MiB; "
                   "worker {roles[worker][cpu_us_per_frame]:.0f} us, "
                   "clients {roles[generator][cpu_us_per_frame]:.0f} us")
-CHURN_FORMAT = ("; {rate:.0f} admissions/s offered, {refused_streams} refused, p99 {p99_admission_ms:.1f} ms; "
+CHURN_FORMAT = ("; {rate:.0f} admissions/s, {refused_streams} refused, p99 {p99_admission_ms:.1f} ms; "
                 "cores: busiest controller {roles[controller][max_process_cpu_cores]:.2f}, "
                 "relays {roles[relay][cpu_cores]:.2f}, clients {roles[generator][cpu_cores]:.2f}")
 
@@ -44,7 +44,7 @@ class Load:
     viewers: int = 0
     threads: int = 1
     relays: int = 1
-    session_seconds: float = 0.0  # The mean lifetime of a stream, which another replaces. 0 is unlimited.
+    session_seconds: float = 0.0  # The mean time until another stream replaces a stream. 0 is never.
     frame_rate: float = FRAMES_PER_SECOND
     seconds: int = 10
 

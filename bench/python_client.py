@@ -12,8 +12,8 @@ FRAMES_PER_SECOND = 30
 
 
 async def publish_frames(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    async with Publisher(cluster, arguments.creator, arguments.token, FRAMES_PER_SECOND,
-                         FRAMES_PER_SECOND * arguments.frame_bytes) as publisher:
+    async with Publisher(cluster, arguments.creator, arguments.token, frames_per_second=FRAMES_PER_SECOND,
+                         bytes_per_second=FRAMES_PER_SECOND * arguments.frame_bytes) as publisher:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         with arguments.path.open("rb") as source:

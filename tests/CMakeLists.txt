@@ -1,11 +1,12 @@
 find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
+find_package(ZLIB REQUIRED)
 
 # Builds one GoogleTest executable from the .cpp files of `directory`.
 function(add_test_directory name directory)
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_executable(${name} ${sources})
-  target_link_libraries(${name} PRIVATE test_support GTest::gmock GTest::gtest_main rapidcheck)
+  target_link_libraries(${name} PRIVATE test_support GTest::gmock GTest::gtest_main rapidcheck ZLIB::ZLIB)
   # Optimizing test bodies costs more time than it saves.
   target_compile_options(${name} PRIVATE -O0)
   add_test(NAME ${name} COMMAND ${name})

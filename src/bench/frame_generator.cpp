@@ -1,6 +1,6 @@
 #include "bench/frame_generator.h"
 
-#include <zlib.h>
+#include <isa-l/crc.h>
 
 #include <bit>
 #include <cmath>
@@ -48,8 +48,8 @@ void write_header(MutableByteView frame, Dimensions dimensions) {
   std::memcpy(frame.data(), kMagic.data(), kMagic.size());
   const std::array<std::uint16_t, 2> counts = {dimensions.column_count, dimensions.row_count};
   std::memcpy(&frame[kDimensionsOffset], counts.data(), sizeof(counts));
-  const auto checksum =
-      static_cast<std::uint32_t>(crc32_z(0, &frame[kDimensionsOffset], frame.size() - kDimensionsOffset));
+  const std::uint32_t checksum =
+      crc32_gzip_refl(0, &frame[kDimensionsOffset], frame.size() - kDimensionsOffset);
   std::memcpy(&frame[kChecksumOffset], &checksum, sizeof(checksum));
 }
 

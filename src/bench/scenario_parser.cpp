@@ -1,6 +1,6 @@
 #include <fmt/format.h>
+#include <isa-l/crc.h>
 #include <toml++/toml.h>
-#include <zlib.h>
 
 #include <algorithm>
 #include <array>
@@ -285,7 +285,7 @@ Scenario parse_scenario(std::string_view text, const std::string& source_name) {
   const toml::table document = parse_toml(text, source_name);
   TableReader top(document, "", source_name);
   Scenario scenario;
-  scenario.source_checksum = crc32_z(0, to_bytes(text).data(), text.size());
+  scenario.source_checksum = crc32_gzip_refl(0, to_bytes(text).data(), text.size());
   scenario.seed = top.read_integer<std::uint64_t>("seed", 0, INT64_MAX).value_or(0);
   scenario.duration = top.read_duration("duration_s", 0.1).value_or(0s);
   scenario.warmup = top.read_duration("warmup_s").value_or(0s);

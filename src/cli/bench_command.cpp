@@ -139,9 +139,10 @@ void add_host_options(CLI::App& command, BenchArguments& arguments) {
       .add_flag("--generate-keys", arguments.generates_keys,
                 "Creates the keys for --hosts instead of running")
       ->needs("--key-directory");
-  group.add_option("--base-port", options.base_port, "The first port on each host")
-      ->check(CLI::Range(1, 65'000))
-      ->capture_default_str();
+  group
+      .add_option("--base-port", options.base_port,
+                  "The first port on each host (default: 7000; free ports on one host)")
+      ->check(CLI::Range(1, 65'000));
   group.add_option("--start-time", options.start_unix_time,
                    "When the load starts, in Unix seconds (default: as soon as the cluster is ready)");
   group.add_option("--merge", arguments.merge_paths, "Merges these partial reports instead of running")

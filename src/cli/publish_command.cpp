@@ -8,6 +8,7 @@
 #include "client/publisher.h"
 #include "client/synthetic_source.h"
 #include "frame/frame.h"
+#include "net/loop_core.h"
 #include "protocol/client_messages.h"
 #include "protocol/rate_limiter.h"
 #include "transform/stand_in.h"
@@ -15,7 +16,7 @@
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kInputPollPeriod = 2ms;
+constexpr Duration kRateLimitPollPeriod = 2ms;
 // After a stall of the input, at most this much of it is published at once.
 constexpr Duration kMaxCatchUp = kBurstAllowance / 2;
 
@@ -92,7 +93,7 @@ class PublishJob : private PublisherHandler {
       return true;
     }
     if (failure_.empty() && reader_ && !reader_->is_at_end() && frame_count_ < flags_.max_frame_count) {
-      timer_->arm_at(client_.loop.now() + kInputPollPeriod);
+      await_input();
       return false;
     }
     if (failure_.empty() && frame_count_ == 0) {
@@ -100,6 +101,18 @@ class PublishJob : private PublisherHandler {
     }
     end_stream();
     return false;
+  }
+
+  // A pipe holds 64 KiB, so a timer would limit the input to that much per period. The watcher is created on
+  // demand because epoll refuses regular files, which never get here.
+  void await_input() {
+    if (!input_watcher_) {
+      input_watcher_.emplace(client_.loop.get_core().poller, reader_->get_descriptor(), EV_READ, [this] {
+        input_watcher_->set_enabled(false);
+        publish_due_frame();
+      });
+    }
+    input_watcher_->set_enabled(true);
   }
 
   void publish_due_frame() {
@@ -110,7 +123,7 @@ class PublishJob : private PublisherHandler {
     if (!limiter_) {
       request_admission();
     } else if (!limiter_->has_tokens(now)) {
-      timer_->arm_at(now + kInputPollPeriod);
+      timer_->arm_at(now + kRateLimitPollPeriod);
     } else {
       limiter_->consume_tokens(1, next_frame_.size());
       publisher_->publish_frame(std::exchange(next_frame_, {}));
@@ -150,6 +163,7 @@ class PublishJob : private PublisherHandler {
   StreamClient client_;
   std::unique_ptr<Timer> timer_;
   std::optional<FrameReader> reader_;
+  std::optional<Watcher> input_watcher_;
   std::optional<RateLimiter> limiter_;
   std::unique_ptr<Publisher> publisher_;
   Buffer next_frame_;

@@ -4,11 +4,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <array>
+#include <algorithm>
 #include <cstring>
 #include <system_error>
-
-#include "frame/frame.h"
 
 namespace privacy_relay {
 
@@ -21,44 +19,45 @@ FrameReader::FrameReader(const std::filesystem::path& path)
 }
 
 std::optional<Buffer> FrameReader::read_frame() {
-  if (!fill_pending(kFrameHeaderBytes)) {
+  if (frame_.empty()) {
+    if (!fill_bytes(header_)) {
+      return std::nullopt;
+    }
+    Dimensions dimensions;
+    std::memcpy(static_cast<void*>(&dimensions), &header_[kFrameHeaderBytes - sizeof(dimensions)],
+                sizeof(dimensions));
+    const std::size_t tile_count = get_tile_count(dimensions);
+    if (!to_string_view(header_).starts_with("SYN1") || tile_count == 0 || tile_count > kMaxTileCount) {
+      throw std::runtime_error(
+          fmt::format("{} has no frame at byte {}: expected the magic \"SYN1\" and 1 to {} tiles", name_,
+                      offset_, kMaxTileCount));
+    }
+    frame_ = Buffer::allocate(get_frame_bytes(dimensions));
+    std::ranges::copy(header_, frame_.mutable_view().begin());
+  }
+  if (!fill_bytes(frame_.mutable_view())) {
     return std::nullopt;
   }
-  Dimensions dimensions;
-  std::memcpy(static_cast<void*>(&dimensions), &pending_[kFrameHeaderBytes - sizeof(dimensions)],
-              sizeof(dimensions));
-  const std::size_t tile_count = get_tile_count(dimensions);
-  if (!pending_.starts_with("SYN1") || tile_count == 0 || tile_count > kMaxTileCount) {
-    throw std::runtime_error(
-        fmt::format("{} has no frame at byte {}: expected the magic \"SYN1\" and 1 to {} tiles", name_,
-                    offset_, kMaxTileCount));
-  }
-  if (!fill_pending(get_frame_bytes(dimensions))) {
-    return std::nullopt;
-  }
-  Buffer frame = Buffer::copy_from(to_bytes(pending_));
-  offset_ += pending_.size();
-  pending_.clear();
-  return frame;
+  offset_ += std::exchange(filled_bytes_, 0);
+  return std::exchange(frame_, {});
 }
 
-bool FrameReader::fill_pending(std::size_t byte_count) {
+bool FrameReader::fill_bytes(MutableByteView destination) {
   pollfd request{.fd = descriptor_.get(), .events = POLLIN};
-  std::array<char, std::size_t{64} << 10U> chunk{};
-  while (pending_.size() < byte_count && !is_at_end_ && poll(&request, 1, 0) > 0) {
+  while (filled_bytes_ < destination.size() && !is_at_end_ && poll(&request, 1, 0) > 0) {
     const ssize_t read_count =
-        read(descriptor_.get(), chunk.data(), std::min(chunk.size(), byte_count - pending_.size()));
+        read(descriptor_.get(), &destination[filled_bytes_], destination.size() - filled_bytes_);
     if (read_count < 0) {
       throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {}", name_));
     }
-    pending_.append(chunk.data(), read_count);
+    filled_bytes_ += read_count;
     is_at_end_ = read_count == 0;
   }
-  if (is_at_end_ && !pending_.empty()) {
+  if (is_at_end_ && filled_bytes_ > 0) {
     throw std::runtime_error(fmt::format("{} ends inside the frame at byte {}: found {} of {} bytes", name_,
-                                         offset_, pending_.size(), byte_count));
+                                         offset_, filled_bytes_, destination.size()));
   }
-  return pending_.size() >= byte_count;
+  return filled_bytes_ == destination.size();
 }
 
 }  // namespace privacy_relay

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -7,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/file_descriptor.h"
+#include "frame/frame.h"
 
 namespace privacy_relay {
 
@@ -20,15 +22,19 @@ class FrameReader {
   // Throws std::runtime_error that names the byte offset of an invalid header or a truncated frame.
   [[nodiscard]] std::optional<Buffer> read_frame();
   [[nodiscard]] bool is_at_end() const { return is_at_end_; }
+  // It becomes readable when read_frame() can make progress.
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
  private:
-  // Returns true once `pending_` has at least `byte_count` bytes.
-  [[nodiscard]] bool fill_pending(std::size_t byte_count);
+  // Continues at `filled_bytes_`, and returns true once `destination` is full.
+  [[nodiscard]] bool fill_bytes(MutableByteView destination);
 
   std::string name_;
   FileDescriptor descriptor_;
-  std::string pending_;
-  std::uint64_t offset_ = 0;  // Of pending_ in the input.
+  std::array<std::uint8_t, kFrameHeaderBytes> header_{};
+  Buffer frame_;  // Empty until the header is complete.
+  std::size_t filled_bytes_ = 0;
+  std::uint64_t offset_ = 0;  // Of the current frame in the input.
   bool is_at_end_ = false;
 };
 

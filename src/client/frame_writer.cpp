@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <system_error>
@@ -25,6 +26,22 @@ std::string format_json_line(const OutputFrame& frame) {
     line["output_hash"] = format_hash(compute_hash(frame.payload.view()));
   }
   return line.dump() + '\n';
+}
+
+// Nearest-neighbor scaling. `source` is a row of samples in the first of `source_column_count` adjacent
+// tiles.
+void scale_row(const std::uint8_t* source, std::size_t source_column_count, std::uint8_t* destination,
+               std::size_t column_count) {
+  if (source_column_count == column_count) {
+    for (std::size_t column = 0; column < column_count; ++column) {
+      std::memcpy(destination + column * kTileSideSamples, source + column * kTileBytes, kTileSideSamples);
+    }
+    return;
+  }
+  for (std::size_t x = 0; x < column_count * kTileSideSamples; ++x) {
+    const std::size_t source_x = x * source_column_count / column_count;
+    destination[x] = source[source_x / kTileSideSamples * kTileBytes + source_x % kTileSideSamples];
+  }
 }
 
 }  // namespace
@@ -78,19 +95,15 @@ void FrameWriter::write_y4m_picture(ByteView frame) {
     output_ << fmt::format("YUV4MPEG2 W{} H{} F{}:1000 Ip A1:1 Cmono XCOLORRANGE=FULL\n", width, height,
                            std::lround(frames_per_second_ * 1000));
   }
-  std::string picture = "FRAME\n";
-  picture.reserve(picture.size() + width * height);
-  for (std::size_t y = 0; y < height; ++y) {
+  picture_.resize(width * height);
+  std::uint8_t* destination = picture_.data();
+  for (std::size_t y = 0; y < height; ++y, destination += width) {
     const std::size_t source_y = y * dimensions_.row_count / video_dimensions_.row_count;
-    for (std::size_t x = 0; x < width; ++x) {
-      const std::size_t source_x = x * dimensions_.column_count / video_dimensions_.column_count;
-      const ByteView tile = get_tile(
-          frame, source_y / kTileSideSamples * dimensions_.column_count + source_x / kTileSideSamples);
-      picture += static_cast<char>(
-          tile[source_y % kTileSideSamples * kTileSideSamples + source_x % kTileSideSamples]);
-    }
+    const ByteView row = get_tile(frame, source_y / kTileSideSamples * dimensions_.column_count);
+    scale_row(&row[source_y % kTileSideSamples * kTileSideSamples], dimensions_.column_count, destination,
+              video_dimensions_.column_count);
   }
-  output_ << picture;
+  output_ << "FRAME\n" << to_string_view(picture_);
 }
 
 void FrameWriter::flush_output() {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <ostream>
+#include <vector>
 
 #include "client/subscriber.h"
 
@@ -36,6 +37,7 @@ class FrameWriter {
   double frames_per_second_;
   Dimensions dimensions_;
   Dimensions video_dimensions_;
+  std::vector<std::uint8_t> picture_;
   std::uint64_t waiting_black_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "frame/frame.h"
 #include "transform/seeded_random.h"
@@ -15,6 +16,16 @@ constexpr std::uint64_t kFramesPerStep = 10;
 constexpr std::array<std::uint16_t, kTileSideSamples> kFacePattern = {
     0x0000, 0x0000, 0x0000, 0x0000, 0x1c38, 0x1c38, 0x1c38, 0x0000,
     0x0180, 0x0180, 0x2004, 0x1008, 0x0ff0, 0x0000, 0x0000, 0x0000};
+
+constexpr std::size_t kGradientPeriod = 64;
+// The background: one period, and enough of the next for a tile's row that starts at its end.
+constexpr auto kGradient = [] {
+  std::array<std::uint8_t, kGradientPeriod + kTileSideSamples> samples{};
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    samples[index] = 64 + index % kGradientPeriod;
+  }
+  return samples;
+}();
 
 void draw_face(MutableByteView tile, ByteView identity) {
   for (std::size_t index = 0; index < kTileBytes; ++index) {
@@ -35,8 +46,9 @@ Buffer create_synthetic_frame(const SyntheticScene& scene, std::uint64_t frame_i
     const std::size_t diagonal =
         (tile_index % scene.dimensions.column_count + tile_index / scene.dimensions.column_count) *
         kTileSideSamples;
-    for (std::size_t index = 0; index < kTileBytes; ++index) {
-      tile[index] = 64 + (diagonal + index % kTileSideSamples + index / kTileSideSamples + frame_index) % 64;
+    for (std::size_t row = 0; row < kTileSideSamples; ++row) {
+      std::memcpy(&tile[row * kTileSideSamples], &kGradient[(diagonal + row + frame_index) % kGradientPeriod],
+                  kTileSideSamples);
     }
   }
   // Face 0 is the creator's.

@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 200ms;
 
 Coordinator::Coordinator(RunContext& context)
     : context_(context),
-      address_(format_address({context.options.hosts.front(), context.options.base_port})),
+      address_(format_address({context.options.hosts.front(), context.options.get_base_port()})),
       client_(context.loop, Role::kAdmin) {
   if (context.options.is_distributed() && context.options.host_index == 0) {
     server_.emplace(context.loop, address_);

@@ -67,8 +67,8 @@ ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& op
       .failure_domain_count = scenario.failure_domain_count,
       .hosts = options.hosts,
       .enable_fault_injection = true};
-  if (options.is_distributed()) {
-    cluster.base_port = options.base_port + 1;  // The coordinator listens on base_port.
+  if (options.is_distributed() || options.base_port) {
+    cluster.base_port = options.get_base_port() + 1;  // The coordinator listens on the base port.
   }
   for (const auto& [name, indexes] : options.role_hosts) {
     if (const std::optional<Role> role = parse_role(name)) {

@@ -28,12 +28,13 @@ struct RunOptions {
   std::size_t host_index = 0;
   // Host indexes by role name or "load". A role that is absent runs on all hosts.
   std::map<std::string, std::vector<std::size_t>> role_hosts;
-  std::uint16_t base_port = 7000;  // For a run on several hosts.
+  std::optional<std::uint16_t> base_port;  // Without it, a run on one host selects free ports.
   // Seconds since the Unix epoch. Empty starts the load as soon as the cluster is ready.
   std::optional<double> start_unix_time;
   Duration ready_timeout = 120s;
 
   [[nodiscard]] bool is_distributed() const { return hosts.size() > 1; }
+  [[nodiscard]] std::uint16_t get_base_port() const { return base_port.value_or(7000); }
   [[nodiscard]] std::vector<std::size_t> get_load_hosts() const;
 };
 

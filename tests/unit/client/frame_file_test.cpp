@@ -9,6 +9,7 @@
 #include "client/synthetic_source.h"
 #include "frame/frame.h"
 #include "support/temporary_directory.h"
+#include "transform/known_frame.h"
 #include "transform/transform.h"
 
 namespace privacy_relay {
@@ -44,6 +45,22 @@ TEST(FrameReaderTest, SplitsConcatenatedFrames) {
               testing::ElementsAre(268, kMaxFrameBytes));
 }
 
+TEST(FrameReaderTest, AssemblesFramesThatArriveOneByteAtATime) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  FrameReader reader("/proc/self/fd/" + std::to_string(read_end.get()));
+  for (const std::string& expected : {create_frame_bytes({1, 1}, 1), create_frame_bytes({2, 1}, 2)}) {
+    for (const char byte : expected) {
+      ASSERT_FALSE(reader.read_frame());
+      ASSERT_EQ(write(write_end.get(), &byte, 1), 1);
+    }
+    EXPECT_TRUE(to_string_view(reader.read_frame().value().view()) == expected);
+  }
+  EXPECT_FALSE(reader.is_at_end());
+}
+
 TEST(FrameReaderTest, ErrorsNameTheOffset) {
   const std::string frame = create_frame_bytes({1, 1}, 1);
   EXPECT_THAT(
@@ -74,6 +91,23 @@ TEST(FrameWriterTest, Y4mScalesEveryPictureToTheFirstSize) {
   EXPECT_EQ(output.str(), "YUV4MPEG2 W32 H16 F29970:1000 Ip A1:1 Cmono XCOLORRANGE=FULL\nFRAME\n" +
                               std::string(512, 'a') + "FRAME\n" + std::string(512, 'b') + "FRAME\n" +
                               std::string(512, '\0'));
+}
+
+TEST(FrameWriterTest, Y4mTakesEachSampleFromItsNearestSource) {
+  std::ostringstream output;
+  FrameWriter writer(output, OutputFormat::kY4m, 30);
+  for (const Dimensions source : {Dimensions{3, 2}, {3, 5}, {7, 1}, {1, 2}}) {
+    const Buffer frame = create_known_frame(Transform::load("stand-in"), source, {}, 1).input;
+    writer.write_frame({.dimensions = source, .payload = frame});
+    std::string expected = "FRAME\n";
+    for (std::size_t index = 0; index < std::size_t{48} * 32; ++index) {
+      const std::size_t x = index % 48 * source.column_count / 3;
+      const std::size_t y = index / 48 * source.row_count / 2;
+      expected += static_cast<char>(
+          get_tile(frame.view(), y / 16 * source.column_count + x / 16)[y % 16 * 16 + x % 16]);
+    }
+    EXPECT_TRUE(output.str().ends_with(expected)) << source.column_count << " x " << source.row_count;
+  }
 }
 
 TEST(SyntheticSourceTest, TheTransformBlursExactlyTheStrangers) {
