@@ -108,6 +108,9 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
 void FrameScheduler::on_tick() {
   const TimePoint now = runtime_.now();
   const Duration stall = now - tick_time_ > kMaxTickLag ? now - tick_time_ : Duration::zero();
+  const Duration pool_wait = pool_wait_.get_wait();
+  // Shorter waits are ordinary, and the hedge delay already includes them.
+  const bool has_pool_backlog = pool_wait > timing_.get_median_latency() / 2;
   std::size_t kept_count = 0;
   // A sink may submit a frame, which invalidates iterators.
   for (std::size_t index = 0; index < active_frames_.size(); ++index) {  // NOLINT(modernize-loop-convert)
@@ -119,6 +122,9 @@ void FrameScheduler::on_tick() {
       }
     }
     if (now >= frame.next_check_time) {
+      if (has_pool_backlog) {
+        frame.allow_wait(pool_wait);
+      }
       expire_attempts(frame, now);
       advance_frame(frame, now);
     }
@@ -256,6 +262,8 @@ void FrameScheduler::send_attempt(PendingFrame& frame, const WorkerChoice& selec
       .send_time = now,
       .hedge_time = now + std::min(late_delay, latest_hedge_delay),
       .overdue_time = now + (frame.is_burst ? std::max(late_delay, remaining) : late_delay),
+      .allowed_wait = std::clamp(latest_hedge_delay - timing_.get_overdue_delay(), Duration::zero(),
+                                 selection.expected_delay),
       .is_hash_only = is_first_attempt && frame.count_attempts(is_awaited) > 0,
       .is_cold = selection.member->hold->get_state(face) != FaceHold::State::kLoaded};
   link.load_face(*selection.member->hold, face);
@@ -315,6 +323,7 @@ void FrameScheduler::handle_output(PendingFrame& frame, SentAttempt& attempt, Wo
   if (!is_wrong(attempt)) {
     link.load.record_service(now, service, pool_.get_averages());
     if (!attempt.is_cold && !frame.is_burst) {
+      pool_wait_.record_wait(latency - service);
       timing_.record_latency(latency);
     }
   }

@@ -55,6 +55,7 @@ class FrameScheduler {
   CanaryProber& prober_;
   Counters counters_;
   HedgeTiming timing_;
+  PoolWaitEstimate pool_wait_;
   RetryBudget budget_;
   std::deque<PendingFrame> frames_;
   std::vector<PendingFrame*> free_frames_;

@@ -64,6 +64,13 @@ Duration HedgeTiming::get_latest_hedge_delay(Duration remaining, bool is_first_a
   return std::max(slack / std::max(2U, attempt_count), median_ / 8);
 }
 
+Duration PoolWaitEstimate::get_wait() const {
+  auto sorted = samples_;
+  auto* const median = sorted.begin() + sorted.size() / 2;
+  std::nth_element(sorted.begin(), median, sorted.end());
+  return *median;
+}
+
 void RetryBudget::set_stream_count(std::size_t stream_count) {
   capacity_ = kMinCapacity + kCapacityPerStream * static_cast<double>(stream_count);
 }

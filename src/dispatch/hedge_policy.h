@@ -34,6 +34,18 @@ class HedgeTiming {
   Duration overdue_delay_ = kFrameDeadline / 2;
 };
 
+// The time that attempts currently wait for a slot throughout the pool. It is the median of the last few
+// reports, so it follows a backlog within milliseconds and ignores single workers.
+class PoolWaitEstimate {
+ public:
+  void record_wait(Duration wait) { samples_[recorded_count_++ % samples_.size()] = wait; }
+  [[nodiscard]] Duration get_wait() const;
+
+ private:
+  std::array<Duration, 5> samples_{};
+  std::size_t recorded_count_ = 0;
+};
+
 // One token bucket for hedges and retries, which bounds the load that failures can add to the pool.
 class RetryBudget {
  public:

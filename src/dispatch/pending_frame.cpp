@@ -24,6 +24,15 @@ void PendingFrame::set_attempt_state(SentAttempt& attempt, SentAttempt::State st
   }
 }
 
+void PendingFrame::allow_wait(Duration wait) {
+  for (SentAttempt& attempt : attempts) {
+    const Duration extension = std::max(wait - attempt.allowed_wait, Duration::zero());
+    attempt.allowed_wait += extension;
+    attempt.hedge_time += extension;
+    attempt.overdue_time += extension;
+  }
+}
+
 void PendingFrame::cancel_attempts() {
   for (std::size_t attempt_index = 0; attempt_index < attempts.size(); ++attempt_index) {
     SentAttempt& attempt = attempts[attempt_index];

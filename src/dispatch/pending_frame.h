@@ -37,6 +37,7 @@ struct SentAttempt {
   TimePoint send_time;
   TimePoint hedge_time;
   TimePoint overdue_time;
+  Duration allowed_wait;  // The queueing time that hedge_time allows for.
   State state = State::kPending;
   bool is_hash_only = false;
   bool is_cold = false;      // Sent before the face was loaded.
@@ -60,6 +61,9 @@ struct PendingFrame {
   // These two keep the attempt counts of each WorkerLink.
   void add_attempt(const SentAttempt& attempt);
   void set_attempt_state(SentAttempt& attempt, SentAttempt::State state) const;
+
+  // Postpones the hedge and overdue times of each attempt that allows for less queueing than `wait`.
+  void allow_wait(Duration wait);
 
   // Makes every attempt obsolete. Links stay charged with them until the workers respond.
   void cancel_attempts();

@@ -95,6 +95,26 @@ TEST_F(DispatchTest, SpreadsABurstWithoutAccusingWorkers) {
   EXPECT_THAT(controllers[0].evidence, IsEmpty());
 }
 
+TEST_F(DispatchTest, DoesNotHedgeIntoABacklogOfTheWholePool) {
+  start_cluster(6);
+  std::vector<std::unique_ptr<Route>> routes;
+  for (std::uint64_t stream = 2; stream < 152; ++stream) {
+    routes.push_back(dispatcher->open_route(StreamId{stream}, CreatorId{1}, 30, *this));
+    routes.back()->set_face(std::make_shared<Face>(Face{CreatorId{1}, FaceVersion{1}, std::string(16, 'a')}));
+  }
+  stream_frames(1000, 2ms);
+  const prometheus::Counter& hedges = metrics.add_counter("attempts_total", "", {{"kind", "hedge"}});
+  const double hedge_count = hedges.Value();
+  for (std::unique_ptr<Route>& other : routes) {
+    std::swap(route, other);
+    submit_frame();
+    submit_frame();
+  }
+  stream_frames(0);
+  EXPECT_THAT(black_reasons, IsEmpty());
+  EXPECT_LE(hedges.Value() - hedge_count, 10);
+}
+
 TEST_F(DispatchTest, OneControllersQuarantineOverridesTheOthers) {
   start_cluster(1);
   controllers[2].states[0] = wire::WORKER_QUARANTINED;
