@@ -170,3 +170,10 @@ failed before these changes. The Spin model has no store, so it covers neither r
   remembers the lost revision. docs/guarantees.md lists the remaining cases.
 - One head key serializes all batches. Ten times the target needs a head, a log and a confirmation per shard; the
   keys already carry a shard number.
+
+## A conflict is a read
+
+A cached version above the expected one proves a conflict, so the controller answered at once. The refusal was right, but
+the version in it could be stale: the promise check saw version 36 reported 6 ms after version 56 was acknowledged, by a
+controller that had just been paused. A conflict now waits for the same barrier as a read. That costs one store write,
+shared by all requests that wait together.

@@ -156,8 +156,8 @@ std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& b
     }
     return std::nullopt;
   }
-  // A version only increases, so a higher one is a conflict. A lower one may be a stale cache.
-  if (version < request.write.expected_version && !await_barrier(request)) {
+  // A higher cached version already proves the conflict, but the result must name the current one.
+  if (!await_barrier(request)) {
     return std::nullopt;
   }
   return FaceResult{.status = FaceStatus::kConflict,

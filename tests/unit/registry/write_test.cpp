@@ -43,6 +43,15 @@ TEST_F(RegistryTest, WrongExpectedVersionIsAConflict) {
   EXPECT_EQ(execute_read(0, kAlice).reference, make_reference("first"));
 }
 
+TEST_F(RegistryTest, ConflictOnAControllerWithAStaleCacheNamesTheCurrentVersion) {
+  replace_face(2, kAlice, make_reference("first"));
+  network.set_isolated(controllers[2].node, true);
+  const FaceVersion version = replace_face(0, kAlice, make_reference("second"));
+  const FaceResult result = execute_write(2, {kAlice, make_reference("third"), FaceVersion{0}, "other"});
+  EXPECT_EQ(result.status, FaceStatus::kConflict);
+  EXPECT_EQ(result.version, version);
+}
+
 TEST_F(RegistryTest, WriteDelayedInPausedControllerCannotUndoLaterWrite) {
   const FaceVersion version = replace_face(0, kAlice, make_reference("first"));
   controllers[0].node.pause();
