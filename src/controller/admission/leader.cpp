@@ -151,6 +151,7 @@ void Leader::on_tick() {
   if (!is_capacity_known()) {
     return;
   }
+  rebalancer_.run_round();
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
   health_.refresh_capacity_after_loss();
@@ -173,7 +174,6 @@ void Leader::on_slow_tick() {
   reconciler_.get_ended_streams().expire_streams(runtime_.now());
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
-    rebalancer_.run_round();
   }
 }
 

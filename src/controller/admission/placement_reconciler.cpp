@@ -217,7 +217,6 @@ void PlacementReconciler::detect_availability_changes() {
     if (std::exchange(relay.was_available, relay.is_available()) == relay.is_available()) {
       continue;
     }
-    relay.available_since = runtime_.now();
     has_new_relay = has_new_relay || relay.was_available;
     repair_queue_.insert(relay.streams.begin(), relay.streams.end());
   }

@@ -1,17 +1,21 @@
 #include "controller/admission/rebalancer.h"
 
-#include <utility>
+#include <algorithm>
 
 namespace privacy_relay {
 namespace {
 
-// A relay that has only just returned may fail again.
-constexpr Duration kMinAvailableDuration = 3s;
+constexpr Duration kRoundPeriod = 250ms;
+// The time for the new standby to get the face and connect to the workers. It also keeps streams from a
+// relay that fails again just after it has returned.
+constexpr Duration kWarmUpDuration = 1s;
 // Every move is a small risk to its stream, so moderate differences are left to new admissions.
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
-constexpr std::size_t kMaxMoveCountPerRelay = 25;
-constexpr std::size_t kMaxMoveCount = 250;
+// For each round. In a large pool, each stream costs its new relay up to six worker handshakes. A much lower
+// rate leaves a restarted relay idle until a rolling restart drains the next one (journal/failover.md).
+constexpr std::size_t kMaxMoveCountPerRelay = 15;
+constexpr std::size_t kMaxMoveCount = 100;
 
 struct Candidate {
   RelayAllocation* relay = nullptr;
@@ -31,22 +35,33 @@ Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocation
           metrics.add_counter("rebalanced_streams_total", "Streams asked to move to an idle relay.")) {}
 
 void Rebalancer::run_round() {
-  if (moves_.empty()) {
-    start_moves();
-  } else {
-    finish_moves();
+  if (runtime_.now() < next_round_time_) {
+    return;
   }
+  next_round_time_ = runtime_.now() + kRoundPeriod;
+  // In this order, so that the moves whose hand-over is requested now still count as planned.
+  start_moves();
+  finish_moves();
 }
 
 void Rebalancer::start_moves() {
+  absl::btree_map<std::uint32_t, StreamLoad> planned_changes;  // By relay index.
+  for (const Move& move : moves_) {
+    if (const StreamRecord* stream = find_moving_stream(move)) {
+      planned_changes[stream->relays.primary->index] += -stream->get_load();
+      planned_changes[stream->relays.standby->index] += stream->get_load();
+    }
+  }
   std::vector<Candidate> candidates;
   for (auto& [address, relay] : allocations_.get_all()) {
-    if (relay.is_available() && runtime_.now() - relay.available_since >= kMinAvailableDuration) {
-      candidates.push_back({&relay, relay.get_utilization(relay.primary_load)});
+    if (relay.is_available()) {
+      candidates.push_back(
+          {&relay, relay.get_utilization(relay.primary_load + planned_changes[relay.index])});
     }
   }
 
-  while (candidates.size() >= 2 && moves_.size() < kMaxMoveCount) {
+  const std::size_t max_move_count = moves_.size() + kMaxMoveCount;
+  while (candidates.size() >= 2 && moves_.size() < max_move_count) {
     const auto [target, source] = std::minmax_element(
         candidates.begin(), candidates.end(),
         [](const Candidate& left, const Candidate& right) { return left.utilization < right.utilization; });
@@ -62,7 +77,7 @@ void Rebalancer::start_moves() {
       continue;
     }
     installer_.place_stream(*stream, {source->relay, target->relay});
-    moves_.push_back({stream->get_id(), stream->get_generation()});
+    moves_.push_back({stream->get_id(), stream->get_generation(), runtime_.now()});
     stream->rebalanced_epoch = stream->epoch;
     source->utilization -= source->relay->get_utilization(stream->get_load());
     target->utilization += target->relay->get_utilization(stream->get_load());
@@ -73,15 +88,21 @@ void Rebalancer::start_moves() {
 }
 
 void Rebalancer::finish_moves() {
-  for (const Move& move : std::exchange(moves_, {})) {
-    const StreamRecord* stream = table_.find_stream(move.stream);
-    if (stream != nullptr && stream->get_generation() == move.generation &&
-        stream->on_standby.confirmed_generation == move.generation &&
+  while (!moves_.empty() && runtime_.now() - moves_.front().start_time >= kWarmUpDuration) {
+    const Move move = moves_.front();
+    moves_.pop_front();
+    const StreamRecord* stream = find_moving_stream(move);
+    if (stream != nullptr && stream->on_standby.confirmed_generation == move.generation &&
         stream->relays.primary->is_available() && stream->relays.standby->is_available()) {
       move_counter_.Increment();
       installer_.request_hand_over(*stream);
     }
   }
+}
+
+StreamRecord* Rebalancer::find_moving_stream(const Move& move) {
+  StreamRecord* stream = table_.find_stream(move.stream);
+  return stream != nullptr && stream->get_generation() == move.generation ? stream : nullptr;
 }
 
 StreamRecord* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation& target) {

@@ -38,7 +38,6 @@ struct RelayAllocation {
   RelayMember* node = nullptr;  // Null while disconnected.
   bool has_inventory = false;
   bool was_available = false;
-  TimePoint available_since;
 
   absl::btree_set<StreamId> streams;  // As primary or standby.
   StreamLoad primary_load;

@@ -279,7 +279,7 @@ TEST(Placement, NewLeaderThatKnowsOnlyAnOldPlacementOverridesTheClients) {
   }
 }
 
-TEST(Placement, ReturnedRelayGetsItsShareBack) {
+TEST(Placement, ReturnedRelayGetsItsShareBackWithinThreeSecondsAndNoMore) {
   ControlPlane plane({.domain_count = 4, .relay_frames_per_second = 6000});
   plane.admit_streams(200);
   plane.relays[0]->runtime.kill();
@@ -287,17 +287,20 @@ TEST(Placement, ReturnedRelayGetsItsShareBack) {
   plane.network.run_for(1s);
   plane.start_relay(0);
   std::size_t move_count = 0;
-  for (int second = 0; second < 20; ++second) {
-    plane.network.run_for(1s);
+  const auto count_primaries = [&] {
+    return plane.controllers[plane.wait_for_leader()]->list_relays().at(0).primary_stream_count;
+  };
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
+    EXPECT_TRUE(elapsed >= 1s || count_primaries() == 0);
+    EXPECT_TRUE(elapsed < 3s || count_primaries() >= 35);
+    plane.network.run_for(100ms);
     for (const auto& relay : plane.relays) {
       move_publishers(plane, *relay, true);
       move_count += std::exchange(relay->handed_over_streams, {}).size();
     }
   }
-  const std::size_t primary_count =
-      plane.controllers[plane.wait_for_leader()]->list_relays().at(0).primary_stream_count;
-  EXPECT_GE(primary_count, 35);
-  EXPECT_EQ(move_count, primary_count);
+  EXPECT_LE(count_primaries(), 50);
+  EXPECT_EQ(move_count, count_primaries());
   expect_consistent_placements(plane, 200);
 }
 
