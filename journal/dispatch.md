@@ -18,7 +18,7 @@ synchronized 300 ms bursts. One frame is 1.9 ppm.
 
 | Variant | Blank ppm | p99 ms | Dispatches per frame | Quarantine ms |
 | --- | --- | --- | --- | --- |
-| Product | 0 / 0 / 3.8 | 30 | 1.004 | 135 / 132 / 183 |
+| Product (three attempts at the time) | 0 / 0 / 3.8 | 30 | 1.004 | 135 / 132 / 183 |
 | No hedging | 352 / 394 / 367 | 31 | 1.000 | 162 / 127 / 131 |
 | Two attempts, not three | 27 / 25 / 27 | 30 | 1.003 | 103 / 122 / 107 |
 | Random choice among the six | 119 / 294 / 349 | 83 to 102 | 1.040 | 177 / 185 / 135 |

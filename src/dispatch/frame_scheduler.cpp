@@ -87,8 +87,11 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   frame.sequence = sequence;
   frame.input = std::move(input);
   frame.deadline = deadline;
-  frame.is_burst = stream.unfinished_count++ >=
-                   kBurstThreshold + stream.frames_per_second * to_seconds(timing_.get_overdue_delay());
+  frame.is_excess = stream.unfinished_count++ >=
+                    kBurstThreshold + stream.frames_per_second * to_seconds(timing_.get_overdue_delay());
+  stream.unfinished_excess_count += frame.is_excess ? 1 : 0;
+  // A later frame cannot be emitted before the excess frames, so it must not overtake them at a worker.
+  frame.is_burst = stream.unfinished_excess_count > 0;
   advance_frame(frame, now);
 }
 

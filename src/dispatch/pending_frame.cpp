@@ -45,6 +45,7 @@ void PendingFrame::cancel_attempts() {
 void PendingFrame::finish() {
   cancel_attempts();
   --stream->unfinished_count;
+  stream->unfinished_excess_count -= is_excess ? 1 : 0;
   stream = nullptr;
   input = {};
   verifier = nullptr;

@@ -15,6 +15,7 @@ struct StreamContext {
   OutcomeSink& sink;
   AffinitySet workers;
   std::uint32_t unfinished_count = 0;
+  std::uint32_t unfinished_excess_count = 0;
   // The last frame was wrong on several workers, so this stream's input, not a worker, may be at fault.
   bool is_input_suspect = false;
 };
@@ -75,6 +76,7 @@ struct PendingFrame {
   StreamContext* stream = nullptr;  // Null once the frame is finished.
   TimePoint deadline;
   TimePoint next_check_time;
+  bool is_excess = false;  // Beyond the unfinished frames that the frame rate explains.
   bool is_burst = false;
   std::uint32_t index = 0;       // In the scheduler's table.
   std::uint32_t generation = 0;  // Distinguishes successive frames at one index.
