@@ -25,9 +25,10 @@ is less than half of its slack over the mean. The last row's gain is inside the 
 
 `witness` already had four executed attempts, and keeps four: a fifth would give faulty workers more chances to agree.
 
-Three of the eight remaining blanks had a face change between the first attempt and its hedge. The hedge needs the new
+With the changes of the next section, 16 seeds have 22 blanks (3.2 ppm), 14 of them at the start of the fault.
+Four had a face change between the first attempt and its hedge. The hedge needs the new
 face, which makes the first attempt obsolete, although its result then arrives in time. Keeping two verifications for one
-frame would save 0.5 ppm, and I did not want that in the code that P1 depends on.
+frame would save 0.6 ppm, and I did not want that in the code that P1 depends on.
 
 ## A backlog in the whole pool
 
