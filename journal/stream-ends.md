@@ -31,12 +31,16 @@ each end was three TLS handshakes, three token checks and three ticket checks on
 - **Any controller answers for an end that is 5 s old.** Before that a relay may still have the frames, and only the
   leader knows which. My first version let only followers do so. `IsKnownToALeaderThatMissedIt` failed, because a
   leader without any relay never finishes its rebuild and answers `UNAVAILABLE`.
+- **Relays repeat their last 512 ends on each new connection.** At first they repeated only the streams that they still
+  had, for 5 s. One random seed in about 1,000 then lost an end: the two controllers that had it failed within 0.4 s,
+  while the third was down. The list travels in `RelayLoad`, because a controller of the first release closes the
+  connection after an unknown message type but ignores an unknown field.
 - **The publisher gives up after 8 s.** I first chose 15 s, about the time after which subscribers give up. But the
   application waits that long whenever no majority is reachable, and `CrashBlanksNothingAndNeedsNoController`
   requires a stream to finish within 10 s without controllers.
 
 ## Evidence
 
-`tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in six
-situations. All six fail on the first release and pass now. `test_failover.py` repeats the rolling restart on a real
+`tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in seven
+situations. The first six were run on the first release, where all fail. `test_failover.py` repeats the rolling restart on a real
 cluster.

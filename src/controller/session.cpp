@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/stream_end.h"
+
 namespace privacy_relay {
 namespace {
 
@@ -96,7 +98,10 @@ bool Session::handle_relay_message(const Message& message) {
       return handle_proto<wire::HealthReport>(
           message, [this](const auto& report) { context_.health.handle_report(*relay_, report); });
     case MessageType::kRelayLoad:
-      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) { relay_->load = load; });
+      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
+        relay_->load = load;
+        record_ends(load.recent_ends());
+      });
     case MessageType::kRelayInventory:
       return handle_proto<wire::RelayInventory>(message, [this](const auto& inventory) {
         context_.election.observe_term(inventory.term());
@@ -129,21 +134,20 @@ bool Session::handle_worker_message(const Message& message) {
 
 bool Session::handle_peer_message(const Message& message) {
   return message.type == MessageType::kStreamEnds &&
-         handle_proto<wire::StreamEnds>(message, [this](const auto& batch) {
-           for (const wire::StreamEnd& end : batch.ends()) {
-             context_.placement_service.record_end(end);
-           }
-         });
+         handle_proto<wire::StreamEnds>(message, [this](const auto& batch) { record_ends(batch.ends()); });
+}
+
+void Session::record_ends(const google::protobuf::RepeatedPtrField<wire::StreamEnd>& ends) {
+  for (const wire::StreamEnd& end : ends) {
+    context_.placement_service.record_end(end);
+  }
 }
 
 void Session::confirm_end(const wire::Placement& placement) {
   if (!placement.has_end_sequence()) {
     return;
   }
-  wire::StreamEnd end;
-  end.set_stream_id(placement.stream_id());
-  end.set_creator_id(placement.creator_id());
-  end.set_end_sequence(placement.end_sequence());
+  const wire::StreamEnd end = get_stream_end(placement);
   context_.placement_service.record_end(end);
   send_proto(MessageType::kStreamEnd, end);
 }

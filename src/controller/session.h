@@ -48,6 +48,7 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   [[nodiscard]] bool handle_placement_request(const Message& message);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
+  void record_ends(const google::protobuf::RepeatedPtrField<wire::StreamEnd>& ends);
   // Records and acknowledges the end in a relay's status, if it has one.
   void confirm_end(const wire::Placement& placement);
   void unregister_node();

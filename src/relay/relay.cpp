@@ -82,7 +82,9 @@ class Relay::Server : private ControllerLinks::Observer {
 
  private:
   void on_link_up(std::size_t controller_index) override {
-    links_.send(controller_index, MessageType::kRelayLoad, load_);
+    wire::RelayLoad load = load_;
+    load.mutable_recent_ends()->Add(streams_.get_recent_ends().begin(), streams_.get_recent_ends().end());
+    links_.send(controller_index, MessageType::kRelayLoad, load);
   }
 
   void on_link_down(std::size_t controller_index) override { draining_controllers_.erase(controller_index); }

@@ -5,9 +5,13 @@
 #include <utility>
 
 #include "protocol/codec.h"
+#include "protocol/stream_end.h"
 
 namespace privacy_relay {
 namespace {
+
+// More than all primary and standby streams of a relay at the target load.
+constexpr std::size_t kMaxRecentEndCount = 512;
 
 bool is_valid_rate(double rate) {
   return std::isfinite(rate) && rate > 0;
@@ -54,16 +58,6 @@ void StreamTable::sweep() {
 bool StreamTable::is_drained() const {
   return std::all_of(streams_.begin(), streams_.end(),
                      [](const auto& entry) { return entry.second.is_drained(); });
-}
-
-void StreamTable::on_link_up(std::size_t controller_index) {
-  for (const auto& [id, stream] : streams_) {
-    if (stream.get_state() == wire::STREAM_ENDED) {
-      if (const wire::StreamStatus status = stream.get_status(); has_end_sequence(status)) {
-        links_.send(controller_index, MessageType::kStreamStatus, status);
-      }
-    }
-  }
 }
 
 void StreamTable::on_link_down(std::size_t controller_index) {
@@ -151,10 +145,22 @@ void StreamTable::send_inventory(std::size_t controller_index) {
   links_.send(controller_index, MessageType::kRelayInventory, inventory);
 }
 
+void StreamTable::remember_end(const wire::Placement& placement) {
+  if (std::any_of(recent_ends_.begin(), recent_ends_.end(),
+                  [&](const wire::StreamEnd& end) { return end.stream_id() == placement.stream_id(); })) {
+    return;
+  }
+  if (recent_ends_.size() == kMaxRecentEndCount) {
+    recent_ends_.pop_front();
+  }
+  recent_ends_.push_back(get_stream_end(placement));
+}
+
 // Without a leader the change is not lost: the next inventory contains it.
 void StreamTable::send_status(const Stream& stream) {
   const wire::StreamStatus status = stream.get_status();
   if (has_end_sequence(status)) {
+    remember_end(status.assignment().placement());
     links_.broadcast(MessageType::kStreamStatus, status);
   } else if (leader_index_) {
     links_.send(*leader_index_, MessageType::kStreamStatus, status);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -17,9 +18,9 @@ class StreamTable : private ControllerLinks::Observer {
   void update_publishers();
   void sweep();
   [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] const std::deque<wire::StreamEnd>& get_recent_ends() const { return recent_ends_; }
 
  private:
-  void on_link_up(std::size_t controller_index) override;
   void on_link_down(std::size_t controller_index) override;
   void on_link_message(std::size_t controller_index, const Message& message) override;
 
@@ -29,6 +30,7 @@ class StreamTable : private ControllerLinks::Observer {
                                                            const Message& message);
   void assign_stream(const wire::AssignStream& request);
   void send_inventory(std::size_t controller_index);
+  void remember_end(const wire::Placement& placement);
   void send_status(const Stream& stream);
 
   RelayContext& context_;
@@ -36,6 +38,7 @@ class StreamTable : private ControllerLinks::Observer {
   std::uint64_t term_ = 0;
   // The controller whose current connection has received the inventory for term_.
   std::optional<std::size_t> leader_index_;
+  std::deque<wire::StreamEnd> recent_ends_;  // Oldest first. They outlive their streams.
   std::map<StreamId, Stream> streams_;
 };
 

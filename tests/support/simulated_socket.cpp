@@ -142,8 +142,8 @@ bool SimulatedSocket::discard_blocked_output() {
       network_.is_reachable(*node_, *peer_node_)) {
     return false;
   }
-  peer_->incoming_.clear();
-  peer_->incoming_bytes_ = 0;
+  std::erase_if(peer_->incoming_, [](const Packet& packet) { return packet.kind == PacketKind::kMessage; });
+  peer_->incoming_bytes_ = peer_->incoming_.size() * sizeof(MessageHeader);
   return true;
 }
 
@@ -203,6 +203,7 @@ void SimulatedSocket::reset_both_ends() {
     return;
   }
   for (SimulatedSocket* socket : {this, peer_}) {
+    socket->discard_blocked_output();
     socket->drop_random_suffix();
     socket->enqueue_packet(PacketKind::kReset, {}, network_.options_.latency);
   }
@@ -218,6 +219,7 @@ void SimulatedSocket::close_socket() {
 }
 
 void SimulatedSocket::report_closure(const std::string& reason) {
+  discard_blocked_output();
   close_socket();
   handler_->on_closed(*connection_, reason);
 }

@@ -152,6 +152,15 @@ TEST_F(StreamEndTest, SurvivesARollingRestartOfTheControllers) {
   expect_every_frame();
 }
 
+TEST_F(StreamEndTest, SurvivesARestartOfAllControllersAtOnce) {
+  finish_stream();
+  network.run_for(10s);
+  for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+    cluster.restart_node({NodeKind::kController, index});
+  }
+  expect_every_frame();
+}
+
 TEST_F(StreamEndTest, IsKnownToALeaderThatMissedIt) {
   const NodeId leader = find_leader();
   cluster.kill_node(leader);

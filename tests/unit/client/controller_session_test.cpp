@@ -74,26 +74,49 @@ TEST_F(ControllerSessionTest, SkipsPausedAndKilledControllers) {
   EXPECT_LT(latency, 600ms);
 }
 
-TEST_F(ControllerSessionTest, EndNoticeReachesEveryController) {
-  first.code = wire::ERROR_UNSPECIFIED;
+class EndNotifierTest : public ControllerSessionTest {
+ protected:
+  EndNotifierTest() { first.code = wire::ERROR_UNSPECIFIED; }
+
+  [[nodiscard]] bool wait_for_completion(Duration timeout) {
+    return network.run_until([this] { return is_done; }, timeout);
+  }
+
   bool is_done = false;
-  EndNotifier notifier(client, [&] { is_done = true; });
-  notifier.notify_controllers(session, {});
-  EXPECT_TRUE(network.run_until([&] { return is_done; }, 100ms));
+  StreamGrant grant{.get_token = [](CreatorId) { return "token"; }};
+  EndNotifier notifier{client, session, grant, [this] { is_done = true; }};
+};
+
+TEST_F(EndNotifierTest, ReachesEveryController) {
+  notifier.notify_controllers(SequenceNumber{1}, nullptr);
+  EXPECT_TRUE(wait_for_completion(100ms));
+  network.run_for(1ms);
   for (const ScriptedController* controller : {&first, &second, &third}) {
     EXPECT_EQ(controller->request_ids.size(), 1);
   }
 }
 
-TEST_F(ControllerSessionTest, EndNoticeSkipsPausedAndKilledFollowers) {
-  first.code = wire::ERROR_UNSPECIFIED;
+TEST_F(EndNotifierTest, SkipsAPausedController) {
+  second.runtime.pause();
+  notifier.notify_controllers(SequenceNumber{1}, nullptr);
+  EXPECT_TRUE(wait_for_completion(100ms));
+}
+
+TEST_F(EndNotifierTest, WaitsForAMajority) {
   second.runtime.pause();
   third.runtime.kill();
-  bool is_done = false;
-  EndNotifier notifier(client, [&] { is_done = true; });
-  notifier.notify_controllers(session, {});
-  EXPECT_TRUE(network.run_until([&] { return is_done; }, 600ms));
+  notifier.notify_controllers(SequenceNumber{1}, nullptr);
+  EXPECT_FALSE(wait_for_completion(5s));
+  second.runtime.resume();
+  EXPECT_TRUE(wait_for_completion(1100ms));
   EXPECT_EQ(first.request_ids.size(), 1);
+}
+
+TEST_F(EndNotifierTest, GivesUpWithoutAMajority) {
+  second.runtime.pause();
+  third.runtime.kill();
+  notifier.notify_controllers(SequenceNumber{1}, nullptr);
+  EXPECT_TRUE(wait_for_completion(9s));
 }
 
 TEST_F(ControllerSessionTest, RefusalIsFinal) {
