@@ -94,7 +94,12 @@ class Node:
         return self.wait_for_exit()
 
     def pause(self):
+        """Return once every thread has stopped. On a busy machine they run on after the signal is sent."""
+        def is_stopped():
+            paths = Path(f"/proc/{self.pid}/task").glob("*/stat")
+            return all(path.read_text().rpartition(")")[2].split()[0] in "TZ" for path in paths)
         self.send_signal(signal.SIGSTOP)
+        wait_until(is_stopped, description=f"SIGSTOP of {self.name}")
 
     def resume(self):
         self.send_signal(signal.SIGCONT)

@@ -93,6 +93,7 @@ class PlacementResponse:
 @dataclass
 class Ping:
     stream_id: Fixed64 = 0
+    token: str = ""
 
 
 @register_message
@@ -119,6 +120,8 @@ class PublishUpdate:
     placement: Optional[Placement] = None
     redirect: UInt32 = 0
     is_ended: bool = False
+    omit_payloads: bool = False
+    is_end_recorded: bool = False
 
 
 @register_message

@@ -6,13 +6,14 @@ import math
 import time
 from dataclasses import dataclass
 
-from . import messages
-from .cluster import Cluster, Token, create_request_id, resolve_token, validate_creator_id
+from . import end_report, messages
+from .cluster import Cluster, Token, resolve_token, validate_creator_id
 from .connection import Connection
 from .errors import ErrorCode, RelayError
 from .frames import read_dimensions
 from .probes import Prober
 from .publisher_link import PublisherLink
+from .standby import StandbyConnection
 from .timing import Backoff, Clock
 
 _FRAME_DEADLINE = 0.14
@@ -21,7 +22,7 @@ _MAX_QUEUED_BYTES = 16 << 20
 _MAX_UNACKNOWLEDGED_COUNT = 1 << 16
 _RECONNECT_DELAY = 0.5
 _RESUME_DELAY = 1
-_END_REPORT_TIMEOUT = 1
+_ABORT_TIMEOUT = 2
 _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
 
 
@@ -51,6 +52,7 @@ class Publisher:
         self._next_sequence = 0
         self._unacknowledged: collections.deque[_RetainedFrame] = collections.deque()
         self._link: PublisherLink
+        self._standby = StandbyConnection(cluster.tls_context, token)
         self._prober: Prober | None = None
         self._task: asyncio.Task[None] | None = None
         self._resume_task: asyncio.Task[None] | None = None
@@ -58,6 +60,7 @@ class Publisher:
         self._progress_time = 0.0  # Of the last message from a current relay.
         self._is_ending = False
         self._is_ended = False
+        self._is_end_recorded = False
 
     @property
     def stream_id(self) -> int:
@@ -93,7 +96,7 @@ class Publisher:
             return
         # The block's exception takes precedence, and must not wait for a whole failover.
         with contextlib.suppress(Exception):
-            await asyncio.wait_for(self.finish(), 2 * _END_REPORT_TIMEOUT)
+            await asyncio.wait_for(self.finish(), _ABORT_TIMEOUT)
 
     def publish_frame(self, frame: bytes) -> int:
         """Return the frame's sequence number without blocking, or raise the error that ended the stream."""
@@ -131,14 +134,18 @@ class Publisher:
                 self._release_expired_frames()
                 self._check_relay()
                 await self._clock.wait_for_tick()
+            await self._report_end()
         except RelayError as error:
-            if self._is_ending and error.code == ErrorCode.UNKNOWN_STREAM:
+            if self._is_ending and error.code in _LOST_CODES:
                 await self._report_end()
             raise
         finally:
             self._stop_probing()
+            self._standby.close()
             self._link.connection.close()
-        await self._report_end()
+
+    def _get_other_addresses(self) -> list[str]:
+        return [address for address in self._placement.get_addresses() if address != self.relay_address]
 
     def _create_open_message(self, first_sequence: int, is_ended: bool = False) -> messages.PublishOpen:
         return messages.PublishOpen(resolve_token(self._token), self._creator_id, self.stream_id,
@@ -154,7 +161,7 @@ class Publisher:
 
     def _send_frame(self, frame: _RetainedFrame) -> None:
         age = time.monotonic() - frame.publish_time
-        content = frame.content or b""
+        content = b"" if self._link.omits_payloads else frame.content or b""
         if age >= _FRAME_DEADLINE or self._link.connection.get_queued_bytes() > _MAX_QUEUED_BYTES:
             age, content = _FRAME_DEADLINE, b""
         self._link.send_message(
@@ -175,8 +182,9 @@ class Publisher:
                 self._unacknowledged.popleft()
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
-            self._link.redirect = message.redirect
+            self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
             self._is_ended |= message.is_ended and self._is_ending
+            self._is_end_recorded |= message.is_end_recorded
             self._opened.set()
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
@@ -196,16 +204,19 @@ class Publisher:
         link.check_silence(self._is_ending)
         is_graceful = link.redirect == messages.REDIRECT_GRACEFUL
         is_redirected = link.redirect != messages.REDIRECT_NONE and not (is_graceful and self._is_ending)
+        candidates = self._get_other_addresses()
         if link.is_answering() and not is_redirected:
             self._stop_probing()
+            if not link.is_backed_off():
+                self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
             return
 
-        self._prober = self._prober or Prober(self._cluster.tls_context, self.stream_id, now)
-        addresses = self._placement.get_addresses()
-        candidates = [address for address in addresses if address != self.relay_address]
-        if self.relay_address in addresses and (error or now - link.silence_start_time >= _RECONNECT_DELAY):
+        self._prober = self._prober or Prober(self._cluster.tls_context, self.stream_id, now,
+                                              self._standby.take_connection())
+        is_placed = self.relay_address in self._placement.get_addresses()
+        if is_placed and (error or now - link.silence_start_time >= _RECONNECT_DELAY):
             candidates.append(self.relay_address)
-        if connection := self._prober.poll_candidates(candidates, link.is_answering(), now):
+        if connection := self._prober.poll_candidates(candidates, link, now):
             self._stop_probing()
             if link.is_answering() and is_graceful:
                 self._unacknowledged.clear()
@@ -245,22 +256,20 @@ class Publisher:
             await asyncio.sleep(backoff.draw_delay())
 
     async def _report_end(self) -> None:
-        """Tell the other relays and every controller, for subscribers that have lost the current relay."""
-        async def notify_node(address: str, role: str, message: object) -> None:
-            replies: list[object] = []
-            connection = Connection(self._cluster.tls_context, address, role, replies.append)
-            with contextlib.closing(connection):
-                connection.send_message(message)
-                while not replies and not connection.error:
-                    await self._clock.wait_for_tick()
+        self._stop_probing()
 
-        open_message = self._create_open_message(self._next_sequence, is_ended=True)
-        request = self._create_resume_request(end_sequence=self._next_sequence)
-        request.request_id = create_request_id()
-        notifications = [notify_node(address, "relay", open_message)
-                         for address in self._placement.get_addresses() if address != self.relay_address]
-        notifications += [notify_node(address, "controller", request)
-                          for address in self._cluster.controller_addresses]
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_END_REPORT_TIMEOUT):
-                await asyncio.gather(*notifications)
+        async def notify_controllers() -> None:
+            if self._is_ended:
+                await end_report.wait_until(lambda: self._is_end_recorded or self._link.connection.error,
+                                            end_report.ANSWER_TIMEOUT)
+            if not self._is_end_recorded:
+                await end_report.notify_controllers(self._cluster,
+                                                    self._create_resume_request(self._next_sequence))
+
+        async def notify_relay(address: str) -> None:
+            notice = self._create_open_message(self._next_sequence, is_ended=True)
+            connection = self._standby.take_connection(address) or Connection(
+                self._cluster.tls_context, address, "relay", lambda _: None)
+            await end_report.notify_relay(connection, notice)
+
+        await asyncio.gather(notify_controllers(), *map(notify_relay, self._get_other_addresses()))

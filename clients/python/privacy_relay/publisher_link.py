@@ -20,6 +20,7 @@ class PublisherLink:
         self.connection = connection
         self.pong_timeout = pong_timeout
         self.redirect = REDIRECT_NONE
+        self.omits_payloads = False
         self.silence_start_time = math.inf
         self._clock = clock
         self._on_message = on_message
@@ -29,6 +30,9 @@ class PublisherLink:
 
     def is_answering(self) -> bool:
         return not self.connection.error and self.silence_start_time == math.inf
+
+    def is_backed_off(self) -> bool:
+        return self.pong_timeout > _MIN_PONG_TIMEOUT
 
     def send_message(self, message: object) -> None:
         """Send a message after which the relay is expected to send one."""

@@ -4,6 +4,7 @@ import typing
 from typing import Annotated, Any, TypeVar
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+from google.protobuf.message import DecodeError
 
 _Field = descriptor_pb2.FieldDescriptorProto
 _Message = TypeVar("_Message")
@@ -45,8 +46,11 @@ def serialize_message(message: Any) -> bytes:
 
 
 def parse_message(message_class: type, body: bytes) -> object:
-    """Raises google.protobuf.message.DecodeError."""
-    return _convert_message(_protobuf_classes[message_class].FromString(body))
+    """Raises DecodeError."""
+    message = _protobuf_classes[message_class]()
+    if message.ParseFromString(body) != len(body):
+        raise DecodeError("the body has an end-group tag outside a group")
+    return _convert_message(message)
 
 
 def _convert_message(message: Any) -> object:

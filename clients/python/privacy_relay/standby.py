@@ -1,0 +1,49 @@
+"""An idle connection that saves a move its handshake: "The standby connection" in docs/protocol.md."""
+import math
+import random
+import ssl
+
+from .cluster import Token, resolve_token
+from .connection import Connection
+from .messages import Ping
+
+_PING_INTERVAL = 4
+
+
+class StandbyConnection:
+    def __init__(self, tls_context: ssl.SSLContext, token: Token) -> None:
+        self._tls_context = tls_context
+        self._token = token
+        self._address: str | None = None
+        self._connection: Connection | None = None
+        self._due_time = math.inf  # Of the next connection attempt or Ping.
+        self._awaits_pong = False
+
+    def maintain_connection(self, address: str | None, stream_id: int, now: float) -> None:
+        if address != self._address:
+            self.close()
+            self._address, self._due_time = address, now + random.uniform(0.25, 2.25)
+        if self._connection and (self._connection.error or (self._awaits_pong and now >= self._due_time)):
+            self._connection.close()
+            self._connection, self._due_time = None, now + random.uniform(2, 4)
+        if not address or now < self._due_time:
+            return
+        ping = Ping(stream_id, "" if self._connection else resolve_token(self._token))
+        self._connection = self._connection or Connection(self._tls_context, address, "relay",
+                                                          self._record_pong)
+        self._connection.send_message(ping)
+        self._awaits_pong, self._due_time = True, now + _PING_INTERVAL
+
+    def take_connection(self, address: str | None = None) -> Connection | None:
+        """The caller then owns the connection, which may be half open. `address` defaults to any."""
+        if address not in (None, self._address):
+            return None
+        connection, self._connection, self._address = self._connection, None, None
+        return connection if connection and not connection.error else None
+
+    def close(self) -> None:
+        if connection := self.take_connection():
+            connection.close()
+
+    def _record_pong(self, _: object) -> None:
+        self._awaits_pong = False
