@@ -20,5 +20,5 @@ foreach(source ${fuzz_sources})
     # Only for the compilation database, which clang-tidy reads.
     add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
-  target_link_libraries(${name} PRIVATE test_support)
+  target_link_libraries(${name} PRIVATE simulation)
 endforeach()

@@ -1,0 +1,53 @@
+// The input is read as a file of frames and as an audit segment. Both readers must account for every byte.
+#include <cstdlib>
+#include <fstream>
+
+#include "client/frame_reader.h"
+#include "relay/audit_log.h"
+#include "support/temporary_directory.h"
+
+namespace privacy_relay {
+namespace {
+
+void check_frame_reader(const std::filesystem::path& path, std::string_view content) {
+  FrameReader reader(path);
+  try {
+    while (const std::optional<Buffer> frame = reader.read_frame()) {
+      if (!content.starts_with(to_string_view(frame->view()))) {
+        std::abort();
+      }
+      content.remove_prefix(frame->size());
+    }
+  } catch (const std::runtime_error&) {
+    if (content.empty()) {
+      std::abort();
+    }
+    return;
+  }
+  if (!content.empty() || !reader.is_at_end()) {
+    std::abort();
+  }
+}
+
+void check_audit_reader(const std::filesystem::path& directory, std::size_t byte_count) {
+  std::size_t intact_count = 0;
+  const std::uint64_t damaged_count = read_audit_records(
+      directory, [&](const auto& /*path*/, const AuditRecord& /*record*/) { ++intact_count; });
+  if (intact_count + damaged_count != byte_count / sizeof(AuditRecord)) {
+    std::abort();
+  }
+}
+
+}  // namespace
+}  // namespace privacy_relay
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace privacy_relay;
+  static const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "0.audit";
+  const std::string_view content = to_string_view({data, size});
+  std::ofstream(path, std::ios::binary) << content;
+  check_frame_reader(path, content);
+  check_audit_reader(directory.get_path(), size);
+  return 0;
+}
