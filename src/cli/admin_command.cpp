@@ -87,13 +87,20 @@ void add_override_command(CLI::App& admin, const OverrideResource& resource) {
       ->required();
   command.add_flag("--undo", flags->is_undo, "Remove the override");
   command.callback([flags, &resource] {
-    const std::string body = AdminClient(*flags).send_request(
+    AdminClient client(*flags);
+    const Json previous_overrides = flags->is_undo ? fetch_collection(client, "overrides") : Json::array();
+    const std::string body = client.send_request(
         flags->is_undo ? "DELETE" : "PUT", fmt::format("/v1/{}/{}/{}", resource.collection,
                                                        encode_path_segment(flags->target), resource.action));
+    // Removal is idempotent, but that of a misspelled name must not look as if it had an effect.
+    const Json entry{{"kind", resource.name}, {"target", Json::parse(body).at("target")}};
+    const bool was_set =
+        std::find(previous_overrides.begin(), previous_overrides.end(), entry) != previous_overrides.end();
+    const char* const undo_outcome = was_set ? "removed" : "was not set";
     fmt::print("{}", flags->prints_json
                          ? body
                          : fmt::format("{} {}: {}\n", resource.name, format_cell(flags->target),
-                                       flags->is_undo ? "removed" : "set"));
+                                       flags->is_undo ? undo_outcome : "set"));
   });
 }
 

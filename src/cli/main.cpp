@@ -5,12 +5,26 @@
 
 #include "cli/command.h"
 
+namespace {
+
+// CLI11 reports a misspelled subcommand or option as a missing one, without naming it.
+std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> unknown_arguments = app->remaining(/*recurse=*/true);
+  if (unknown_arguments.empty() || dynamic_cast<const CLI::RequiredError*>(&error) == nullptr) {
+    return CLI::FailureMessage::simple(app, error);
+  }
+  return CLI::FailureMessage::simple(app, CLI::ExtrasError({unknown_arguments.front()}));
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
   try {
     CLI::App app("Relays live video through face-blurring workers and emits only verified or black frames.",
                  "privacy-relay");
     app.set_version_flag("--version", PRIVACY_RELAY_VERSION);
     app.require_subcommand(1);
+    app.failure_message(describe_usage_error);
     privacy_relay::CommandRegistration::add_all_commands(app);
     CLI11_PARSE(app, argument_count, arguments);
     return 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <climits>
 #include <stdexcept>
 
 #include "base/address.h"
@@ -95,7 +96,9 @@ void add_node_flags(CLI::App& command, PoolNodeFlags& flags) {
 
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags) {
   add_config_flag(command, flags.config_path);
-  command.add_option("--index", flags.index, "This node's entry in the configuration, from 0")->required();
+  command.add_option("--index", flags.index, "This node's entry in the configuration, from 0")
+      ->required()
+      ->check(CLI::Range(0, INT_MAX));
   command.add_option("--bind", flags.bind_host, "Listen on this host instead of the configured one")
       ->type_name("HOST");
   add_fault_injection_flag(command, flags.is_fault_injection_enabled);

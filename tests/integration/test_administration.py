@@ -62,6 +62,17 @@ def test_invalid_command_names_its_cause(shared_cluster, arguments, expected):
     assert list_admin_records(shared_cluster, "overrides") == []
 
 
+@pytest.mark.parametrize("arguments, expected", [
+    (["publsh"], "not expected: publsh"),
+    (["admin", "wrokers"], "not expected: wrokers"),
+    (["publish", "--craetor", "1"], "not expected: --craetor"),
+    (["controller", "--index", "-1"], "--index: Value -1"),
+])
+def test_usage_error_names_the_argument(shared_cluster, arguments, expected):
+    result = shared_cluster.run_command(*arguments, check=False)
+    assert result.returncode != 0 and expected in result.stderr
+
+
 def test_streams_are_listed_in_pages_by_the_leader(shared_cluster):
     for creator in (1, 2, 3):
         start_admitted_publisher(shared_cluster, creator, "--fps", 5)
@@ -125,7 +136,8 @@ def test_overrides_take_effect_and_survive_a_restart_of_every_controller(start_c
     assert len(list_admin_records(cluster, "overrides")) == 4
 
     for override in overrides:
-        cluster.run_command("admin", *override, "--undo")
+        assert cluster.run_command("admin", *override, "--undo").stdout.endswith(": removed\n")
+        assert cluster.run_command("admin", *override, "--undo").stdout.endswith(": was not set\n")
     wait_for_output(cluster, 1, None)
     leader = cluster.find_leader()
     wait_until(lambda: set(get_worker_states(leader).values()) == {"healthy"})

@@ -165,7 +165,7 @@ def test_writes_survive_a_crash_of_the_whole_cluster_and_are_stored_encrypted(st
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
-def test_deleted_face_does_not_return_from_store_members_that_lack_the_deletion(start_cluster, tmp_path, disk):
+def test_deleted_face_does_not_return_from_store_members_without_the_deletion(start_cluster, tmp_path, disk):
     cluster = start_cluster(relays=0, workers=0, settings="[registry]\nlease_ms = 2000")
     member_c, member_b, member_a = cluster.stores
     register_face(cluster, 1, FIRST_FACE)

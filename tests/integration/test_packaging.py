@@ -79,5 +79,6 @@ def test_program_built_against_the_client_library_receives_frames(root, start_cl
 def test_demo_shows_a_quarantine_and_every_frame():
     result = subprocess.run([SOURCE_DIRECTORY / "scripts/demo"], stdin=subprocess.DEVNULL,
                             stdout=subprocess.PIPE, text=True, timeout=200, check=True)
-    assert re.search(r"worker-0 +quarantined", result.stdout), result.stdout
+    assert re.search(r"Turning (worker-\d) gray(?s:.*)\1 +quarantined", result.stdout), result.stdout
     assert "The subscriber received 240 frames" in result.stdout
+    assert re.search(r"creator's face [1-9]\d* times, and a stranger's 0 times", result.stdout), result.stdout
