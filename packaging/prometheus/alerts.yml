@@ -47,6 +47,11 @@ groups:
         expr: privacy_relay_shed_streams > 0
         labels: {severity: page}
         annotations: {summary: "{{ $value }} streams are black for lack of worker capacity"}
+      - alert: RelayOverloaded
+        expr: privacy_relay_relay_shed_frames_per_second > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Streams on {{ $labels.instance }} are black for lack of CPU time"}
       - alert: CertificateExpiresSoon
         expr: min(privacy_relay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

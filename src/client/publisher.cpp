@@ -113,6 +113,7 @@ class Publisher::Session : private ConnectionHandler {
   void handle_update(const wire::PublishUpdate& update) {
     adopt_newer_placement(grant_.placement, update.placement());
     redirect_ = update.redirect();
+    frames_.set_omits_payloads(update.omit_payloads());
     schedule_update();
     if (update.is_ended()) {
       is_end_recorded_ = update.is_end_recorded();
@@ -140,6 +141,7 @@ class Publisher::Session : private ConnectionHandler {
     const TimePoint now = runtime_.now();
     const Duration idle_period = is_ending_ ? kEndPingPeriod : kIdlePingPeriod;
     if (connection_ && silence_.is_ping_due(now, idle_period)) {
+      frames_.send_pending_frames(*connection_, now);
       send_proto(*connection_, MessageType::kPing, wire::Ping{});
       silence_.record_ping(now);
     }
@@ -214,6 +216,7 @@ class Publisher::Session : private ConnectionHandler {
       return;
     }
     if (is_relay_responsive() && redirect_ == wire::REDIRECT_GRACEFUL) {
+      frames_.send_pending_frames(*connection_, runtime_.now());
       frames_.acknowledge(frames_.get_next_sequence());
     }
     if (connection_) {
@@ -227,6 +230,7 @@ class Publisher::Session : private ConnectionHandler {
     connection_->set_handler(*this);
     redirect_ = wire::REDIRECT_NONE;
     is_epoch_confirmed_ = false;
+    frames_.set_omits_payloads(false);
 
     const TimePoint now = runtime_.now();
     epoch_ = get_next_epoch();
@@ -244,6 +248,7 @@ class Publisher::Session : private ConnectionHandler {
   [[nodiscard]] Epoch get_next_epoch() const { return Epoch{to_integer(epoch_) + 1}; }
 
   void send_end() {
+    frames_.send_pending_frames(*connection_, runtime_.now());
     wire::PublishEnd end;
     end.set_end_sequence(to_integer(frames_.get_next_sequence()));
     send_proto(*connection_, MessageType::kPublishEnd, end);

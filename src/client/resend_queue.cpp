@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxRecordCount = 1024;
 // Space in a full send queue for headers without a frame.
 constexpr std::size_t kHeaderQueueBytes = std::size_t{1} << 20U;
+// A read costs an overloaded relay more than the header in it. This makes one batch per acknowledgment.
+constexpr Duration kMaxHeaderDelay = 60ms;
 constexpr double kMaxBurstBytes = 1 << 30;
 
 }  // namespace
@@ -33,10 +35,18 @@ SequenceNumber ResendQueue::append_frame(Buffer frame, TimePoint now, Connection
   const SequenceNumber sequence = get_next_sequence();
   const Dimensions dimensions = parse_dimensions(frame.view()).value_or(Dimensions{});
   records_.push_back({now, dimensions, frame.size() <= kMaxFrameBytes ? std::move(frame) : Buffer{}});
-  if (connection != nullptr) {
-    send_record(*connection, records_.size() - 1, now);
+  ++unsent_count_;
+  if (connection != nullptr &&
+      (!omits_payloads_ || now - records_[records_.size() - unsent_count_].publish_time >= kMaxHeaderDelay)) {
+    send_pending_frames(*connection, now);
   }
   return sequence;
+}
+
+void ResendQueue::send_pending_frames(Connection& connection, TimePoint now) {
+  for (; unsent_count_ > 0; --unsent_count_) {
+    send_record(connection, records_.size() - unsent_count_, now);
+  }
 }
 
 void ResendQueue::acknowledge(SequenceNumber sequence) {
@@ -45,10 +55,9 @@ void ResendQueue::acknowledge(SequenceNumber sequence) {
   }
 }
 
-void ResendQueue::resend_frames(Connection& connection, TimePoint now) const {
-  for (std::size_t index = 0; index < records_.size(); ++index) {
-    send_record(connection, index, now);
-  }
+void ResendQueue::resend_frames(Connection& connection, TimePoint now) {
+  unsent_count_ = records_.size();
+  send_pending_frames(connection, now);
 }
 
 void ResendQueue::send_record(Connection& connection, std::size_t index, TimePoint now) const {
@@ -61,12 +70,13 @@ void ResendQueue::send_record(Connection& connection, std::size_t index, TimePoi
   const Duration age = is_queue_full ? kFrameDeadline : now - record.publish_time;
   send_header(connection, MessageType::kInputFrame,
               InputFrameHeader{first_sequence_ + index, to_wire_microseconds(age), record.dimensions},
-              age < kFrameDeadline ? record.frame : Buffer{});
+              age < kFrameDeadline && !omits_payloads_ ? record.frame : Buffer{});
 }
 
 void ResendQueue::pop_record() {
   records_.pop_front();
   first_sequence_ = first_sequence_ + 1;
+  unsent_count_ = std::min(unsent_count_, records_.size());
   expired_count_ -= std::min<std::size_t>(expired_count_, 1);
 }
 

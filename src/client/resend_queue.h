@@ -17,7 +17,12 @@ class ResendQueue {
   SequenceNumber append_frame(Buffer frame, TimePoint now, Connection* connection);
   // Forgets the frames below `sequence`.
   void acknowledge(SequenceNumber sequence);
-  void resend_frames(Connection& connection, TimePoint now) const;
+  // While set, only headers are sent, several at a time. The frames are still kept for a move to another
+  // relay.
+  void set_omits_payloads(bool omits_payloads) { omits_payloads_ = omits_payloads; }
+  // Sends the frames that wait for a full batch.
+  void send_pending_frames(Connection& connection, TimePoint now);
+  void resend_frames(Connection& connection, TimePoint now);
 
   [[nodiscard]] SequenceNumber get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return first_sequence_ + records_.size(); }
@@ -36,6 +41,8 @@ class ResendQueue {
   RingQueue<Record> records_;
   SequenceNumber first_sequence_{};
   std::size_t expired_count_ = 0;
+  std::size_t unsent_count_ = 0;  // At the end of records_.
+  bool omits_payloads_ = false;
 };
 
 }  // namespace privacy_relay

@@ -18,6 +18,8 @@ constexpr std::uint32_t kMaxBackoffSteps = 8;
 constexpr Duration kCanaryBudget = 100ms;
 constexpr Duration kCanaryTimeout = kFrameDeadline;
 constexpr Duration kSetupTimeout = 1s;
+// Twice the period of run_maintenance().
+constexpr Duration kMaxMaintenanceAge = 20ms;
 
 constexpr Duration kLongSuspectDelay = 400ms;
 constexpr Duration kSuspicionHalfLife = 2s;
@@ -104,6 +106,10 @@ void CanaryProber::suspect_worker(WorkerLink& link) {
 
 void CanaryProber::run_maintenance(Duration stall) {
   const TimePoint now = runtime_.now();
+  maintenance_time_ = now;
+  if (stall > Duration::zero()) {
+    stall_end_time_ = now;
+  }
   for (auto entry = probes_.begin(); entry != probes_.end();) {
     Probe& probe = entry->second;
     WorkerLink& link = *probe.link;
@@ -182,7 +188,10 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
     link.load.record_service(now, latency - wait, pool_.get_averages());
     const bool is_slot_reassigned = header.queued_count + header.queued_burst_count > 0;
-    finish_canary(probe, wire::CANARY_PASSED, latency - wait,
+    // The leader would take this relay's own delay for a slow pool, and shed streams on every relay.
+    const bool is_relay_delayed =
+        probe.send_time <= stall_end_time_ || now - maintenance_time_ > kMaxMaintenanceAge;
+    finish_canary(probe, wire::CANARY_PASSED, is_relay_delayed ? Duration::zero() : latency - wait,
                   header.busy_slot_count + (is_slot_reassigned ? 1 : 0));
   } else if (header.status == ResultStatus::kOk || header.status == ResultStatus::kInvalidInput) {
     finish_canary(probe, wire::CANARY_WRONG);

@@ -56,6 +56,8 @@ class CanaryProber {
   std::map<TransformVersion, FacePointer> faces_;
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
+  TimePoint maintenance_time_;
+  TimePoint stall_end_time_ = TimePoint::min();
   prometheus::Counter& passed_counter_;
   prometheus::Counter& wrong_counter_;
   prometheus::Counter& timeout_counter_;

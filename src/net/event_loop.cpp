@@ -83,6 +83,10 @@ TimePoint EventLoop::now() const {
   return read_boot_clock();
 }
 
+Duration EventLoop::get_idle_time() const {
+  return core_->get_idle_time();
+}
+
 std::uint64_t EventLoop::generate_random() {
   if (random_value_count_ == 0) {
     check_openssl(

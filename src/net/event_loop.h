@@ -52,6 +52,7 @@ class EventLoop : public Runtime {
   void set_cipher_library(CipherLibrary library);
 
   [[nodiscard]] TimePoint now() const override;
+  [[nodiscard]] Duration get_idle_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
   [[nodiscard]] std::unique_ptr<Connection> connect(const std::string& address, Role expected_role,

@@ -79,7 +79,10 @@ void LoopCore::wait_for_coalescing_interval() {
     if (coalescing.is_sample_due(last_poll_time_)) {
       coalescing.record_sample(read_boot_clock(), read_clock(CLOCK_THREAD_CPUTIME_ID));
     }
-    const timespec end = to_timespec(last_poll_time_ + coalescing.get_interval());
+    // A late wake-up is not idle time: another process has the core.
+    const TimePoint end_time = last_poll_time_ + coalescing.get_interval();
+    coalescing_time_ += std::max(end_time - read_boot_clock(), Duration::zero());
+    const timespec end = to_timespec(end_time);
     clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, nullptr);
   }
   has_transferred_ = false;

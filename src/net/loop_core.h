@@ -39,6 +39,8 @@ class LoopCore {
   }
   void add_watcher(int descriptor, int events, std::function<void()> callback);
 
+  [[nodiscard]] Duration get_idle_time() const { return poller.get_blocked_time() + coalescing_time_; }
+
   void set_partitioned(bool is_partitioned);
   [[nodiscard]] bool is_partitioned_from(Role role) const {
     return is_partitioned_ && role != Role::kClient && role != Role::kAdmin;
@@ -70,6 +72,7 @@ class LoopCore {
   FileDescriptor wake_timer_;
   TimePoint armed_wake_time_ = TimePoint::max();
   TimePoint last_poll_time_;
+  Duration coalescing_time_{};
   std::list<Watcher> watchers_;
   absl::flat_hash_map<const Channel*, std::unique_ptr<Channel>> channels_;
   std::vector<Channel*> scheduled_channels_;

@@ -4,6 +4,8 @@
 #include <system_error>
 #include <utility>
 
+#include "net/event_loop.h"
+
 namespace privacy_relay {
 
 Poller::Poller() {
@@ -17,10 +19,21 @@ Poller::Poller() {
 }
 
 void Poller::poll(bool may_block) {
+  if (may_block) {
+    block_start_time_ = read_boot_clock();
+  }
   if (event_base_loop(base_.get(), may_block ? EVLOOP_ONCE : EVLOOP_ONCE | EVLOOP_NONBLOCK) < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot poll descriptors");
   }
+  end_blocking();
   rethrow_exception();
+}
+
+void Poller::end_blocking() {
+  if (block_start_time_) {
+    blocked_time_ += read_boot_clock() - *block_start_time_;
+    block_start_time_.reset();
+  }
 }
 
 void Poller::rethrow_exception() {
@@ -33,6 +46,7 @@ Watcher::Watcher(Poller& poller, int descriptor, int events, std::function<void(
     : poller_(poller), callback_(std::move(callback)) {
   const auto dispatch = [](int /*descriptor*/, short /*events*/, void* context) {
     auto& watcher = *static_cast<Watcher*>(context);
+    watcher.poller_.end_blocking();
     watcher.poller_.invoke_guarded(watcher.callback_);
   };
   event_.reset(

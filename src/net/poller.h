@@ -5,7 +5,9 @@
 
 #include <exception>
 #include <functional>
+#include <optional>
 
+#include "base/types.h"
 #include "security/openssl_support.h"
 
 namespace privacy_relay {
@@ -32,8 +34,16 @@ class Poller {
   void rethrow_exception();
 
   [[nodiscard]] event_base* get_base() const { return base_.get(); }
+  // The total time from the start of each blocking poll to its first callback.
+  [[nodiscard]] Duration get_blocked_time() const { return blocked_time_; }
 
  private:
+  friend class Watcher;
+
+  void end_blocking();
+
+  std::optional<TimePoint> block_start_time_;
+  Duration blocked_time_{};
   Owned<event_base, event_base_free> base_;
   std::exception_ptr exception_;
 };

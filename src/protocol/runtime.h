@@ -90,6 +90,8 @@ class Runtime {
   virtual ~Runtime() = default;
   // Never cached: a lease check after a process pause must see the time after the pause.
   [[nodiscard]] virtual TimePoint now() const = 0;
+  // The total time for which this thread has waited for work. Only differences are meaningful.
+  [[nodiscard]] virtual Duration get_idle_time() const = 0;
   // Unpredictable in production; seeded in the simulator.
   [[nodiscard]] virtual std::uint64_t generate_random() = 0;
   [[nodiscard]] virtual std::unique_ptr<Timer> create_timer(std::function<void()> callback) = 0;

@@ -32,10 +32,11 @@ constexpr std::size_t kMaxReplyQueueBytes = std::size_t{64} << 10U;
 
 }  // namespace
 
-ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
+ClientSession::ClientSession(RelayContext& context, StreamTable& streams, OverloadGuard& overload_guard,
                              std::unique_ptr<Connection> connection)
     : context_(context),
       streams_(streams),
+      overload_guard_(overload_guard),
       connection_(std::move(connection)),
       read_limiter_(kRequestsPerSecond * kEmptyMessageCost, kRequestBytesPerSecond, kBurstAllowance,
                     context.runtime.now()) {
@@ -75,6 +76,7 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   if (!header || published_stream_ == nullptr) {
     return false;
   }
+  overload_guard_.record_frame(now);
   fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)), now));
   if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
     send_acknowledgment(now);

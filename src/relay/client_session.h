@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "relay/overload_guard.h"
 #include "relay/subscription_table.h"
 
 namespace privacy_relay {
@@ -10,7 +11,8 @@ namespace privacy_relay {
 // One client connection: at most one publisher, and any number of subscriptions.
 class ClientSession : private ConnectionHandler, private PublisherPort {
  public:
-  ClientSession(RelayContext& context, StreamTable& streams, std::unique_ptr<Connection> connection);
+  ClientSession(RelayContext& context, StreamTable& streams, OverloadGuard& overload_guard,
+                std::unique_ptr<Connection> connection);
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
@@ -40,6 +42,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
 
   RelayContext& context_;
   StreamTable& streams_;
+  OverloadGuard& overload_guard_;
   std::unique_ptr<Connection> connection_;
   std::optional<SubscriptionTable> subscriptions_;  // Refers to connection_.
 

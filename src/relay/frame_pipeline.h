@@ -30,6 +30,11 @@ class FramePipeline : private OutcomeSink {
   void set_forced_black(bool is_forced_black);
   // Evicts the output below `sent_end` whose retention has ended.
   void evict_output(SequenceNumber sent_end, TimePoint now);
+  void set_shed_for_cpu(bool is_shed) {
+    is_shed_for_cpu_ = is_shed;
+    may_omit_payloads_ |= is_shed;
+  }
+  [[nodiscard]] bool is_shed_for_cpu() const { return is_shed_for_cpu_; }
   // Resolves a frame whose outcome is overdue.
   void sweep(TimePoint now);
 
@@ -51,6 +56,9 @@ class FramePipeline : private OutcomeSink {
   std::function<void(TimePoint)> on_output_;
   RateLimiter rate_limiter_;
   bool is_forced_black_ = false;
+  bool is_shed_for_cpu_ = false;
+  // From the start of shedding until a payload arrives after its end, which takes a round trip.
+  bool may_omit_payloads_ = false;
   OutputWindow window_;
   SequenceNumber announced_end_{};
   std::unique_ptr<Route> route_;

@@ -9,6 +9,7 @@
 #include "protocol/codec.h"
 #include "protocol/health.pb.h"
 #include "relay/client_session.h"
+#include "relay/overload_guard.h"
 #include "verify/create_verifiers.h"
 
 namespace privacy_relay {
@@ -60,10 +61,11 @@ class Relay::Server : private ControllerLinks::Observer {
         faces_(backend.create_face_directory(links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
         streams_(context_, links_),
+        overload_guard_(context_, streams_, [this] { report_load(); }),
         listener_(runtime.listen(options.listen_address,
                                  [this](std::unique_ptr<Connection> connection) {
                                    sessions_.push_back(std::make_unique<ClientSession>(
-                                       context_, streams_, std::move(connection)));
+                                       context_, streams_, overload_guard_, std::move(connection)));
                                  })),
         readiness_timer_(runtime, kReadinessPeriod, [this] { update_readiness(); }),
         sweep_timer_(runtime, kSweepPeriod, [this] { sweep(); }),
@@ -148,6 +150,7 @@ class Relay::Server : private ControllerLinks::Observer {
   void report_load() {
     load_.set_is_ready(is_ready());
     load_.set_subscriber_count(context_.receiver_count);
+    overload_guard_.fill_load(load_);
     links_.broadcast(MessageType::kRelayLoad, load_);
   }
 
@@ -158,6 +161,7 @@ class Relay::Server : private ControllerLinks::Observer {
   std::unique_ptr<FaceDirectory> faces_;
   RelayContext context_;
   StreamTable streams_;
+  OverloadGuard overload_guard_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;
   std::unique_ptr<Listener> listener_;
   PeriodicTimer readiness_timer_;

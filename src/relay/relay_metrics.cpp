@@ -10,6 +10,7 @@
 namespace privacy_relay {
 namespace {
 
+constexpr Duration kSlowFrameDelay = kFrameDeadline * 3 / 4;
 constexpr auto kDelayBounds =
     std::to_array<Duration>({1ms, 2ms, 5ms, 10ms, 15ms, 20ms, 30ms, 45ms, 60ms, 80ms, 100ms, 125ms, 150ms});
 
@@ -37,6 +38,8 @@ void OutputStatistics::record_frame(std::optional<BlackReason> black_reason, Dur
   ++(black_reason ? black_counts_[to_integer(*black_reason)] : verified_count_);
   ++delay_counts_[std::min<std::size_t>(delay / kDelayResolution, delay_counts_.size() - 1)];
   delay_sum_ += delay;
+  dispatched_frame_count_ += delay > Duration::zero() ? 1 : 0;
+  slow_frame_count_ += delay > kSlowFrameDelay ? 1 : 0;
 }
 
 void OutputStatistics::flush(TimePoint now, wire::RelayLoad& load) {

@@ -239,7 +239,15 @@ void Stream::update_publisher() {
   update.set_redirect(is_moved_by_leader ? wire::REDIRECT_GRACEFUL : context_.redirect);
   update.set_is_ended(is_end_confirmed_);
   update.set_is_end_recorded(is_end_recorded_);
+  update.set_omit_payloads(pipeline_.is_shed_for_cpu());
   publisher_->send_publish_update(update);
+}
+
+void Stream::set_shed_for_cpu(bool is_shed) {
+  if (is_shed != pipeline_.is_shed_for_cpu()) {
+    pipeline_.set_shed_for_cpu(is_shed);
+    update_publisher();
+  }
 }
 
 void Stream::send_output(TimePoint now) {

@@ -49,6 +49,7 @@ class Stream {
   void update_publisher();
   // The controller has recorded the end. The publisher is told when `majority_size` controllers have.
   void confirm_end_record(std::size_t controller_index, std::size_t majority_size);
+  void set_shed_for_cpu(bool is_shed);
 
   void sweep(TimePoint now);
 
@@ -57,6 +58,7 @@ class Stream {
   [[nodiscard]] wire::StreamState get_state() const { return state_; }
   [[nodiscard]] SequenceNumber get_emitted_end() const { return pipeline_.get_window().get_emitted_end(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
+  [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
   [[nodiscard]] bool can_open() const;
   [[nodiscard]] Fanout& get_fanout() { return fanout_; }
   // True if no client and no placement depends on this relay for the stream.

@@ -55,6 +55,22 @@ void StreamTable::sweep() {
   context_.metrics.reserved_streams.Set(reserved_count);
 }
 
+CpuLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second) {
+  CpuLimiter::StreamRates rates;
+  for (auto& [id, stream] : streams_) {
+    if (stream.has_publisher()) {
+      rates.offered_frames_per_second += stream.get_assignment().frames_per_second();
+    }
+    const bool is_shed =
+        rates.offered_frames_per_second > frames_per_second && rates.kept_frames_per_second > 0;
+    stream.set_shed_for_cpu(is_shed);
+    if (!is_shed) {
+      rates.kept_frames_per_second = rates.offered_frames_per_second;
+    }
+  }
+  return rates;
+}
+
 bool StreamTable::is_drained() const {
   return std::all_of(streams_.begin(), streams_.end(),
                      [](const auto& entry) { return entry.second.is_drained(); });

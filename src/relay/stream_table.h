@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "relay/cpu_limiter.h"
 #include "relay/stream.h"
 
 namespace privacy_relay {
@@ -17,6 +18,8 @@ class StreamTable : private ControllerLinks::Observer {
   [[nodiscard]] Stream* find_stream(StreamId stream);
   void update_publishers();
   void sweep();
+  // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.
+  CpuLimiter::StreamRates shed_down_to(double frames_per_second);
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] const std::deque<wire::StreamEnd>& get_recent_ends() const { return recent_ends_; }
 

@@ -121,6 +121,10 @@ TimePoint SimulatedRuntime::now() const {
   return network_.now() + clock_offset_;
 }
 
+Duration SimulatedRuntime::get_idle_time() const {
+  return now().time_since_epoch() - paused_duration_;
+}
+
 std::uint64_t SimulatedRuntime::generate_random() {
   return network_.random_();
 }
@@ -177,6 +181,7 @@ void SimulatedRuntime::restart() {
 void SimulatedRuntime::pause() {
   if (state_ == State::kRunning) {
     state_ = State::kPaused;
+    pause_time_ = now();
   }
 }
 
@@ -186,6 +191,7 @@ void SimulatedRuntime::resume() {
   }
   state_ = State::kRunning;
   last_resume_time_ = network_.now();
+  paused_duration_ += now() - pause_time_;
   network_.retry_blocked_sockets();
   for (const auto& timer : std::exchange(paused_timers_, {})) {
     timer->schedule_event();

@@ -20,6 +20,8 @@ class SimulatedRuntime : public Runtime {
   SimulatedRuntime(SimulatedNetwork& network, std::string name, Role role, Duration clock_offset);
 
   [[nodiscard]] TimePoint now() const override;
+  // Callbacks take no time, so the process is idle unless it is paused.
+  [[nodiscard]] Duration get_idle_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
   [[nodiscard]] std::unique_ptr<Connection> connect(const std::string& address, Role expected_role,
@@ -85,6 +87,8 @@ class SimulatedRuntime : public Runtime {
   Duration clock_offset_;
   Duration extra_latency_{};
   TimePoint last_resume_time_;
+  TimePoint pause_time_;
+  Duration paused_duration_{};
   std::string name_;
   std::map<std::uint64_t, SimulatedSocket*> sockets_;  // Open sockets by ID.
   std::vector<std::shared_ptr<TimerState>> paused_timers_;

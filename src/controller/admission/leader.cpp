@@ -35,8 +35,10 @@ Leader::Leader(Runtime& runtime, const Election::Victory& victory, double dispat
       installer_(runtime, victory.term, table_),
       reconciler_(runtime, victory.term, table_, allocations_, installer_, metrics),
       rebalancer_(runtime, table_, allocations_, installer_, metrics),
+      relief_(table_, allocations_, installer_, metrics),
       tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }),
-      slow_tick_timer_(runtime, kSlowTickPeriod, [this] { on_slow_tick(); }) {
+      slow_tick_timer_(runtime, kSlowTickPeriod, [this] { on_slow_tick(); }),
+      relief_timer_(runtime, OverloadRelief::kRoundPeriod, [this] { relief_.run_round(); }) {
   for (auto& [address, node] : health_.get_membership().relays) {
     register_relay(node);
     unannounced_relays_.push_back(address);

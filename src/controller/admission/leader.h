@@ -5,6 +5,7 @@
 
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
+#include "controller/admission/overload_relief.h"
 #include "controller/admission/placement_reconciler.h"
 #include "controller/admission/rebalancer.h"
 #include "controller/election.h"
@@ -84,10 +85,12 @@ class Leader {
   StreamInstaller installer_;
   PlacementReconciler reconciler_;
   Rebalancer rebalancer_;
+  OverloadRelief relief_;
   GrantPacer pacer_;
   LoadShedder shedder_;
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;
+  PeriodicTimer relief_timer_;
 };
 
 }  // namespace privacy_relay

@@ -54,9 +54,11 @@ void Rebalancer::start_moves() {
   }
   std::vector<Candidate> candidates;
   for (auto& [address, relay] : allocations_.get_all()) {
-    if (relay.is_available()) {
-      candidates.push_back(
-          {&relay, relay.get_utilization(relay.primary_load + planned_changes[relay.index])});
+    const StreamLoad load = relay.primary_load + planned_changes[relay.index];
+    // A relay that is within a measured limit is in balance, however low the limit is.
+    if (relay.is_available() && (relay.node->load.frames_per_second_limit() == 0 ||
+                                 load.frames_per_second > relay.node->load.frames_per_second_limit())) {
+      candidates.push_back({&relay, relay.get_utilization(load)});
     }
   }
 
@@ -68,6 +70,10 @@ void Rebalancer::start_moves() {
     if (target->utilization > kMaxTargetToSourceRatio * source->utilization ||
         source->utilization - target->utilization < kMinUtilizationDifference) {
       return;
+    }
+    if (!target->relay->has_idle_time()) {
+      candidates.erase(target);
+      continue;
     }
     StreamRecord* stream = select_stream(*source->relay, *target->relay);
     // A stream larger than half of the difference would only reverse the imbalance.

@@ -55,7 +55,9 @@ RelayAllocation* select_best(std::map<std::string, RelayAllocation>& allocations
 }  // namespace
 
 double RelayAllocation::get_utilization(const StreamLoad& load) const {
-  return std::max(load.frames_per_second / node->hello.max_frames_per_second(),
+  const double configured = node->hello.max_frames_per_second();
+  const double measured = node->load.frames_per_second_limit();
+  return std::max(load.frames_per_second / (measured > 0 ? std::min(configured, measured) : configured),
                   load.bytes_per_second / node->hello.max_bytes_per_second());
 }
 

@@ -49,7 +49,10 @@ struct RelayAllocation {
 
   [[nodiscard]] bool is_synchronized() const { return node != nullptr && has_inventory; }
   [[nodiscard]] bool is_available() const { return is_synchronized() && node->can_take_streams(); }
-  // The share of this relay's frame or byte capacity that `load` takes. Requires a connection.
+  // These two require a connection.
+  [[nodiscard]] bool has_idle_time() const { return node->load.loop_utilization() < kBusyLoopUtilization; }
+  // The share of this relay's frame or byte capacity that `load` takes. After an overload, the frame
+  // capacity is the one that the relay has measured.
   [[nodiscard]] double get_utilization(const StreamLoad& load) const;
 };
 

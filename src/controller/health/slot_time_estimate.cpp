@@ -42,7 +42,7 @@ void SlotTimeEstimate::record_heartbeat(TimePoint now, const wire::WorkerHeartbe
 }
 
 void SlotTimeEstimate::record_canary(TimePoint now, const wire::Evidence& evidence) {
-  if (frames_per_second_ > 0) {
+  if (frames_per_second_ > 0 && evidence.service_microseconds() > 0) {
     canary_count_.add(now, 1);
     canary_seconds_.add(now, evidence.service_microseconds() / 1e6);
     busy_slots_.add(now, evidence.busy_slot_count());

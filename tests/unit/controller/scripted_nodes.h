@@ -52,6 +52,9 @@ class ScriptedRelay : private ControllerLinks::Observer {
   SimulatedRuntime& runtime;
   CanaryFunction run_canary;
   bool is_ready = true;
+  double frames_per_second_limit = 0;
+  bool is_limit_provisional = false;
+  double loop_utilization = 0;
   std::uint32_t reachable_worker_count = 0;
   std::uint32_t suspect_worker_count = 0;
 

@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+
+#include "unit/controller/control_plane.h"
+
+namespace privacy_relay {
+namespace {
+
+class OverloadReliefTest : public testing::Test {
+ protected:
+  OverloadReliefTest() {
+    plane.network.run_for(2s);
+    for (const wire::PlacementResponse& grant : plane.admit_streams(80)) {
+      if (&plane.get_relay(grant.placement().primary()) == &overloaded_relay) {
+        stream_ids.insert(grant.placement().stream_id());
+      }
+    }
+  }
+
+  ControlPlane plane;
+  ScriptedRelay& overloaded_relay = *plane.relays[0];
+  std::set<std::uint64_t> stream_ids;  // The 20 of which it is the primary.
+};
+
+TEST_F(OverloadReliefTest, NewestStreamsAboveTheLimitAreHandedOver) {
+  overloaded_relay.frames_per_second_limit = 14 * 30;
+  plane.network.run_for(900ms);
+  ASSERT_EQ(stream_ids.size(), 20);
+  EXPECT_EQ(overloaded_relay.handed_over_streams,
+            std::set(std::next(stream_ids.begin(), 14), stream_ids.end()));
+}
+
+TEST_F(OverloadReliefTest, BusyStandbysGetNoStreams) {
+  for (const auto& relay : plane.relays) {
+    relay->loop_utilization = 0.9;
+  }
+  overloaded_relay.frames_per_second_limit = 30;
+  plane.network.run_for(5s);
+  EXPECT_THAT(overloaded_relay.handed_over_streams, testing::IsEmpty());
+}
+
+TEST_F(OverloadReliefTest, OverloadedRelayGetsNoNewStreams) {
+  overloaded_relay.frames_per_second_limit = 20 * 30;
+  plane.network.run_for(200ms);
+  const std::vector<wire::PlacementResponse> grants = plane.admit_streams(30);
+  EXPECT_EQ(grants.size(), 30);
+  for (const wire::PlacementResponse& grant : grants) {
+    EXPECT_NE(&plane.get_relay(grant.placement().primary()), &overloaded_relay);
+    EXPECT_NE(&plane.get_relay(grant.placement().standby()), &overloaded_relay);
+  }
+}
+
+TEST_F(OverloadReliefTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
+  for (const auto& relay : plane.relays) {
+    relay->frames_per_second_limit = 15 * 30;
+  }
+  plane.network.run_for(1s);
+  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::NO_CAPACITY);
+  EXPECT_THAT(overloaded_relay.handed_over_streams, testing::IsEmpty());
+  for (const auto& relay : plane.relays) {
+    relay->is_limit_provisional = true;
+  }
+  plane.network.run_for(200ms);
+  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
+  for (const auto& relay : plane.relays) {
+    relay->frames_per_second_limit = 0;
+  }
+  plane.network.run_for(200ms);
+  EXPECT_EQ(plane.admit_streams(1).size(), 1);
+}
+
+}  // namespace
+}  // namespace privacy_relay
