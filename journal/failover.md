@@ -50,7 +50,7 @@ After both relays are lost, the subscriber first waited 200 ms before it asked t
 relays killed that gave 1,406 per million, nearly all verified but late. Asking after 30 ms when every known relay has
 failed gave 78.
 
-## Real clusters
+## First runs on real clusters
 
 One run each, on 8 cores of a virtual machine that was also compiling. No run had a wrong, duplicate, reordered or
 missing frame. The first three rows are the scenarios reduced to 4 relays, 30 workers and 400 streams.
@@ -65,10 +65,9 @@ missing frame. The first three rows are the scenarios reduced to 4 relays, 30 wo
 | relay_domain_loss (200 streams move) | 552, and 431 with 4 load threads | 300, 267 ms | missed twice |
 | rolling_restart | 33 late, and 0 with 4 load threads | 33, 0 ms | missed twice: p99 62 and 47 ms, limit 45 |
 
-The simulator passes the last three. In the domain loss most blanks are `expired`: the move took longer than the
-deadline. The likely cause is 200 simultaneous TLS handshakes on cores that were already busy; it was not isolated.
-A standby connection opened in advance would take the handshake out of the move, at the cost of twice the publisher
-connections. It has not been tried.
+The simulator passes the last three, because it charges no CPU time. They had three different causes:
+[handshakes during a move](standby-connection.md), [streams piling up in a rolling restart](rolling-restart.md), and,
+found later on a slower processor, [a large fan-out](fan-out-slices.md).
 
 ## Overload must cost frames, not streams
 

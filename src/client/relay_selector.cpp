@@ -11,7 +11,6 @@ namespace {
 
 // A slow handshake usually means overload, which a second handshake makes worse.
 constexpr Duration kCandidateStagger = 1s;
-constexpr Duration kPromptAnswerTime = 250ms;
 // The standby connection may be half open, for example after the publisher has changed its network. A new
 // connection is tried beside it after this time.
 constexpr Duration kStandbyAnswerTime = 90ms;
@@ -61,21 +60,21 @@ class RelaySelector::Probe : private ConnectionHandler {
   }
 
   void on_message(Connection& connection, const Message& message) override {
-    const bool is_standby_connection = &connection == standby_connection_.get();
-    if (is_standby_connection) {
+    if (!is_waiting_) {
+      return;  // The standby connection had a Ping of its own outstanding.
+    }
+    if (&connection == standby_connection_.get()) {
       connection_ = std::move(standby_connection_);
     }
     standby_connection_.reset();
-    const Duration prompt_time = is_standby_connection ? kStandbyAnswerTime : kPromptAnswerTime;
     const auto pong = message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt;
     const TimePoint now = selector_.runtime_.now();
     // Any relay is better than none, but leaving a responsive relay pays only for a ready one.
     const bool requires_ready_relay = selector_.current_state_ == CurrentRelayState::kResponsive;
     if (!pong || !pong->has_stream() || (!pong->is_ready() && requires_ready_relay)) {
       schedule_retry();
-    } else if (selector_.current_state_ == CurrentRelayState::kSilent &&
-               now - selector_.start_time_ > prompt_time && !std::exchange(has_yielded_, true)) {
-      // No relay answered promptly, so the publisher's own uplink may just have recovered from a stall.
+    } else if (selector_.current_state_ == CurrentRelayState::kSilent && !std::exchange(has_yielded_, true)) {
+      // The publisher's own uplink may just have recovered from a stall, and this Ping overtaken its frames.
       // One more round trip lets the current relay answer first, and keeps the frames queued for it.
       is_waiting_ = false;
       timer_->arm_at(now + kMinRetryDelay);
@@ -122,11 +121,7 @@ class RelaySelector::Probe : private ConnectionHandler {
 
 RelaySelector::RelaySelector(Runtime& runtime, StreamId stream, StandbyConnection& standby,
                              Callbacks callbacks)
-    : runtime_(runtime),
-      stream_(stream),
-      standby_(standby),
-      callbacks_(std::move(callbacks)),
-      start_time_(runtime.now()) {}
+    : runtime_(runtime), stream_(stream), standby_(standby), callbacks_(std::move(callbacks)) {}
 
 RelaySelector::~RelaySelector() = default;
 

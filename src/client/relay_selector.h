@@ -40,7 +40,6 @@ class RelaySelector {
   StreamId stream_;
   StandbyConnection& standby_;
   Callbacks callbacks_;
-  TimePoint start_time_;
   CurrentRelayState current_state_ = CurrentRelayState::kLost;
   std::vector<std::unique_ptr<Probe>> probes_;
 };

@@ -8,7 +8,7 @@
 namespace privacy_relay {
 
 // A publisher's idle connection to its standby relay. It removes the TLS handshake from a move, when all
-// publishers of the failed relay would start theirs at once. See journal/failover.md.
+// publishers of the failed relay would start theirs at once. See journal/standby-connection.md.
 class StandbyConnection : private ConnectionHandler {
  public:
   // `grant` must outlive it.

@@ -10,7 +10,6 @@ from .timing import Backoff
 _STAGGER_DELAY = 1
 _PONG_TIMEOUT = 10
 _STANDBY_PONG_TIMEOUT = 0.09
-_LATE_PONG_DELAY = 0.25
 _CONFIRMATION_DELAY = 0.02
 
 
@@ -18,7 +17,7 @@ class _Probe:
     def __init__(self, start_time: float, standby_connection: Connection | None = None) -> None:
         self.start_time = start_time
         self.connection = standby_connection
-        self.late_pong_delay = _STANDBY_PONG_TIMEOUT if standby_connection else _LATE_PONG_DELAY
+        self.is_confirming = False
         if standby_connection:
             standby_connection.on_message = self.store_pong
         self.pong: Pong | None = None
@@ -86,10 +85,10 @@ class Prober:
             probe.connection.close()
         pong, error = probe.pong, probe.connection.error
         if pong and not error and pong.has_stream and (pong.is_ready or not link.is_answering()):
-            if link.connection.error or link.is_answering() or now - self.start_time <= probe.late_pong_delay:
+            if link.connection.error or link.is_answering() or probe.is_confirming:
                 return True
             # The publisher's own uplink may have stalled, in which case the current relay answers next.
-            probe.late_pong_delay, probe.retry_time = math.inf, now + _CONFIRMATION_DELAY
+            probe.is_confirming, probe.retry_time = True, now + _CONFIRMATION_DELAY
         elif pong or error:
             probe.has_failed, probe.retry_time = True, now + probe.backoff.draw_delay()
         return False

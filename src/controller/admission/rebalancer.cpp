@@ -13,7 +13,8 @@ constexpr Duration kWarmUpDuration = 1s;
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
 // For each round. In a large pool, each stream costs its new relay up to six worker handshakes. A much lower
-// rate leaves a restarted relay idle until a rolling restart drains the next one (journal/failover.md).
+// rate leaves a restarted relay idle until a rolling restart drains the next one
+// (journal/rolling-restart.md).
 constexpr std::size_t kMaxMoveCountPerRelay = 15;
 constexpr std::size_t kMaxMoveCount = 100;
 

@@ -291,7 +291,7 @@ TEST(Placement, ReturnedRelayGetsItsShareBackWithinThreeSecondsAndNoMore) {
     return plane.controllers[plane.wait_for_leader()]->list_relays().at(0).primary_stream_count;
   };
   for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
-    EXPECT_TRUE(elapsed >= 1s || count_primaries() == 0);
+    EXPECT_TRUE(elapsed >= 1s || move_count == 0);
     EXPECT_TRUE(elapsed < 3s || count_primaries() >= 35);
     plane.network.run_for(100ms);
     for (const auto& relay : plane.relays) {

@@ -237,7 +237,7 @@ TEST_P(FailoverTest, ShortUplinkStallAbandonsAMoveOnTheStandbyConnection) {
   network.run_for(3s);
   network.partition(publisher.runtime, relays[0].runtime);
   network.partition(publisher.runtime, relays[1].runtime);
-  network.run_for(480ms);  // The probe starts after 200 to 370 ms.
+  network.run_for(420ms);
   network.heal(publisher.runtime, relays[1].runtime);
   network.run_for(5ms);  // The Ping to the primary is behind the queued frames.
   network.heal_all();
