@@ -215,17 +215,17 @@ class Cluster:
                         return node
         return wait_until(find_node, description=f"a leading {role}")
 
-    def start_command(self, *arguments, **options):
+    def start_command(self, *arguments, binary=None, **options):
         """Start `privacy-relay ARGUMENTS` with PRIVACY_RELAY_CONFIG set. stop() kills it."""
         environment = {**os.environ, "PRIVACY_RELAY_CONFIG": str(self.config_path)}
-        process = start_child([self.binary, *arguments], env=environment, **options)
+        process = start_child([binary or self.binary, *arguments], env=environment, **options)
         self.processes.append(process)
         return process
 
-    def run_command(self, *arguments, check=True, input=None, text=True, timeout=60):
+    def run_command(self, *arguments, check=True, input=None, text=True, timeout=60, binary=None):
         """Run `privacy-relay ARGUMENTS` and return a subprocess.CompletedProcess."""
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        process = self.start_command(*arguments, text=text, **pipes)
+        process = self.start_command(*arguments, binary=binary, text=text, **pipes)
         output, error_output = process.communicate(input, timeout)
         assert not check or process.returncode == 0, f"{arguments}: {process.returncode}: {error_output}"
         return subprocess.CompletedProcess(arguments, process.returncode, output, error_output)
