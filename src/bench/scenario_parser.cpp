@@ -1,16 +1,14 @@
 #include <fmt/format.h>
 #include <isa-l/crc.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <fstream>
-#include <set>
-#include <sstream>
 
+#include "base/read_file.h"
 #include "bench/frame_generator.h"
 #include "bench/scenario.h"
+#include "config/table_reader.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -28,120 +26,14 @@ constexpr auto kLimitKeys = std::to_array<std::string_view>(
      "max_readmission_ms", "max_false_quarantines", "min_admitted_streams", "min_refused_streams",
      "max_refused_streams", "min_acknowledged_writes"});
 
+constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20U;
 constexpr double kMaxSeconds = 86'400;
 constexpr std::uint32_t kMaxNodeCount = 100'000;
 constexpr std::uint32_t kMaxItemCount = 10'000'000;
 
-// Reads the keys of one table. Invalid values throw immediately. finish() reports an unknown key before a
-// missing one, because a misspelled key is both.
-class TableReader {
- public:
-  TableReader(const toml::table& table, std::string prefix, const std::string& source_name)
-      : table_(table), prefix_(std::move(prefix)), source_name_(source_name) {}
-
-  [[noreturn]] void throw_error(std::string_view key, std::string_view problem) const {
-    const toml::node* node = table_.get(key);
-    const auto line = (node != nullptr ? node->source() : table_.source()).begin.line;
-    throw std::runtime_error(fmt::format("{}:{}: key '{}{}' {}", source_name_, line, prefix_, key, problem));
-  }
-
-  void check(bool is_valid, std::string_view key, std::string_view problem) const {
-    if (!is_valid) {
-      throw_error(key, problem);
-    }
-  }
-
-  [[nodiscard]] bool has_key(std::string_view key) const { return table_.contains(key); }
-
-  std::optional<double> read_number(std::string_view key, double minimum, double maximum) {
-    const toml::node* node = find_node(key);
-    if (node == nullptr) {
-      return std::nullopt;
-    }
-    const std::optional<double> value = node->value<double>();
-    check(value && *value >= minimum && *value <= maximum, key,
-          fmt::format("must be a number from {} to {}", minimum, maximum));
-    return value;
-  }
-
-  template <typename Integer>
-  std::optional<Integer> read_integer(std::string_view key, Integer minimum, Integer maximum) {
-    const toml::node* node = find_node(key);
-    if (node == nullptr) {
-      return std::nullopt;
-    }
-    const std::optional<std::int64_t> value = node->value_exact<std::int64_t>();
-    check(value && std::cmp_greater_equal(*value, minimum) && std::cmp_less_equal(*value, maximum), key,
-          fmt::format("must be an integer from {} to {}", minimum, maximum));
-    return static_cast<Integer>(*value);
-  }
-
-  // The suffix of `key`, _s or _ms, gives the unit.
-  std::optional<Duration> read_duration(std::string_view key, double minimum = 0) {
-    const double units_per_second = key.ends_with("_ms") ? 1000 : 1;
-    const std::optional<double> value = read_number(key, minimum, kMaxSeconds * units_per_second);
-    if (!value) {
-      return std::nullopt;
-    }
-    return Duration(std::llround(*value * 1e9 / units_per_second));
-  }
-
-  bool read_flag(std::string_view key) {
-    const toml::node* node = find_node(key);
-    check(node == nullptr || node->is_boolean(), key, "must be true or false");
-    return node != nullptr && node->value_or(false);
-  }
-
-  // Returns the index of the value in `names`.
-  template <typename Index>
-  std::optional<Index> read_choice(std::string_view key, std::span<const std::string_view> names) {
-    const toml::node* node = find_node(key);
-    if (node == nullptr) {
-      return std::nullopt;
-    }
-    const auto match = std::find(names.begin(), names.end(), node->value_or(std::string_view()));
-    check(match != names.end(), key, fmt::format("must be one of: {}", fmt::join(names, ", ")));
-    return static_cast<Index>(match - names.begin());
-  }
-
-  TableReader read_table(std::string_view key) {
-    static const toml::table empty_table;
-    const toml::node* node = find_node(key);
-    check(node == nullptr || node->is_table(), key, "must be a table");
-    return {node != nullptr ? *node->as_table() : empty_table, fmt::format("{}.", key), source_name_};
-  }
-
-  std::vector<TableReader> read_tables(std::string_view key) {
-    std::vector<TableReader> readers;
-    if (const toml::node* node = find_node(key)) {
-      check(node->is_array_of_tables(), key, "must be an array of tables");
-      for (const toml::node& element : *node->as_array()) {
-        readers.emplace_back(*element.as_table(), fmt::format("{}.", key), source_name_);
-      }
-    }
-    return readers;
-  }
-
-  void finish(std::initializer_list<std::string_view> required_keys = {}) const {
-    for (const auto& [key, node] : table_) {
-      check(known_keys_.contains(key.str()), key.str(), "is unknown");
-    }
-    for (const std::string_view key : required_keys) {
-      check(has_key(key), key, "is required");
-    }
-  }
-
- private:
-  const toml::node* find_node(std::string_view key) {
-    known_keys_.insert(key);
-    return table_.get(key);
-  }
-
-  const toml::table& table_;
-  std::string prefix_;
-  const std::string& source_name_;
-  std::set<std::string_view> known_keys_;
-};
+std::optional<Duration> read_duration(TableReader& table, std::string_view key, double minimum = 0) {
+  return table.read_duration(key, minimum, key.ends_with("_ms") ? 1000 * kMaxSeconds : kMaxSeconds);
+}
 
 void read_cluster(TableReader table, Scenario& scenario) {
   scenario.relay_count = table.read_integer("relays", 1U, kMaxNodeCount).value_or(0);
@@ -156,9 +48,9 @@ void read_cluster(TableReader table, Scenario& scenario) {
 void read_worker(TableReader table, Scenario& scenario) {
   WorkerConfig& worker = scenario.worker;
   worker.slot_count = table.read_integer("slots", 1U, 4096U).value_or(worker.slot_count);
-  worker.service_median = table.read_duration("service_median_ms").value_or(0s);
-  worker.service_p99 = table.read_duration("service_p99_ms").value_or(worker.service_median);
-  worker.reference_load = table.read_duration("reference_load_ms").value_or(0s);
+  worker.service_median = read_duration(table, "service_median_ms").value_or(0s);
+  worker.service_p99 = read_duration(table, "service_p99_ms").value_or(worker.service_median);
+  worker.reference_load = read_duration(table, "reference_load_ms").value_or(0s);
   scenario.worker_speed_spread = table.read_number("speed_spread", 0, 0.99).value_or(0);
   table.finish();
   table.check(worker.service_p99 >= worker.service_median, "service_p99_ms", "is below service_median_ms");
@@ -175,9 +67,9 @@ void read_registry(TableReader table, Scenario& scenario) {
 StreamGroup read_stream_group(TableReader& table, const Scenario& scenario) {
   StreamGroup group;
   group.count = table.read_integer("count", 1U, kMaxItemCount).value_or(0);
-  group.start = table.read_duration("start_s").value_or(0s);
-  group.ramp = table.read_duration("ramp_s").value_or(0s);
-  group.stop = std::min(table.read_duration("stop_s").value_or(scenario.duration), scenario.duration);
+  group.start = read_duration(table, "start_s").value_or(0s);
+  group.ramp = read_duration(table, "ramp_s").value_or(0s);
+  group.stop = std::min(read_duration(table, "stop_s").value_or(scenario.duration), scenario.duration);
   group.frames_per_second = table.read_number("fps", 0.1, 1000).value_or(group.frames_per_second);
   group.mean_frame_bytes = table.read_number("mean_frame_bytes", 1, 1e8).value_or(group.mean_frame_bytes);
   group.keyframe_interval = table.read_integer("keyframe_interval", 1U, kMaxItemCount).value_or(1);
@@ -186,10 +78,10 @@ StreamGroup read_stream_group(TableReader& table, const Scenario& scenario) {
   group.subscriber_count = table.read_integer("subscribers", 0U, kMaxItemCount).value_or(0);
   group.subscriber_zipf = table.read_number("subscriber_zipf", 0, 10).value_or(0);
   group.slow_subscriber_fraction = table.read_number("slow_subscriber_fraction", 0, 1).value_or(0);
-  group.stall_period = table.read_duration("stall_every_s").value_or(0s);
-  group.stall_length = table.read_duration("stall_ms").value_or(0s);
-  group.is_stall_synchronized = table.read_flag("stall_synchronized");
-  group.mean_session = table.read_duration("mean_session_s", 0.01).value_or(0s);
+  group.stall_period = read_duration(table, "stall_every_s").value_or(0s);
+  group.stall_length = read_duration(table, "stall_ms").value_or(0s);
+  group.is_stall_synchronized = table.read_boolean("stall_synchronized").value_or(false);
+  group.mean_session = read_duration(table, "mean_session_s", 0.01).value_or(0s);
   table.finish({"count"});
   table.check(group.start + group.ramp <= group.stop && group.start < group.stop, "start_s",
               "plus ramp_s is after the streams stop");
@@ -228,8 +120,8 @@ void check_event(const TableReader& table, const Event& event, const Scenario& s
 
 Event read_event(TableReader& table, const Scenario& scenario) {
   Event event;
-  event.start = table.read_duration("at_s").value_or(0s);
-  if (const auto length = table.read_duration("duration_s");
+  event.start = read_duration(table, "at_s").value_or(0s);
+  if (const auto length = read_duration(table, "duration_s");
       length && event.start + *length < scenario.duration) {
     event.end = event.start + *length;
   }
@@ -246,8 +138,8 @@ Event read_event(TableReader& table, const Scenario& scenario) {
     event.mode = kFaultModeNames[*mode_index];
   }
   event.probability = table.read_number("probability", 0, 1).value_or(1);
-  event.delay = table.read_duration("delay_ms");
-  event.period = table.read_duration("period_s", 0.001);
+  event.delay = read_duration(table, "delay_ms");
+  event.period = read_duration(table, "period_s", 0.001);
   table.finish({"at_s", "target", "action"});
   check_event(table, event, scenario);
   return event;
@@ -262,15 +154,6 @@ void read_limits(TableReader table, Scenario& scenario) {
   table.finish();
 }
 
-toml::table parse_toml(std::string_view text, const std::string& source_name) {
-  try {
-    return toml::parse(text, source_name);
-  } catch (const toml::parse_error& error) {
-    throw std::runtime_error(
-        fmt::format("{}:{}: {}", source_name, error.source().begin.line, error.description()));
-  }
-}
-
 }  // namespace
 
 std::string_view get_name(NodeKind kind) {
@@ -283,12 +166,12 @@ std::string_view get_name(EventAction action) {
 
 Scenario parse_scenario(std::string_view text, const std::string& source_name) {
   const toml::table document = parse_toml(text, source_name);
-  TableReader top(document, "", source_name);
+  TableReader top(document, source_name);
   Scenario scenario;
   scenario.source_checksum = crc32_gzip_refl(0, to_bytes(text).data(), text.size());
   scenario.seed = top.read_integer<std::uint64_t>("seed", 0, INT64_MAX).value_or(0);
-  scenario.duration = top.read_duration("duration_s", 0.1).value_or(0s);
-  scenario.warmup = top.read_duration("warmup_s").value_or(0s);
+  scenario.duration = read_duration(top, "duration_s", 0.1).value_or(0s);
+  scenario.warmup = read_duration(top, "warmup_s").value_or(0s);
   const TableReader cluster = top.read_table("cluster");
   const TableReader worker = top.read_table("worker");
   const TableReader registry = top.read_table("registry");
@@ -314,13 +197,7 @@ Scenario parse_scenario(std::string_view text, const std::string& source_name) {
 }
 
 Scenario load_scenario(const std::filesystem::path& path) {
-  const std::ifstream file(path);
-  if (!file || std::filesystem::is_directory(path)) {
-    throw std::runtime_error(fmt::format("cannot read scenario file {}", path.string()));
-  }
-  std::ostringstream text;
-  text << file.rdbuf();
-  return parse_scenario(text.str(), path.string());
+  return parse_scenario(read_file(path, kMaxFileBytes), path.string());
 }
 
 }  // namespace privacy_relay::bench

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/read_file.h"
 #include "cli/command.h"
 #include "config/config.h"
 #include "node/node_flags.h"
@@ -35,16 +36,8 @@ std::uint64_t parse_number(std::string_view flag, const std::string& text) {
 }
 
 std::string read_reference(const std::string& path) {
-  std::ifstream file(path == "-" ? "/dev/stdin" : path, std::ios::binary);
-  std::string reference(kMaxReferenceBytes + 1, '\0');
-  file.read(reference.data(), static_cast<std::streamsize>(reference.size()));
-  if (!file.is_open() || file.bad()) {
-    throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {:?}", path));
-  }
-  if (!file.eof()) {
-    throw std::invalid_argument(fmt::format("{:?} is longer than {} bytes", path, kMaxReferenceBytes));
-  }
-  reference.resize(static_cast<std::size_t>(file.gcount()));
+  std::string reference =
+      path == "-" ? read_standard_input(kMaxReferenceBytes) : read_file(path, kMaxReferenceBytes);
   if (const std::optional<std::string> error = find_reference_error(reference)) {
     throw std::invalid_argument(fmt::format("{:?}: {}", path, *error));
   }

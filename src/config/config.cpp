@@ -1,54 +1,15 @@
 #include "config/config.h"
 
-#include <fstream>
 #include <sstream>
-#include <system_error>
 
-#include "config/table_reader.h"
+#include "base/read_file.h"
+#include "config/config_visitors.h"
 
 namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
-
-// The counterpart of TableReader.
-class TableWriter {
- public:
-  template <typename Number>
-  void visit_number(const std::string& key, Number value, double /*minimum*/, double /*maximum*/) {
-    table.insert(key,
-                 static_cast<std::conditional_t<std::is_integral_v<Number>, std::int64_t, double>>(value));
-  }
-  void visit_milliseconds(const std::string& key, Duration value, double /*minimum*/, double /*maximum*/) {
-    table.insert(key, std::chrono::duration<double, std::milli>(value).count());
-  }
-  void visit_boolean(const std::string& key, bool value) { table.insert(key, value); }
-  void visit_string(const std::string& key, const std::string& value) { table.insert(key, value); }
-  void visit_path(const std::string& key, const std::filesystem::path& value) { visit_string(key, value); }
-  void visit_address(const std::string& key, const std::string& value) { visit_string(key, value); }
-  void visit_strings(const std::string& key, const std::vector<std::string>& values) {
-    toml::array array;
-    array.insert(array.end(), values.begin(), values.end());
-    table.insert(key, std::move(array));
-  }
-  void visit_table(const std::string& key, const auto& visit_keys) {
-    TableWriter writer;
-    visit_keys(writer);
-    table.insert(key, std::move(writer.table));
-  }
-  void visit_tables(const std::string& key, const auto& entries, const auto& visit_keys) {
-    toml::array array;
-    for (const auto& entry : entries) {
-      TableWriter writer;
-      visit_keys(writer, entry);
-      array.push_back(std::move(writer.table));
-    }
-    table.insert(key, std::move(array));
-  }
-
-  toml::table table;
-};
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
 void visit_config(auto& root, auto& config, std::string& verifier_name) {
@@ -118,52 +79,27 @@ void validate_deployment(const TableReader& root, const Config& config) {
   reject_duplicate_addresses(root, config);
 }
 
-toml::table parse_toml(std::string_view text, const std::filesystem::path& path) {
-  if (text.size() > kMaxFileBytes) {
-    throw std::runtime_error(
-        fmt::format("{}: the file exceeds the limit of {} bytes", path.string(), kMaxFileBytes));
-  }
-  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
-    throw std::runtime_error(fmt::format("{}: the file is UTF-16; save it as UTF-8", path.string()));
-  }
-  try {
-    return toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    throw std::runtime_error(
-        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
-  }
-}
-
 Config read_settings(const toml::table& table, const std::filesystem::path& path) {
-  TableReader root(table, path);
+  const TableReader root(table, path);
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  ConfigReader reader(root, directory);
   Config config;
   std::string verifier_name = "checker";
-  visit_config(root, config, verifier_name);
-  root.reject_unknown_keys();
+  visit_config(reader, config, verifier_name);
+  reader.finish();
   if (verifier_name != "checker" && verifier_name != "witness") {
     root.fail("verifier", R"(must be "checker" or "witness")");
   }
   config.verifier = verifier_name == "checker" ? VerifierKind::kChecker : VerifierKind::kWitness;
   for (std::string& transform : config.transforms) {
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
-      transform = root.resolve_path(transform);
+      transform = directory / transform;
     }
   }
   if (config.worker.service_p99 < config.worker.service_median) {
     root.fail("worker.service_median_ms", "must not exceed worker.service_p99_ms");
   }
   return config;
-}
-
-std::string read_config_text(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxFileBytes + 1, '\0');
-  file.read(text.data(), std::ssize(text));
-  if (!file.is_open() || file.bad()) {
-    throw std::system_error(errno, std::generic_category(), fmt::format("cannot read {}", path.string()));
-  }
-  text.resize(static_cast<std::size_t>(file.gcount()));
-  return text;
 }
 
 }  // namespace
@@ -185,15 +121,15 @@ Config parse_config(std::string_view text, const std::filesystem::path& path) {
 }
 
 Config load_config(const std::filesystem::path& path) {
-  return parse_config(read_config_text(path), path);
+  return parse_config(read_file(path, kMaxFileBytes), path);
 }
 
 Config load_settings(const std::filesystem::path& path) {
-  return read_settings(parse_toml(read_config_text(path), path), path);
+  return read_settings(parse_toml(read_file(path, kMaxFileBytes), path), path);
 }
 
 std::string format_config(const Config& config) {
-  TableWriter root;
+  ConfigWriter root;
   std::string verifier_name = config.verifier == VerifierKind::kChecker ? "checker" : "witness";
   visit_config(root, config, verifier_name);
   std::ostringstream text;

@@ -3,88 +3,79 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include <filesystem>
+#include <algorithm>
+#include <optional>
 #include <set>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/types.h"
 
 namespace privacy_relay {
 
-// Reads the keys of one TOML table. An absent key leaves its target unchanged. Every error is a
+// Throws std::runtime_error that names the file and line.
+[[nodiscard]] toml::table parse_toml(std::string_view text, const std::string& file_name);
+
+// Reads the keys of one TOML table, which must outlive it. An absent key is nullopt. Every error is a
 // std::runtime_error that names the file, line and key.
 class TableReader {
  public:
   // `prefix` is the table's name with a trailing dot, or empty for the root.
-  TableReader(const toml::table& table, std::filesystem::path file_path, std::string prefix = "");
+  TableReader(const toml::table& table, std::string file_name, std::string prefix = "");
 
-  template <typename Number>
-  void visit_number(const std::string& key, Number& target, double minimum, double maximum) {
+  [[nodiscard]] bool has_key(std::string_view key) const { return table_.contains(key); }
+  std::optional<double> read_number(std::string_view key, double minimum, double maximum);
+  std::optional<bool> read_boolean(std::string_view key);
+  std::optional<std::string> read_string(std::string_view key);
+  std::optional<std::vector<std::string>> read_strings(std::string_view key);
+  // The suffix of `key`, _s or _ms, gives the unit of the value and of its limits.
+  std::optional<Duration> read_duration(std::string_view key, double minimum, double maximum);
+
+  template <typename Integer>
+  std::optional<Integer> read_integer(std::string_view key, Integer minimum, Integer maximum) {
     const toml::node* node = find_node(key);
     if (node == nullptr) {
-      return;
+      return std::nullopt;
     }
-    const bool has_valid_type = std::is_integral_v<Number> ? node->is_integer() : node->is_number();
-    const std::optional<double> value = node->value<double>();
-    // Negated so that NaN fails.
-    if (!has_valid_type || !value || !(*value >= minimum && *value <= maximum)) {
-      fail(key, fmt::format("must be {} from {} to {}",
-                            std::is_integral_v<Number> ? "an integer" : "a number", minimum, maximum));
+    const std::optional<std::int64_t> value = node->value_exact<std::int64_t>();
+    if (!value || std::cmp_less(*value, minimum) || std::cmp_greater(*value, maximum)) {
+      fail(key, fmt::format("must be an integer from {} to {}", minimum, maximum));
     }
-    target = static_cast<Number>(*value);
-  }
-  void visit_milliseconds(const std::string& key, Duration& target, double minimum, double maximum);
-  void visit_boolean(const std::string& key, bool& target);
-  void visit_string(const std::string& key, std::string& target);
-  void visit_strings(const std::string& key, std::vector<std::string>& target);
-  // A relative path is resolved against the file's directory; an empty one stays empty.
-  void visit_path(const std::string& key, std::filesystem::path& target);
-  // The key is required.
-  void visit_address(const std::string& key, std::string& target);
-
-  void visit_table(const std::string& key, const auto& visit_keys) {
-    if (const toml::node* node = find_node(key)) {
-      if (!node->is_table()) {
-        fail(key, fmt::format("must be a table, written [{}]", key));
-      }
-      TableReader reader(*node->as_table(), file_path_, key + ".");
-      visit_keys(reader);
-      reader.reject_unknown_keys();
-    }
+    return static_cast<Integer>(*value);
   }
 
-  template <typename Entry>
-  void visit_tables(const std::string& key, std::vector<Entry>& entries, const auto& visit_keys) {
+  // Returns the index of the value in `names`.
+  template <typename Index>
+  std::optional<Index> read_choice(std::string_view key, std::span<const std::string_view> names) {
     const toml::node* node = find_node(key);
-    if (node == nullptr || (node->is_array() && node->as_array()->empty())) {
-      return;
+    if (node == nullptr) {
+      return std::nullopt;
     }
-    if (!node->is_array_of_tables()) {
-      fail(key, fmt::format("must be an array of tables, written [[{}]]", key));
-    }
-    for (const toml::node& element : *node->as_array()) {
-      TableReader reader(*element.as_table(), file_path_, fmt::format("{}[{}].", key, entries.size()));
-      visit_keys(reader, entries.emplace_back());
-      reader.reject_unknown_keys();
-    }
+    const auto match = std::find(names.begin(), names.end(), node->value_or(std::string_view()));
+    check(match != names.end(), key, fmt::format("must be one of: {}", fmt::join(names, ", ")));
+    return static_cast<Index>(match - names.begin());
   }
 
-  // Call it after every key was visited. It also reports an absent required key, which an unknown key
-  // usually explains.
-  void reject_unknown_keys() const;
+  // An absent table is empty.
+  TableReader read_table(std::string_view key);
+  std::vector<TableReader> read_tables(std::string_view key);
+
+  // Call it after every key was read. It reports an unknown key before a missing one, because a misspelled
+  // key is both.
+  void finish(const std::vector<std::string_view>& required_keys = {}) const;
   // `key` may be a path such as "worker.slot_count".
-  [[noreturn]] void fail(const std::string& key, const std::string& problem) const;
-  [[nodiscard]] std::filesystem::path resolve_path(const std::filesystem::path& path) const;
+  [[noreturn]] void fail(std::string_view key, std::string_view problem) const;
+  void check(bool is_valid, std::string_view key, std::string_view problem) const;
 
  private:
-  [[nodiscard]] const toml::node* find_node(const std::string& key);
+  [[nodiscard]] const toml::node* find_node(std::string_view key);
 
   const toml::table& table_;
-  std::filesystem::path file_path_;
+  std::string file_name_;
   std::string prefix_;
-  std::set<std::string> known_keys_;
-  std::vector<std::string> missing_keys_;
+  std::set<std::string, std::less<>> known_keys_;
 };
 
 }  // namespace privacy_relay

@@ -9,11 +9,10 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
-#include <sstream>
 #include <system_error>
 
 #include "base/file_descriptor.h"
+#include "base/read_file.h"
 #include "security/certificates.h"
 
 namespace privacy_relay {
@@ -21,6 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kMaxKeyFileBytes = std::size_t{1} << 20U;
 constexpr std::array<std::string_view, 6> kRoleNames = {"client",     "relay", "worker",
                                                         "controller", "store", "admin"};
 constexpr std::array<std::string_view, 4> kActionNames = {"publish", "subscribe", "face", "admin"};
@@ -55,16 +55,6 @@ std::vector<std::string> get_secret_files(Role role) {
     files.insert(files.end(), {kTicketKeyFile, kFaceKeyFile});
   }
   return files;
-}
-
-std::string read_file(const fs::path& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    throw std::system_error(errno, std::generic_category(), fmt::format("cannot open {}", path.string()));
-  }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return content.str();
 }
 
 // Atomic and durable, with mode 0600: losing the face encryption key would lose every registered face.
@@ -108,7 +98,7 @@ void create_authorities(const fs::path& key_directory) {
     if (!fs::exists(path)) {
       write_identity(create_authority("privacy-relay " + path.stem().string()), path, get_key_path(path));
     }
-    bundle += read_file(path);
+    bundle += read_file(path, kMaxKeyFileBytes);
   }
   write_private_file(key_directory / kAuthorityBundleFile, bundle);
 }
@@ -126,7 +116,7 @@ void issue_role_certificate(const fs::path& key_directory, Role role, std::vecto
 }
 
 std::string load_secret(const fs::path& path) {
-  const std::string content = read_file(path);
+  const std::string content = read_file(path, kMaxKeyFileBytes);
   std::string_view digits = content;
   if (digits.starts_with("\xEF\xBB\xBF")) {
     digits.remove_prefix(3);
@@ -214,7 +204,7 @@ void export_keys(const fs::path& key_directory, Role role, const fs::path& outpu
                     existing_face_key.string()));
   }
   for (const fs::path& source : sources) {
-    const std::string content = read_file(source);
+    const std::string content = read_file(source, kMaxKeyFileBytes);
     create_private_directory(output_directory);
     write_private_file(output_directory / source.filename(), content);
   }

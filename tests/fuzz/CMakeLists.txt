@@ -14,7 +14,8 @@ foreach(source ${fuzz_sources})
     if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
       list(APPEND corpus_directories ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
     endif()
-    add_test(NAME ${name} COMMAND ${name} -max_total_time=${FUZZ_SECONDS} -timeout=20 ${corpus_directories})
+    add_test(NAME ${name} COMMAND ${name} -max_total_time=${FUZZ_SECONDS} -timeout=20 -len_control=0
+                                  ${corpus_directories})
     set_tests_properties(${name} PROPERTIES LABELS fuzz)
   else()
     # Only for the compilation database, which clang-tidy reads.

@@ -96,7 +96,7 @@ max_blank_ppm = 1000
 def test_unknown_key_is_named(tmp_path):
     result = run_bench(tmp_path, write_scenario(tmp_path, 3, "frame_rate = 30\n"))
     assert result.returncode == 1
-    assert "key 'streams.frame_rate' is unknown" in result.stderr
+    assert 'unknown key "streams[0].frame_rate"' in result.stderr
 
 
 def test_two_hosts_share_every_kind_of_event_and_their_reports_merge(tmp_path):

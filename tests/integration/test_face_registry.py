@@ -3,6 +3,7 @@ import base64
 import contextlib
 import http.client
 import json
+import socket
 import time
 
 import pytest
@@ -59,6 +60,15 @@ def test_command_registers_reads_and_deletes(shared_cluster, tmp_path):
     assert result.returncode == 2 and f"is at version {second_version}".encode() in result.stderr
     run_face_command(shared_cluster, "delete", "--creator", 1)
     assert [read_face(controller, 1) for controller in shared_cluster.controllers] == [None] * 3
+
+
+def test_command_reads_standard_input_that_cannot_be_opened_by_path(shared_cluster):
+    writer, reader = socket.socketpair()
+    with writer, reader:
+        process = shared_cluster.start_command("face", "register", "--creator", 9001, "-", stdin=reader)
+        writer.sendall(FIRST_FACE)
+    assert process.wait(60) == 0
+    assert read_face(shared_cluster.controllers[0], 9001) == FIRST_FACE
 
 
 @pytest.mark.parametrize("content, expected_error", [

@@ -37,18 +37,18 @@ TEST(ScenarioTest, LoadsEveryScenarioFile) {
 
 TEST(ScenarioTest, ErrorsNameTheKey) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"relay = 1", "test.toml:6: key 'cluster.relay' is unknown"},
-      {"[workers]", "key 'workers' is unknown"},
-      {"[[streams]]\ncuont = 1", "key 'streams.cuont' is unknown"},
-      {"[[streams]]\nfps = 30", "key 'streams.count' is required"},
-      {"[[streams]]\ncount = 1.5", "key 'streams.count' must be an integer"},
-      {"[[streams]]\ncount = 1\nfps = nan", "key 'streams.fps' must be a number"},
-      {"[[streams]]\ncount = 1\nmean_frame_bytes = 5e6", "key 'streams.mean_frame_bytes' gives keyframes"},
-      {"[expect]\nmax_blank = 1", "key 'expect.max_blank' is unknown"},
+      {"relay = 1", "test.toml:6: unknown key \"cluster.relay\""},
+      {"[workers]", "unknown key \"workers\""},
+      {"[[streams]]\ncuont = 1", "unknown key \"streams[0].cuont\""},
+      {"[[streams]]\nfps = 30", "streams[0].count is required"},
+      {"[[streams]]\ncount = 1.5", "streams[0].count must be an integer"},
+      {"[[streams]]\ncount = 1\nfps = nan", "streams[0].fps must be a number"},
+      {"[[streams]]\ncount = 1\nmean_frame_bytes = 5e6", "streams[0].mean_frame_bytes gives keyframes"},
+      {"[expect]\nmax_blank = 1", "unknown key \"expect.max_blank\""},
       {"verifier = 'none'", "must be one of: checker, witness"},
-      {format_event("at_s = 1\ncount = 13"), "key 'events.count' exceeds the 12 nodes"},
-      {format_event("at_s = 1\ncount = 1\nselect = 'leader'"), "key 'events.select'"},
-      {format_event("at_s = 1\ncount = 1\nmode = 'echo'"), "key 'events.mode' requires action fault"},
+      {format_event("at_s = 1\ncount = 13"), "events[0].count exceeds the 12 nodes"},
+      {format_event("at_s = 1\ncount = 1\nselect = 'leader'"), "events[0].select"},
+      {format_event("at_s = 1\ncount = 1\nmode = 'echo'"), "events[0].mode requires action fault"},
       {"[[streams", "test.toml:6"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_tables(test_case.first); },

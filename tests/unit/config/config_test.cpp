@@ -62,7 +62,8 @@ TEST(Config, ErrorsNameTheLineAndKey) {
       {"[[stores]]\nclient_address = 'a:1'\npeer_address = 'a:3'\nhttp_address = 'a:4'",
        "repeats the address a:1"},
       {"verifier = ", "test.toml:3:"},
-      {std::string(1 << 20, '#'), "exceeds the limit"},
+      {std::regex_replace(std::string(32'000, 'a'), std::regex("a"), "a.") + "a = 1",
+       "test.toml:3: the line has more than 1024 dots"},
   };
   for (const auto& entry : cases) {
     EXPECT_THAT([&] { return parse_config(kMinimal + entry.first, kPath); },
@@ -75,6 +76,8 @@ TEST(Config, NamesAnUnreadableFile) {
               ThrowsMessage<std::runtime_error>(HasSubstr("absent.toml: No such file")));
   EXPECT_THAT([] { return load_config(SOURCE_DIRECTORY); },
               ThrowsMessage<std::runtime_error>(HasSubstr("directory")));
+  EXPECT_THAT([] { return load_config("/dev/zero"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("longer than 65536 bytes")));
 }
 
 TEST(Config, ExampleShowsEveryKeyWithItsDefault) {
