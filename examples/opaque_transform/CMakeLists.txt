@@ -5,7 +5,8 @@ foreach(revision 1 2)
   target_compile_definitions(opaque_v${revision} PRIVATE REVISION=${revision})
   set_target_properties(opaque_v${revision} PROPERTIES LIBRARY_OUTPUT_DIRECTORY
                                                        ${CMAKE_BINARY_DIR}/lib/privacy-relay)
-  install(TARGETS opaque_v${revision} LIBRARY DESTINATION lib/privacy-relay)
+  install(TARGETS opaque_v${revision} LIBRARY DESTINATION lib/privacy-relay COMPONENT runtime)
   add_dependencies(privacy-relay opaque_v${revision})
 endforeach()
-install(FILES ${PROJECT_SOURCE_DIR}/src/transform/plugin.h DESTINATION include/privacy-relay)
+install(FILES ${PROJECT_SOURCE_DIR}/src/transform/plugin.h DESTINATION include/privacy-relay
+        COMPONENT development)

@@ -76,6 +76,15 @@ def test_program_built_against_the_client_library_receives_frames(root, start_cl
     assert viewer.wait(20) == 0
 
 
+def test_plugin_built_against_the_installed_header_conforms(root, tmp_path):
+    plugin_path = tmp_path / "libopaque.so"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I", root / "usr/include/privacy-relay",
+                    SOURCE_DIRECTORY / "examples/opaque_transform/opaque_transform.c", "-o", plugin_path],
+                   check=True)
+    subprocess.run([root / "usr/bin/privacy-relay", "conformance", "plugin", plugin_path], check=True)
+    assert (root / "usr/lib/privacy-relay/libopaque_v1.so").exists(), "`bench --transform opaque` loads it"
+
+
 def test_demo_shows_a_quarantine_and_every_frame():
     result = subprocess.run([SOURCE_DIRECTORY / "scripts/demo"], stdin=subprocess.DEVNULL,
                             stdout=subprocess.PIPE, text=True, timeout=200, check=True)
