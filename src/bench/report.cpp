@@ -14,6 +14,8 @@ constexpr std::array kInvariantFields = {"wrong_frames",       "duplicate_frames
                                          "missing_frames",     "stale_reference_frames", "lost_writes",
                                          "unreadable_creators"};
 
+constexpr const char* kKeptBlanksSum = "streams/kept/blank_frames";
+
 // Counts are written as integers, other values with 4 decimals.
 Json format_number(double value) {
   const double rounded = std::round(value * 1e4) / 1e4;
@@ -33,6 +35,21 @@ double get_quantile_ms(const PartialReport& measurements, const std::string& nam
   return histogram.get_quantile_ms(quantile);
 }
 
+// From the end of the last event that is undone until the last shed frame was due, rounded up to an interval.
+double compute_shed_recovery_ms(const Scenario& scenario, const PartialReport& measurements) {
+  const auto series = measurements.summed_series.find("timeline/blank_frames/shed");
+  std::optional<Duration> event_end;
+  for (const Event& event : scenario.events) {
+    event_end = std::max(event_end, event.end);
+  }
+  if (series == measurements.summed_series.end() || !event_end) {
+    return 0;
+  }
+  const std::vector<double>& counts = series->second;
+  const auto last_shed = std::find_if(counts.rbegin(), counts.rend(), [](double count) { return count > 0; });
+  return std::max(to_seconds(kTimelineInterval * (counts.rend() - last_shed) - *event_end) * 1e3, 0.0);
+}
+
 // Returns all scalar fields, unrounded. A field that nothing was recorded for is 0.
 std::map<std::string, double> compute_fields(const Scenario& scenario, const PartialReport& measurements) {
   std::map<std::string, double> fields = measurements.sums;
@@ -50,6 +67,8 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
       compute_ratio(fields[kWorkerCanariesSum], fields[kWorkerCanariesSum] + fields[kWorkerFramesSum]);
   fields["worker_utilization"] =
       fields[kBusySlotSecondsSum] / (seconds * scenario.worker_count * scenario.worker.slot_count);
+  fields["shed_recovery_ms"] = compute_shed_recovery_ms(scenario, measurements);
+  fields["kept_blank_frames"] = measurements.sums.contains(kKeptBlanksSum) ? fields[kKeptBlanksSum] : 0;
   fields["p50_delay_ms"] = get_quantile_ms(measurements, "delay", 0.5);
   fields["p999_delay_ms"] = get_quantile_ms(measurements, "delay", 0.999);
   fields["p50_write_ms"] = get_quantile_ms(measurements, "write", 0.5);
@@ -139,6 +158,7 @@ std::string format_summary(const Json& report) {
       {"stale_reference_frames", "lost_writes", "acknowledged_writes", "p99_write_ms"},
       {"admitted_streams", "refused_streams", "p99_admission_ms"},
       {"published_frames", "blank_ppm", "max_blank_run_ms", "blank_by_cause"},
+      {"kept_blank_frames", "shed_recovery_ms"},
       {"p50_delay_ms", "p99_delay_ms", "p999_delay_ms"},
       {"dispatches_per_frame", "canary_fraction", "worker_utilization", "reference_loads"},
       {"quarantine_ms", "readmission_ms", "false_quarantines"},

@@ -65,8 +65,8 @@ class Controller::Implementation {
       ++status.relay_count;
       status.ready_relay_count += relay.can_take_streams() ? 1 : 0;
     }
-    status.capacity = health_.get_capacity();
-    status.admission_limit = kAdmissionUtilization * status.capacity;
+    status.capacity = health_.get_capacity().get_total();
+    status.admission_limit = get_admission_utilization(health_.get_capacity()) * status.capacity;
     if (leader_) {
       leader_->fill_status(status);
     }

@@ -87,7 +87,11 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     const TimePoint now = runtime_.now();
     const Duration elapsed = now - std::exchange(maintenance_time_, now);
     const std::size_t stream_count = refresh_order_.size();
-    prober_.run_maintenance(elapsed > 2 * kMaintenancePeriod ? elapsed : Duration::zero());
+    const bool has_stalled = elapsed > 2 * kMaintenancePeriod;
+    if (has_stalled) {
+      scheduler_.get_results().record_stall();
+    }
+    prober_.run_maintenance(has_stalled ? elapsed : Duration::zero());
     pool_.run_maintenance(elapsed, stream_count);
     scheduler_.run_maintenance(elapsed, stream_count);
     for (std::size_t count = 0; count * kRefreshPeriodCount < stream_count; ++count) {
@@ -111,7 +115,10 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     }
   }
 
-  void fill_worker_counts(wire::HealthReport& report) const override { pool_.fill_worker_counts(report); }
+  void fill_report(wire::HealthReport& report) override {
+    pool_.fill_worker_counts(report);
+    scheduler_.get_results().fill_report(runtime_.now(), report);
+  }
 
   void on_link_ready(WorkerLink& link) override { pool_.record_link_ready(link); }
 

@@ -325,6 +325,7 @@ void FrameScheduler::handle_output(PendingFrame& frame, SentAttempt& attempt, Wo
   }
   if (!is_wrong(attempt)) {
     link.load.record_service(now, service, pool_.get_averages());
+    results_.record_result(service, latency - service);
     if (!attempt.is_cold && !frame.is_burst) {
       pool_wait_.record_wait(latency - service);
       timing_.record_latency(latency);

@@ -6,6 +6,7 @@
 #include "dispatch/canary_prober.h"
 #include "dispatch/hedge_policy.h"
 #include "dispatch/pending_frame.h"
+#include "dispatch/result_accumulator.h"
 #include "dispatch/worker_selection.h"
 
 namespace privacy_relay {
@@ -21,6 +22,8 @@ class FrameScheduler {
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output, TimePoint now);
   void on_link_failed(const WorkerLink& link);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
+
+  [[nodiscard]] ResultAccumulator& get_results() { return results_; }
 
  private:
   struct Counters {
@@ -55,6 +58,7 @@ class FrameScheduler {
   CanaryProber& prober_;
   Counters counters_;
   HedgeTiming timing_;
+  ResultAccumulator results_;
   PoolWaitEstimate pool_wait_;
   RetryBudget budget_;
   std::deque<PendingFrame> frames_;

@@ -52,7 +52,7 @@ void HealthView::send_report() {
   }
   report_.set_report_id(++last_report_id_);
   report_.set_healthy_worker_count(static_cast<std::uint32_t>(healthy_count_));
-  delegate_.fill_worker_counts(report_);
+  delegate_.fill_report(report_);
   links_.broadcast(MessageType::kHealthReport, report_);
   report_.Clear();
   next_report_time_ = TimePoint::max();

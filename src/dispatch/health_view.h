@@ -30,7 +30,7 @@ class HealthView : ControllerLinks::Observer {
     virtual ~Delegate() = default;
     virtual void on_worker_status(const wire::WorkerHello& worker, const PoolVerdict& status) = 0;
     virtual void on_probe_request(std::uint64_t worker_incarnation) = 0;
-    virtual void fill_worker_counts(wire::HealthReport& report) const = 0;
+    virtual void fill_report(wire::HealthReport& report) = 0;
   };
 
   HealthView(Runtime& runtime, ControllerLinks& links, Delegate& delegate);

@@ -232,6 +232,8 @@ void Scheduler::finish_job(Slot& slot) {
   free_slots_.push_back(&slot);
   totals_.busy_slot_time += now - job.start_time;
   if (job.face_to_load) {
+    ++totals_.face_load_count;
+    totals_.face_load_time += std::min(now - job.start_time, 2 * (job.normal_end_time - job.start_time));
     finish_face_load(job);
   } else if (fault_mode != FaultMode::kStall) {
     finish_attempt(job, fault_mode, now);

@@ -24,6 +24,8 @@ struct SchedulerTotals {
   std::uint64_t completed_frame_count = 0;
   Duration service_time{};  // Of those frames, as if no fault were injected.
   Duration busy_slot_time{};
+  std::uint64_t face_load_count = 0;
+  Duration face_load_time{};
   std::uint64_t reference_load_count = 0;  // Without the faces of canaries.
 };
 

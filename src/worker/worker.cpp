@@ -142,10 +142,13 @@ class Worker::Implementation : public ControllerLinks::Observer {
     metrics_.service_seconds.Set(to_seconds(scheduler.get_mean_service_time()));
   }
 
-  [[nodiscard]] wire::WorkerHeartbeat create_heartbeat() const {
+  [[nodiscard]] wire::WorkerHeartbeat create_heartbeat() {
     wire::WorkerHeartbeat heartbeat;
     heartbeat.set_completed_frame_count(capacity_meter_.get_frame_count());
     heartbeat.set_service_microseconds(static_cast<std::uint64_t>(capacity_meter_.get_service_time() / 1us));
+    const SchedulerTotals& totals = server_.get_scheduler().get_totals();
+    heartbeat.set_face_load_count(totals.face_load_count);
+    heartbeat.set_face_load_microseconds(static_cast<std::uint64_t>(totals.face_load_time / 1us));
     heartbeat.set_is_draining(drain_start_time_.has_value());
     return heartbeat;
   }

@@ -68,3 +68,24 @@ def test_burst_after_a_stall_is_ordered_and_affects_no_other_stream(start_cluste
     assert any(output.frame for output in burst_outputs)
     assert {output.black_reason for output in burst_outputs} <= {None, "deadline"}
     assert [controller.get_metric("quarantines_total") for controller in cluster.controllers] == [0] * 3
+
+
+def test_publisher_over_its_declared_rate_harms_only_itself(start_cluster):
+    # The pool serves 600 frames/s, and the publisher that has declared 30 sends about 1,000.
+    cluster = start_cluster(relays=1, settings=SETTINGS)
+    stream = Stream(cluster, 1)
+    other_streams = [Stream(cluster, creator) for creator in range(2, 5)]
+    frame = create_frame(0)
+    with contextlib.ExitStack() as stack:
+        for other_stream in other_streams:
+            stack.enter_context(other_stream.publish_in_background())
+        stream.publish_until_verified()
+        start_time = time.monotonic()
+        stream.publish_frames([frame] * 450, interval=0.001)
+        outputs = stream.finish()
+    black_reasons = [output.black_reason for output in outputs[-450:]]
+    assert "rate_limited" in black_reasons
+    # The burst allowance is 5 s of the declared rate.
+    assert black_reasons.count(None) <= 31 * (time.monotonic() - start_time + 5)
+    assert stream.relay.get_metric("throttled_connections_total") > 0
+    assert cluster.find_leader().get_metric("quarantines_total") == 0

@@ -12,12 +12,24 @@ namespace privacy_relay {
 // hundreds at once would take the slots of running streams. The streams count against capacity meanwhile.
 class GrantPacer {
  public:
-  // Returns false if the stream may start now. `capacity` is in frames per second and above 0.
-  [[nodiscard]] bool defer_stream(TimePoint now, StreamId stream, double frames_per_second, double capacity) {
-    const TimePoint start_time =
-        std::max(next_start_time_.value_or(now - kBurstDuration), now - kBurstDuration);
+  // Rates are in frames per second.
+  struct Pool {
+    double capacity = 0;  // Above 0.
+    double admitted_load = 0;
+    double face_loads_per_second = 0;  // If every slot did nothing else. May be infinite.
+  };
+
+  // True if a further stream would have to wait longer than kMaxDelay.
+  [[nodiscard]] bool is_full(TimePoint now) const { return next_start_time_ > now + kMaxDelay; }
+
+  // Returns false if the stream may start now.
+  [[nodiscard]] bool defer_stream(TimePoint now, StreamId stream, double frames_per_second,
+                                  const Pool& pool) {
+    const TimePoint start_time = std::max(next_start_time_, now - kBurstDuration);
+    const double load_share = std::max(kSpareShare * (1 - pool.admitted_load / pool.capacity), kMinLoadShare);
     next_start_time_ =
-        std::min(start_time + from_seconds(frames_per_second / capacity * kSecondsPerPool), now + kMaxDelay);
+        start_time + from_seconds(std::max(frames_per_second / pool.capacity * kSecondsPerPool,
+                                           kLoadsPerStream / (load_share * pool.face_loads_per_second)));
     if (start_time <= now && grants_.empty()) {
       return false;
     }
@@ -41,8 +53,12 @@ class GrantPacer {
   static constexpr Duration kMaxDelay = 2s;
 
  private:
-  // Streams equal to the pool's whole capacity start over this many seconds.
+  // Streams equal to the pool's whole capacity start over at least this many seconds.
   static constexpr double kSecondsPerPool = 2;
+  // Their face loads take at most this share of the spare capacity.
+  static constexpr double kSpareShare = 0.5;
+  static constexpr double kMinLoadShare = 0.1;
+  static constexpr double kLoadsPerStream = 6;
   static constexpr Duration kBurstDuration = 100ms;
 
   struct Grant {
@@ -52,7 +68,7 @@ class GrantPacer {
   };
 
   std::deque<Grant> grants_;
-  std::optional<TimePoint> next_start_time_;
+  TimePoint next_start_time_ = TimePoint::min();
   double deferred_frames_per_second_ = 0;
 };
 

@@ -157,7 +157,8 @@ void Leader::on_tick() {
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
   health_.refresh_capacity_after_loss();
-  shedder_.update_threshold(runtime_.now(), table_, get_pool_wide_frame_capacity());
+  shedder_.update_threshold(runtime_.now(), table_,
+                            get_shedding_fraction(health_.get_capacity()) * get_pool_wide_frame_capacity());
   const bool has_changed = table_.get_first_shed_id() != previous_threshold;
   if (has_changed) {
     spdlog::warn("shedding {} of {} streams at a capacity of {:.0f} frames/s",

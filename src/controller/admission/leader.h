@@ -61,9 +61,11 @@ class Leader {
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool is_awaiting_resumes() const;
   [[nodiscard]] bool is_capacity_known() const;
-  [[nodiscard]] double get_frame_capacity() const { return health_.get_capacity() / dispatches_per_frame_; }
+  [[nodiscard]] double get_frame_capacity() const {
+    return health_.get_capacity().get_total() / dispatches_per_frame_;
+  }
   [[nodiscard]] double get_pool_wide_frame_capacity() const {
-    return health_.get_pool_wide_capacity() / dispatches_per_frame_;
+    return health_.get_capacity().get_pool_wide_total() / dispatches_per_frame_;
   }
   void announce_to(const RelayMember& node) const;
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);

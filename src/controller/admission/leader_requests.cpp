@@ -53,12 +53,17 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   const StreamRecord* previous = table_.find_creator_stream(CreatorId{request.creator_id()});
   const double added =
       request.frames_per_second() - (previous == nullptr ? 0 : previous->assignment.frames_per_second());
-  const double limit = kAdmissionUtilization * get_frame_capacity();
+  const double utilization = get_admission_utilization(health_.get_capacity());
+  const double limit = utilization * get_frame_capacity();
   if (added <= 0 || get_admitted_frames_per_second() + added <= limit) {
+    if (previous == nullptr && pacer_.is_full(runtime_.now())) {
+      return make_retry_error(wire::UNAVAILABLE,
+                              "the workers are still loading the faces of earlier streams");
+    }
     return std::nullopt;
   }
   if (!is_capacity_known() ||
-      get_admitted_frames_per_second() + added <= kAdmissionUtilization * get_pool_wide_frame_capacity()) {
+      get_admitted_frames_per_second() + added <= utilization * get_pool_wide_frame_capacity()) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
   return make_retry_error(
@@ -106,9 +111,12 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   } else {
     wire::Assignment assignment = create_assignment(++last_stream_id_, request.creator_id(), load);
     assignment.set_request_id(request.request_id());
+    const GrantPacer::Pool pool{.capacity = get_frame_capacity(),
+                                .admitted_load = get_admitted_frames_per_second(),
+                                .face_loads_per_second = health_.get_capacity().get_face_loads_per_second()};
     const bool is_deferred =
-        previous == nullptr && pacer_.defer_stream(runtime_.now(), StreamId{last_stream_id_},
-                                                   load.frames_per_second, get_frame_capacity());
+        previous == nullptr &&
+        pacer_.defer_stream(runtime_.now(), StreamId{last_stream_id_}, load.frames_per_second, pool);
     create_stream(std::move(assignment), pair, is_deferred, reply);
   }
 }

@@ -99,8 +99,13 @@ void HealthMonitor::handle_report(RelayMember& relay, const wire::HealthReport& 
   relay.healthy_worker_count = report.healthy_worker_count();
   relay.blocks_most_workers = !is_delayed && report.suspect_worker_count() >= kMinSuspectWorkerCount &&
                               report.suspect_worker_count() > report.reachable_worker_count();
+  if (report.has_results() && !is_delayed) {
+    relay.results = report.results();
+    relay.results_at = clock_.now();
+  }
   for (const wire::Evidence& evidence : report.evidence()) {
     if (!is_delayed) {
+      capacity_.record_evidence(evidence);
       judge_.apply_evidence(clock_.now(), relay, evidence);
     } else if (!relay.is_outlier) {
       judge_.apply_delayed_evidence(evidence);

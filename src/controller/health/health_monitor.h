@@ -29,8 +29,7 @@ class HealthMonitor {
   [[nodiscard]] Membership& get_membership() { return membership_; }
   [[nodiscard]] WorkerMember* find_worker_by_name(const std::string& name);
   [[nodiscard]] bool is_silent(const WorkerMember& worker) const;
-  [[nodiscard]] double get_capacity() const { return capacity_.get_total(); }
-  [[nodiscard]] double get_pool_wide_capacity() const { return capacity_.get_pool_wide_total(); }
+  [[nodiscard]] const PoolCapacity& get_capacity() const { return capacity_; }
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   // For how long reports have arrived without interruption. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;

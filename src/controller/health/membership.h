@@ -30,6 +30,8 @@ struct RelayMember {
   TimePoint last_report_real_time;
   TimePoint backlog_end_real_time;  // Reports before this time may have been queued during an outage.
   std::optional<std::uint32_t> healthy_worker_count;  // By the verdicts of all controllers.
+  wire::ResultSummary results;
+  TimePoint results_at;
   bool is_live = true;
   bool is_drain_requested = false;
 

@@ -33,6 +33,9 @@ void SlotTimeEstimate::record_heartbeat(TimePoint now, const wire::WorkerHeartbe
     }
     if (previous_.completed_frame_count() > 0 && now - previous_heartbeat_at_ >= kMinRateInterval) {
       frames_per_second_ = count / to_seconds(now - previous_heartbeat_at_);
+      loading_slot_count_ = (static_cast<double>(heartbeat.face_load_microseconds()) -
+                             static_cast<double>(previous_.face_load_microseconds())) /
+                            1e6 / to_seconds(now - previous_heartbeat_at_);
     }
     previous_heartbeat_at_ = now;
     sample_count_.add(now, count);
@@ -45,7 +48,7 @@ void SlotTimeEstimate::record_canary(TimePoint now, const wire::Evidence& eviden
   if (frames_per_second_ > 0 && evidence.service_microseconds() > 0) {
     canary_count_.add(now, 1);
     canary_seconds_.add(now, evidence.service_microseconds() / 1e6);
-    busy_slots_.add(now, evidence.busy_slot_count());
+    busy_slots_.add(now, evidence.busy_slot_count() - loading_slot_count_);
     frame_rates_.add(now, frames_per_second_);
   }
 }
@@ -67,13 +70,19 @@ double SlotTimeEstimate::get_pooled_mean_seconds(TimePoint now, double pool_mean
          (sample_count_.get_value(now) + kPriorSampleCount);
 }
 
+double SlotTimeEstimate::get_face_load_seconds() const {
+  return static_cast<double>(previous_.face_load_microseconds()) / 1e6 /
+         static_cast<double>(std::max<std::uint64_t>(previous_.face_load_count(), 1));
+}
+
 double SlotTimeEstimate::get_checked_seconds(TimePoint now, double claimed_seconds) const {
   const double canary_count = canary_count_.get_value(now);
   if (canary_count < kMinCanaryCount) {
     return claimed_seconds;
   }
   // Both are too high at times, for different reasons: the latency includes the network, and busy slots
-  // over throughput (Little's law) includes face loads. Only a slow worker raises both.
+  // over throughput (Little's law) includes face loads until they are reported. Only a slow worker raises
+  // both.
   const double observed_seconds = std::min(canary_seconds_.get_value(now) / canary_count,
                                            busy_slots_.get_value(now) / frame_rates_.get_value(now));
   return observed_seconds > kMinSlowdownRatio * claimed_seconds ? observed_seconds : claimed_seconds;

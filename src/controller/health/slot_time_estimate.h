@@ -22,6 +22,8 @@ class SlotTimeEstimate {
   [[nodiscard]] double get_pooled_mean_seconds(TimePoint now, double pool_mean_seconds) const;
   // The slot time that canaries show if it is well above `claimed_seconds`, and otherwise `claimed_seconds`.
   [[nodiscard]] double get_checked_seconds(TimePoint now, double claimed_seconds) const;
+  // The mean slot time of a face load since the worker started, or 0.
+  [[nodiscard]] double get_face_load_seconds() const;
 
  private:
   static constexpr Duration kTimeConstant = 2s;
@@ -37,7 +39,9 @@ class SlotTimeEstimate {
   DecayingSum canary_seconds_{kCanaryTimeConstant};
   DecayingSum busy_slots_{kCanaryTimeConstant};
   DecayingSum frame_rates_{kCanaryTimeConstant};  // Sampled together with busy_slots_.
-  double frames_per_second_ = 0;                  // Between the last two heartbeats.
+  // These two are between the last two heartbeats.
+  double frames_per_second_ = 0;
+  double loading_slot_count_ = 0;
   TimePoint previous_heartbeat_at_;
 };
 

@@ -1,0 +1,60 @@
+// P5 with the production dispatcher and workers, on pools for which one fixed utilization limit is wrong.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "simulation/scenario_run.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+// Loads scenarios/extra/`name`.toml with small frames, which are faster to simulate.
+bench::Scenario load_extra_scenario(const std::string& name) {
+  bench::Scenario scenario = bench::load_scenario(SOURCE_DIRECTORY "/scenarios/extra/" + name + ".toml");
+  for (bench::StreamGroup& group : scenario.stream_groups) {
+    group.mean_frame_bytes = 600;
+  }
+  return scenario;
+}
+
+nlohmann::json expect_scenario_passes(const bench::Scenario& scenario, const NetworkOptions& network = {}) {
+  spdlog::set_level(spdlog::level::off);
+  nlohmann::json report = bench::create_report(scenario, ScenarioRun(scenario, network).run_scenario());
+  EXPECT_EQ(report.at("passed"), true) << bench::format_summary(report);
+  return report;
+}
+
+TEST(AdmissionScenario, FewSlowSlots) {
+  expect_scenario_passes(load_extra_scenario("few_slots_surge"));
+}
+
+TEST(AdmissionScenario, SlowFaceLoads) {
+  expect_scenario_passes(load_extra_scenario("slow_face_loads_surge"));
+}
+
+TEST(AdmissionScenario, DistantWorkers) {
+  bench::Scenario scenario = load_extra_scenario("slow_face_loads_surge");
+  scenario.worker.reference_load = 20ms;
+  scenario.limits = {};
+  const nlohmann::json report = expect_scenario_passes(scenario, {.latency = 12ms, .latency_jitter = 6ms});
+  EXPECT_LT(report.at("blank_ppm"), 100);
+  EXPECT_GT(report.at("admitted_streams"), 180);
+}
+
+TEST(AdmissionScenario, KeptStreamsStayIntactAndShedOnesRecover) {
+  bench::Scenario scenario = load_extra_scenario("capacity_loss_small");
+  scale_scenario(scenario, 0.4);
+  EXPECT_GT(expect_scenario_passes(scenario).at("shed_recovery_ms"), 0);
+}
+
+TEST(AdmissionScenario, HiddenSlowdownCostsKeptStreamsUnderHalfASecond) {
+  bench::Scenario scenario = load_extra_scenario("hidden_slowdown");
+  scale_scenario(scenario, 0.4);
+  const nlohmann::json report = expect_scenario_passes(scenario);
+  EXPECT_LT(report.at("kept_blank_frames"), 15 * report.at("streams").at("kept").at("count").get<int>());
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
