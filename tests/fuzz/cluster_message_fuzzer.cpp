@@ -80,8 +80,9 @@ class Mutation {
   std::string bytes_;
 };
 
-void run_load(SimulatedNetwork& network, SimulatedCluster& cluster, ViolationLog& violations,
-              SimulatedFaceClient& faces, NodeId restarted_node) {
+// Returns the number of verified frames.
+std::uint64_t run_load(SimulatedNetwork& network, SimulatedCluster& cluster, ViolationLog& violations,
+                       SimulatedFaceClient& faces, NodeId restarted_node) {
   bench::Random random({1});
   ClientContext context{network, cluster, random, violations, [](TimePoint) {}, /*is_steady=*/true};
   const bench::StreamGroup group{.frames_per_second = 20, .mean_frame_bytes = 1024, .max_stranger_count = 1};
@@ -97,6 +98,7 @@ void run_load(SimulatedNetwork& network, SimulatedCluster& cluster, ViolationLog
   network.run_for(1s);
   creators.front().set_publishing(false);
   network.run_for(500ms);
+  return context.frame_counts.verified;
 }
 
 void run_cluster(FuzzedDataProvider& input) {
@@ -126,9 +128,12 @@ void run_cluster(FuzzedDataProvider& input) {
   SimulatedCluster cluster(network, scenario);
   SimulatedFaceClient faces(cluster);
   ViolationLog violations;
-  if (faces.register_creators(network, scenario, kCreatorCount) && cluster.start_data_plane()) {
-    run_load(network, cluster, violations, faces, restarted_node);
-  } else if (mutations.empty()) {
+  const bool is_ready =
+      faces.register_creators(network, scenario, kCreatorCount) && cluster.start_data_plane();
+  const std::uint64_t verified_count =
+      is_ready ? run_load(network, cluster, violations, faces, restarted_node) : 0;
+  // The control: without it, a cluster that carries no frames would pass.
+  if (mutations.empty() && verified_count == 0) {
     std::abort();
   }
   if (!has_corrupted_trusted_sender &&

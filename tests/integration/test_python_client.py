@@ -42,6 +42,18 @@ def test_invalid_frame_is_black_and_a_late_subscriber_receives_every_sequence_nu
     run_test(check_output())
 
 
+def test_payloads_are_omitted_while_the_relay_asks_for_it(shared_cluster):
+    async def omit_payloads():
+        async with run_stream(shared_cluster, 7) as stream:
+            stream.publisher._handle_message(client.messages.PublishUpdate(omit_payloads=True))
+            sequence = len(stream.inputs)
+            stream.publish_frame()
+            stream.publisher._handle_message(client.messages.PublishUpdate())
+        output = stream.outputs[sequence]
+        assert output.is_black and (output.column_count, output.row_count) == (4, 3)
+    run_test(omit_payloads())
+
+
 def test_face_is_registered_read_and_deleted(shared_cluster):
     async def check_faces():
         faces = create_client(client.FaceRegistry, shared_cluster, 3)

@@ -1,4 +1,4 @@
-"""Seeded fuzzing of the Python client's message parser."""
+"""The Python client's message definitions, and seeded fuzzing of its parser."""
 import contextlib
 import random
 import struct
@@ -52,3 +52,12 @@ def test_corrupt_message_is_parsed_or_raises_relay_error(message_type, body):
                 parsed = client.messages.pop_message(bytearray(corrupt_message))
                 if isinstance(parsed, client.messages.Error):
                     raise parsed.create_exception()
+
+
+@pytest.mark.parametrize("name", client.schema._dataclasses)
+def test_fields_are_those_of_the_protocol_definition(name):
+    def describe_fields(message_class):
+        return {(field.name, field.number, field.TYPE_UINT32 if field.enum_type else field.type)
+                for field in message_class.DESCRIPTOR.fields}
+    python_class = client.schema._protobuf_classes[client.schema._dataclasses[name]]
+    assert describe_fields(python_class) <= describe_fields(MESSAGE_CLASSES[name])
