@@ -79,7 +79,7 @@ messages a second; a longer period is the next step (`ten-times.md`).
   silent, and 31% of its own streams' frames were blank against at most 1.5% elsewhere. Its subscribers could not
   read 112 streams to their end.
 - One fifth at 6,000 frames/s for each relay with BBR: 38 frames of one stream did not arrive within 5 s of the
-  end. Egress was up to 5 s behind at p99.9. I assume that backlog was the cause and did not trace it.
+  end. Egress was up to 5 s behind at p99.9. That run cannot be repeated, but see "Late or missing" below.
 - In the first 4-core run, 338 publishers lost their streams under CPU starvation (310,613 frames). That was a
   product defect, since fixed; of 8,000 publishers in a later overloaded run, one still ended with
   `UNKNOWN_STREAM`, without a missing frame.
@@ -93,7 +93,39 @@ No run that produced a report had a wrong, duplicate, reordered or stale-referen
   both are 0. The generator's lag in the report is what showed it.
 - **All streams ended with the run.** Each end costs a handshake with the standby, so the last 300 ms held 10 to
   42% of the late frames at 40,000 streams. The ends now follow the last frame by 150 ms. The burst still makes
-  the leader lose its term, in all four runs on 256 hosts; that is an open product limit.
+  the leader lose its term, in all four runs on 256 hosts; see "The burst at the end" below.
+
+## Late or missing
+
+`scenarios/extra/stream_ends.toml` ends about 40 streams a second while relays and controllers are paused, cut off and
+killed. With the whole cluster on one shared core, it reproduces frames that are missing at the end of a stream. Seeds 1
+to 3:
+
+| Missing frames | The benchmark waits 5 s after a stream's end | It waits 40 s |
+| --- | --- | --- |
+| First release | 472 / 706 / 1,204 | 0 / 0 / 0 (with the fix for old placements) |
+| With [replicated ends](stream-ends.md) | 8,285 / 5,443 / 1,541 | 0 / 0 / 0 |
+
+The counts on the left follow the machine's other load, which differed between the rows. I expected the lost end reports
+to be the cause. They were not: every frame arrived, later than the benchmark waited. One handshake may take 10 s, so 5 s
+was too short to call a frame lost. The benchmark now waits 40 s. A late frame still counts as blank.
+
+## The burst at the end
+
+I had attributed the change of leader to the 40,000 ends alone. Two loads arrive together, and I can size both only on a
+shared machine:
+
+- **The ends.** Each was a request with a token and a ticket to all three controllers, besides the relays' statuses. The
+  requests are gone ([stream-ends.md](stream-ends.md)). `scale_test.cpp` measured 1.2 s of the leader's CPU time for the
+  statuses of 40,000 ends, on cores with three times as many runnable threads.
+- **The benchmark's read-back** of every creator that streamed, which starts 300 ms later and goes to the first
+  controller. With 4,000 streams it cost that controller about 0.7 s, against about 0.1 s for the ends.
+
+The HTTP server ran every waiting request in one iteration of the loop. With `wrk` holding 8,000 connections to the leader
+and one follower killed, the relays' health age reached 0.44 to 1.34 s in seven runs, and the leader was replaced in one.
+Handlers now get 2 ms of each iteration: 0.37 to 0.61 s in five runs, no change of leader, and the same 4,000 to 5,000
+requests/s. In the steady state the age fell from about 0.33 s to 0.2 s, of which 0.1 s is the report period. The remaining
+peak is in the first second, probably from `wrk` sending many handshakes at once. The 256-host run has not been repeated.
 
 ## Still open
 

@@ -204,7 +204,10 @@ class Publisher::Session : private ConnectionHandler {
       candidates.push_back(relay_);
     }
     if (const std::optional<wire::Error> error = move_->advance(candidates, get_relay_state())) {
-      stop(error);
+      // A relay has emitted every frame, and its confirmation was lost or is late.
+      const bool is_complete = is_ending_ && error->has_end_sequence() &&
+                               SequenceNumber{error->end_sequence()} == frames_.get_next_sequence();
+      stop(is_complete ? std::nullopt : error);
     }
   }
 

@@ -9,6 +9,7 @@
 #include <event2/listener.h>
 
 #include <csignal>
+#include <deque>
 #include <set>
 
 #include "http/router.h"
@@ -23,6 +24,9 @@ constexpr std::size_t kMaxPendingReplies = 16'384;
 // Handshakes run on the loop's thread and each takes about a millisecond, so their rate is limited.
 constexpr int kMaxAcceptsPerPause = 4;
 constexpr Duration kAcceptPause = 5ms;
+// Handlers run for this long in one iteration of the loop. Thousands of waiting requests would otherwise
+// delay a controller's health updates, without which relays stop dispatching.
+constexpr Duration kDispatchBudget = 2ms;
 constexpr Duration kMaintenancePeriod = 1s;
 
 const std::map<evhttp_cmd_type, std::string>& get_method_names() {
@@ -102,6 +106,7 @@ class HttpServer::Implementation {
       : core_(loop.get_core()),
         server_(evhttp_new(core_.poller.get_base())),
         resume_timer_(loop.create_timer([this] { resume_accepting(); })),
+        dispatch_timer_(loop.create_timer([this] { dispatch_requests(); })),
         maintenance_timer_(loop, kMaintenancePeriod, [this] {
           resume_accepting();
           if (!core_.is_partitioned_from(Role::kController)) {
@@ -183,7 +188,22 @@ class HttpServer::Implementation {
     } else if (core_.is_partitioned_from(request.peer_role)) {
       partitioned_replies_.push_back(reply);
     } else {
+      waiting_requests_.emplace_back(std::move(request), reply);
+      // A time in the past makes the timer run in this iteration.
+      dispatch_timer_->arm_at(TimePoint{});
+    }
+  }
+
+  void dispatch_requests() {
+    const TimePoint end = read_boot_clock() + kDispatchBudget;
+    while (!waiting_requests_.empty()) {
+      auto [request, reply] = std::move(waiting_requests_.front());
+      waiting_requests_.pop_front();
       router.dispatch(request, reply);
+      if (const TimePoint now = read_boot_clock(); now >= end) {
+        dispatch_timer_->arm_at(now);
+        return;
+      }
     }
   }
 
@@ -193,7 +213,9 @@ class HttpServer::Implementation {
   int accept_count_ = 0;
   std::set<PendingReply*> pending_replies_;
   std::vector<HttpReply> partitioned_replies_;
+  std::deque<std::pair<HttpRequest, HttpReply>> waiting_requests_;  // Each is in pending_replies_.
   std::unique_ptr<Timer> resume_timer_;
+  std::unique_ptr<Timer> dispatch_timer_;
   PeriodicTimer maintenance_timer_;
 };
 

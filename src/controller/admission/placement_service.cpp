@@ -129,8 +129,28 @@ void PlacementService::handle_request(const wire::ResumeRequest& request, Respon
   if (error) {
     reply(nullptr, &*error);
   } else if (ticket) {
-    leader_->resume_stream(*ticket, reply);
+    resume_stream(*ticket, reply);
   }
+}
+
+// A publisher that missed the confirmation of its end gets it from the refusal.
+void PlacementService::resume_stream(const wire::TicketContent& ticket, const Leader::Reply& reply) {
+  const StreamEndLog::Entry* end =
+      ends_.find_end(StreamId{ticket.stream_id()}, CreatorId{ticket.creator_id()});
+  if (end == nullptr) {
+    leader_->resume_stream(ticket, reply);
+    return;
+  }
+  leader_->resume_stream(ticket, [reply, end_sequence = to_integer(end->end_sequence)](
+                                     const wire::Assignment* assignment, const wire::Error* error) {
+    if (error == nullptr || error->code() != wire::UNKNOWN_STREAM) {
+      reply(assignment, error);
+      return;
+    }
+    wire::Error refusal = *error;
+    refusal.set_end_sequence(end_sequence);
+    reply(nullptr, &refusal);
+  });
 }
 
 void PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {

@@ -28,6 +28,7 @@ class PlacementService {
   void record_end(const wire::StreamEnd& end);
 
  private:
+  void resume_stream(const wire::TicketContent& ticket, const Leader::Reply& reply);
   [[nodiscard]] Leader::Reply create_reply(const char* request_name, std::uint64_t request_id,
                                            bool includes_ticket, Respond respond);
   [[nodiscard]] std::optional<wire::Error> find_access_error(const std::string& token, Action action,

@@ -176,6 +176,14 @@ TEST_F(StreamEndTest, IsKnownToALeaderThatMissedIt) {
   expect_every_frame();
 }
 
+TEST_F(StreamEndTest, IsConfirmedToAPublisherThatMissedTheRelaysConfirmation) {
+  for (const SimulatedNode& relay : cluster.get_nodes(NodeKind::kRelay)) {
+    network.partition_one_way(*relay.runtime, publisher_host);
+  }
+  finish_stream();
+  expect_every_frame();
+}
+
 TEST_F(StreamEndTest, IsKnownWithoutALeader) {
   finish_stream();
   cluster.get_store().faults.is_unavailable = true;

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <thread>
 
 #include "http/http_client.h"
 #include "http/http_server.h"
@@ -180,6 +181,23 @@ TEST_F(HttpTest, PartitionHoldsCallsUntilItEnds) {
   EXPECT_FALSE(loop_.run_until([this] { return !requests_.empty(); }, 100ms));
   loop_.set_partitioned(false);
   EXPECT_EQ(wait_for_result().response.status, 201);
+}
+
+TEST_F(HttpTest, TimersRunBetweenSlowHandlers) {
+  constexpr std::size_t kRequestCount = 12;
+  bool has_timer_run = true;
+  const auto timer = loop_.create_timer([&] { has_timer_run = true; });
+  server_->add_route("GET", "/slow", [&](const HttpRequest&) {
+    EXPECT_TRUE(std::exchange(has_timer_run, false));
+    timer->arm_at(TimePoint{} - 1ns);  // Before the timer of the server.
+    std::this_thread::sleep_for(3ms);
+    return HttpResponse{};
+  });
+  std::size_t result_count = 0;
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    client_->send({.address = address_, .target = "/slow"}, [&](const HttpResult&) { ++result_count; });
+  }
+  EXPECT_TRUE(loop_.run_until([&] { return result_count == kRequestCount; }, 20s));
 }
 
 }  // namespace
