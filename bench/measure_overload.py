@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Takes CPU time from one relay of a real cluster for some seconds, and prints what its streams lose.
 
-The relay has one core, which it shares with busy processes during the shortage. `privacy-relay bench` generates
-the load and checks every output frame.
+The relay has one core, which it shares with busy processes during the shortage. `privacy-relay bench`
+generates the load and checks every output frame.
 """
 import argparse
 import contextlib
@@ -62,7 +62,8 @@ def run_benchmark(options: argparse.Namespace) -> Any:
         scenario_path.write_text(format_scenario(options))
         arguments = [options.binary, "bench", scenario_path, "--report", report_path,
                      "--directory", Path(directory, "cluster"), "--relay-max-frames-per-second", 1e5,
-                     "--relay-max-ingress-bytes-per-second", 1e11, "--relay-max-egress-bytes-per-second", 1e11]
+                     "--relay-max-ingress-bytes-per-second", 1e11,
+                     "--relay-max-egress-bytes-per-second", 1e11]
         with run_on_cores(load_cores, arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as bench:
             assert bench.stdout is not None
             progress = next(filter(None, map(PROGRESS_LINE.match, bench.stdout)), None)
@@ -83,8 +84,8 @@ def print_report(report: Any) -> None:
         sums = [sum(counts[index:index + INTERVALS_PER_ROW])
                 for index in range(RAMP_SECONDS * 10, len(counts), INTERVALS_PER_ROW)]
         print(f"{name} per 0.5 s:", *sums)
-    fields = ["wrong_frames", "missing_frames", "admitted_streams", "blank_ppm", "blank_by_cause", "p99_delay_ms",
-              "p999_delay_ms", "false_quarantines", "p99_generator_lag_ms", "streams"]
+    fields = ["wrong_frames", "missing_frames", "admitted_streams", "blank_ppm", "blank_by_cause",
+              "p99_delay_ms", "p999_delay_ms", "false_quarantines", "p99_generator_lag_ms", "streams"]
     print(json.dumps({field: report[field] for field in fields}), flush=True)
 
 
@@ -96,7 +97,7 @@ def main() -> None:
     parser.add_argument("--frame-bytes", type=int, default=12_556)
     parser.add_argument("--seconds", type=float, default=10, help="length of the shortage")
     parser.add_argument("--competitors", type=int, default=2, help="busy processes on the relay's core")
-    parser.add_argument("--stall-ms", type=float, default=0, help="stops the relay for so long in each period")
+    parser.add_argument("--stall-ms", type=float, default=0, help="stops the relay once in each period")
     parser.add_argument("--stall-period-ms", type=float, default=2000)
     print_report(run_benchmark(parser.parse_args()))
 

@@ -13,15 +13,20 @@ constexpr double kEndRatio = 1.1;
 constexpr Duration kConfirmationDuration = 200ms;
 // A longer round trip that began during an overload looks like a slowdown for as long as it lasts.
 constexpr Duration kMaxDuration = 60s;
+// Without frames, for example after every stream has been shed, nothing shows the end of a slowdown.
+constexpr Duration kMaxObservationAge = 1s;
 constexpr Duration kNetworkTimeConstant = 3s;
 constexpr Duration kSlotTimeConstant = 300ms;
 
 }  // namespace
 
 void SlowdownDetector::record_observation(TimePoint now, const Observation& observation) {
-  const std::optional<TimePoint> previous_time = std::exchange(observation_time_, now);
+  const Duration elapsed = now - std::exchange(observation_time_, now);
+  if (elapsed > kConfirmationDuration) {
+    slow_since_.reset();
+  }
   const auto get_gain = [&](Duration time_constant) {
-    return previous_time ? std::min(to_seconds(now - *previous_time) / to_seconds(time_constant), 1.0) : 1.0;
+    return std::min(to_seconds(elapsed) / to_seconds(time_constant), 1.0);
   };
   const double claimed = observation.claimed_slot_seconds;
   const double observed = observation.latency_seconds - network_seconds_;
@@ -50,6 +55,11 @@ void SlowdownDetector::record_observation(TimePoint now, const Observation& obse
     slot_seconds_ = confirmed;
     expiry_ = now + kMaxDuration;
   }
+}
+
+std::optional<double> SlowdownDetector::get_slot_seconds(TimePoint now) const {
+  const bool is_current = now < expiry_ && now - observation_time_ <= kMaxObservationAge;
+  return is_current ? std::optional(slot_seconds_) : std::nullopt;
 }
 
 }  // namespace privacy_relay

@@ -22,12 +22,10 @@ class SlowdownDetector {
   void record_observation(TimePoint now, const Observation& observation);
 
   // The true slot time while a slowdown lasts.
-  [[nodiscard]] std::optional<double> get_slot_seconds(TimePoint now) const {
-    return now < expiry_ ? std::optional(slot_seconds_) : std::nullopt;
-  }
+  [[nodiscard]] std::optional<double> get_slot_seconds(TimePoint now) const;
 
  private:
-  std::optional<TimePoint> observation_time_;
+  TimePoint observation_time_{-std::chrono::hours(1)};
   double network_seconds_ = 0;
   std::optional<TimePoint> slow_since_;
   double slot_seconds_ = 0;

@@ -8,7 +8,8 @@ namespace {
 constexpr double kClaimedSeconds = 0.01;
 
 // The worker completes 200 frames/s and claims 10 ms for each, which would keep 2 slots busy.
-double estimate_slot_seconds(Duration canary_latency, std::uint32_t busy_slot_count) {
+double estimate_slot_seconds(Duration canary_latency, std::uint32_t busy_slot_count,
+                             std::uint64_t loading_slot_count = 0) {
   SlotTimeEstimate estimate;
   wire::WorkerHeartbeat heartbeat;
   wire::Evidence evidence;
@@ -19,6 +20,7 @@ double estimate_slot_seconds(Duration canary_latency, std::uint32_t busy_slot_co
     now += 250ms;
     heartbeat.set_completed_frame_count(heartbeat.completed_frame_count() + 50);
     heartbeat.set_service_microseconds(heartbeat.service_microseconds() + 500'000);
+    heartbeat.set_face_load_microseconds(heartbeat.face_load_microseconds() + loading_slot_count * 250'000);
     estimate.record_heartbeat(now, heartbeat);
     estimate.record_canary(now, evidence);
   }
@@ -32,6 +34,10 @@ TEST(SlotTimeEstimate, CanariesRevealAWorkerThatIsSlowerThanItClaims) {
 
 TEST(SlotTimeEstimate, NetworkLatencyIsNotSlotTime) {
   EXPECT_EQ(estimate_slot_seconds(31ms, 2), kClaimedSeconds);
+}
+
+TEST(SlotTimeEstimate, FaceLoadsOnADistantWorkerAreNotSlotTime) {
+  EXPECT_EQ(estimate_slot_seconds(31ms, 6, 4), kClaimedSeconds);
 }
 
 TEST(SlotTimeEstimate, FaceLoadsAreNotSlotTime) {

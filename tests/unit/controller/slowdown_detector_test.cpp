@@ -19,6 +19,10 @@ class SlowdownDetectorTest : public testing::Test {
     return detector_.get_slot_seconds(now_);
   }
 
+  [[nodiscard]] bool is_slow_after(Duration duration) const {
+    return detector_.get_slot_seconds(now_ + duration).has_value();
+  }
+
  private:
   SlowdownDetector detector_;
   TimePoint now_;
@@ -28,6 +32,12 @@ TEST_F(SlowdownDetectorTest, SlowdownIsDetectedAndOutlastsTheShedding) {
   EXPECT_NEAR(observe(250ms, 5000, 40ms, 80ms).value_or(0), 0.02, 1e-6);
   EXPECT_NEAR(observe(10s, 4200, 40ms, 2ms).value_or(0), 0.02, 1e-6);
   EXPECT_FALSE(observe(1s, 4200, 30ms, 0ms));
+}
+
+TEST_F(SlowdownDetectorTest, SlowdownIsForgottenWithoutFrames) {
+  observe(1s, 5000, 40ms, 80ms);
+  EXPECT_TRUE(is_slow_after(500ms));
+  EXPECT_FALSE(is_slow_after(1500ms));
 }
 
 TEST_F(SlowdownDetectorTest, StallIsNotASlowdown) {

@@ -60,6 +60,19 @@ TEST_F(EventLoopTest, TimerNeverRunsEarlyAndMayDestroyItself) {
   EXPECT_TRUE(loop_.run_until([&] { return !timer; }, 5s));
 }
 
+TEST_F(EventLoopTest, IdleTimeCountsWaitsAndNotCallbacks) {
+  bool has_fired = false;
+  const auto timer = loop_.create_timer([&] {
+    std::this_thread::sleep_for(50ms);
+    has_fired = true;
+  });
+  const TimePoint start_time = loop_.now();
+  timer->arm_at(start_time + 200ms);
+  EXPECT_TRUE(loop_.run_until([&] { return has_fired; }, 5s));
+  EXPECT_GT(loop_.get_idle_time(), 0ms);
+  EXPECT_LE(loop_.get_idle_time(), loop_.now() - start_time - 50ms);
+}
+
 TEST_F(EventLoopTest, TimerThatRearmsInThePastStarvesNothing) {
   std::unique_ptr<Timer> busy_timer;
   busy_timer = loop_.create_timer([&] { busy_timer->arm_at(TimePoint{}); });
