@@ -37,6 +37,15 @@ def get_p99_delay(frames):
     return sorted(frame.delay for frame in frames)[math.ceil(0.99 * len(frames)) - 1]
 
 
+def is_expected_exit(disruption, client, event):
+    """Whether the client failed in the way that docs/protocol.md specifies for the stream's disruption."""
+    if (disruption, client) == ("kill_publisher", "publisher"):
+        return True
+    error_code = {"kill_publisher": "UNKNOWN_STREAM", "replace": "STREAM_REPLACED",
+                  "pause_subscriber": "SLOW_SUBSCRIBER"}.get(disruption)
+    return event["code"] == 1 and bool(error_code) and error_code in event["log"]
+
+
 class Checker:
     """`violations` maps the name of a check to its messages. `counts` shows how much each check examined."""
 
@@ -46,7 +55,7 @@ class Checker:
         self.counts = Counter()
         # Frame 0 is written before admission, so its delay is not the relay's.
         self.frames = sorted((Frame(time, output[0] - time, output[1] in BLACK_HASHES, stream, sequence)
-                              for stream in history.admitted_streams
+                              for stream in history.admitted_streams if not stream.disruption
                               for sequence, (time, output) in
                               enumerate(zip(stream.input_times[1:], stream.outputs[1:]), 1)),
                              key=lambda frame: frame.time)
@@ -109,17 +118,21 @@ class Checker:
                 self.report_violation("P4 frames", input_time, f"{name} shows {identity}, {permitted=}")
 
     def check_frame_count(self, stream):
-        self.counts["admitted streams"] += 1
+        self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
         self.counts["inputs that the recorder sent over 40 ms late"] += sum(
             later - earlier > 1 / FRAME_RATE + 0.04
-            for earlier, later in itertools.pairwise(stream.input_times[1:]))
+            for earlier, later in itertools.pairwise(stream.input_times[1:]) if not stream.disruption)
+        is_cut_short = stream.disruption == "kill_publisher"
         for client, event in stream.exits.items():
-            if event["code"] != 0:
+            if is_expected_exit(stream.disruption, client, event):
+                is_cut_short = True
+            elif event["code"] != 0:
                 self.report_violation("P2 order", event["time"], f"{client} of stream {stream.index} exited "
                                       f"with {event['code']}: {event['log']!r}")
         input_count, output_count = len(stream.input_times), len(stream.outputs)
         # The last outputs may follow the exit event, so the count is final only in a complete record.
-        if output_count > input_count or (output_count < input_count and self.history.events["end"]):
+        is_count_final = self.history.events["end"] and not is_cut_short
+        if output_count > input_count or (output_count < input_count and is_count_final):
             self.report_violation("P2 order", stream.request_time,
                                   f"stream {stream.index} has {input_count=} and {output_count=}")
 

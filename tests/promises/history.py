@@ -23,6 +23,7 @@ class Stream:
     creator: int
     is_surge: bool
     request_time: float
+    disruption: str | None  # A fault of one of the stream's own clients.
     admission: dict | None = None
     end_time: float = math.inf
     input_times: list = field(default_factory=list)
@@ -104,7 +105,8 @@ class History:
             case "output":
                 stream.outputs.append((time, event["hash"], event["visible"]))
             case "request":
-                stream = Stream(event["stream"], event["creator"], event["is_surge"], time)
+                stream = Stream(event["stream"], event["creator"], event["is_surge"], time,
+                                event.get("disruption"))
                 self.streams[stream.index] = stream
             case "admission":
                 stream.admission = event

@@ -18,7 +18,7 @@ import observers
 from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
                            get_service_ms)
 from registry_workload import read_face, run_shared_writer, run_writer
-from stream_workload import run_creator, run_stream, run_surges
+from stream_workload import run_creator, run_disrupted_creator, run_stream, run_surges
 
 from cluster import Cluster, start_child  # record_format extends sys.path.
 
@@ -93,7 +93,9 @@ def record_clients_and_faults(run, seed, duration, stream_count):
     surge_creators = list(range(101, 101 + stream_count))
     all_creators = creators + surge_creators
     exclusive_creators = all_creators[len(SHARED_CREATORS) * run.is_extended:]
-    threads = [run.start_thread(run_creator, create_generator(creator), creator) for creator in creators]
+    disrupted_creators = SHARED_CREATORS[-1:] + (stream_count,) if run.is_extended else ()
+    threads = [run.start_thread(run_disrupted_creator if creator in disrupted_creators else run_creator,
+                                create_generator(creator), creator) for creator in creators]
     threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
                                  exclusive_creators[index::8]) for index in range(8)]
     threads += [run.start_thread(observers.run_monitor, node) for node in run.cluster.controllers]

@@ -1,6 +1,7 @@
 """Publishers and subscribers that record what they send and receive."""
 import asyncio
 import itertools
+import signal
 import struct
 import subprocess
 import threading
@@ -14,6 +15,7 @@ import privacy_relay  # record_format extends sys.path.
 EXIT_TIMEOUT_SECONDS = 90
 # In an extended run, one stream in this many uses the Python client instead of the command line.
 PYTHON_STREAM_PERIOD = 5
+DISRUPTIONS = ("pause_publisher", "pause_subscriber", "kill_publisher", "replace")
 
 
 def record_exit(run, stream, client, process):
@@ -38,9 +40,22 @@ def record_outputs(run, stream, subscriber):
             record_output(run, stream, header + tiles)
 
 
-def record_stream(run, stream, creator, duration, is_surge):
+def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
+    if disruption == "kill_publisher":
+        publisher.kill()
+    elif disruption == "replace":
+        run.cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", FRAME_RATE,
+                                "--fps", DECLARED_FRAME_RATE, check=False, timeout=2 * EXIT_TIMEOUT_SECONDS)
+    else:
+        process = publisher if disruption == "pause_publisher" else subscriber
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(duration)
+        process.send_signal(signal.SIGCONT)
+
+
+def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
-    run.write_event("request", stream=stream, creator=creator, is_surge=is_surge)
+    run.write_event("request", stream=stream, creator=creator, is_surge=is_surge, disruption=disruption)
     publisher = run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
                                           DECLARED_FRAME_RATE, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
 
@@ -64,6 +79,7 @@ def record_stream(run, stream, creator, duration, is_surge):
     subscribed_line = []
     line_reader = threading.Thread(target=lambda: subscribed_line.append(subscriber.stderr.readline()))
     line_reader.start()
+    disruption_thread = None
     start_time = get_time()
     try:
         for sequence in itertools.count(1):
@@ -71,6 +87,9 @@ def record_stream(run, stream, creator, duration, is_surge):
             if subscribed_line and line_reader:
                 run.write_event("subscription", stream=stream, log=subscribed_line[0].decode())
                 line_reader = None
+            if disruption and not disruption_thread and not line_reader and sequence > FRAME_RATE:
+                disruption_thread = run.start_thread(disrupt_stream, creator, disruption, duration / 2,
+                                                     publisher, subscriber)
             # A stream that ends before its subscription is accepted could not be checked.
             if not line_reader and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
                 break
@@ -82,6 +101,8 @@ def record_stream(run, stream, creator, duration, is_surge):
     record_exit(run, stream, "publisher", publisher)
     record_exit(run, stream, "subscriber", subscriber)
     reader.join()
+    if disruption_thread:
+        disruption_thread.join()
 
 
 async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
@@ -140,6 +161,12 @@ def run_stream(run, creator, duration, is_surge=False):
 def run_creator(run, generator, creator):
     while not run.is_finished.wait(generator.uniform(0.2, 1.5)):
         run_stream(run, creator, generator.uniform(5, 90))
+
+
+def run_disrupted_creator(run, generator, creator):
+    while not run.is_finished.wait(generator.uniform(0.2, 1.5)):
+        run.call_in_process(record_stream, next(run.stream_indexes), creator, generator.uniform(1.2, 8),
+                            False, generator.choice(DISRUPTIONS))
 
 
 def run_surges(run, generator, creators):

@@ -78,6 +78,17 @@ def test_missing_output_fails(events):
     assert list_failed_checks(events) == {"P2 order"}
 
 
+@pytest.mark.parametrize("disruption, code, log, expected_checks", [
+    ("replace", 1, "STREAM_REPLACED", set()), ("kill_publisher", 1, "UNKNOWN_STREAM", set()),
+    ("pause_subscriber", 1, "SLOW_SUBSCRIBER", set()), ("pause_subscriber", 0, "", {"P2 order"}),
+    ("pause_publisher", 1, "UNKNOWN_STREAM", {"P2 order"}), ("kill_publisher", -9, "", {"P2 order"})])
+def test_disrupted_stream_may_end_early_only_with_its_cause(events, disruption, code, log, expected_checks):
+    select_events(events, "request", 1)[0]["disruption"] = disruption
+    select_events(events, "exit", 1)[0].update(code=code, log=log)
+    events.remove(select_events(events, "output", 1)[-1])
+    assert list_failed_checks(events) == expected_checks
+
+
 def test_repeated_output_fails(events):
     events.append(select_events(events, "output", 1)[-1])
     assert list_failed_checks(events) == {"P2 order"}
