@@ -93,6 +93,13 @@ max_blank_ppm = 1000
     assert list(tmp_path.glob("privacy-relay-bench-*/logs/relay-0.log"))
 
 
+def test_dispatch_limit_requires_worker_counters(tmp_path):
+    scenario = write_scenario(tmp_path, 3, "[expect]\nmax_dispatches_per_frame = 2\n")
+    result = run_bench(tmp_path, scenario, "--skip-worker-counters")
+    assert result.returncode == 1
+    assert "max_dispatches_per_frame cannot be checked" in result.stderr
+
+
 def test_unknown_key_is_named(tmp_path):
     result = run_bench(tmp_path, write_scenario(tmp_path, 3, "frame_rate = 30\n"))
     assert result.returncode == 1

@@ -71,6 +71,20 @@ def test_frames_from_a_pipe_come_back_processed(shared_cluster):
     assert count_verified_frames(inputs, split_frames(output)) >= 30
 
 
+def test_publisher_resumes_after_its_pipe_stalls_inside_a_frame(shared_cluster):
+    inputs = [create_frame(index, 20, 20) for index in range(20)]
+    subscriber = start_subscriber(shared_cluster, 9)
+    publisher = shared_cluster.start_command("publish", "--creator", 9, "--input", "-", stdin=subprocess.PIPE)
+    publisher.stdin.write(inputs[0] + inputs[1][:100])
+    publisher.stdin.flush()
+    first_output = subscriber.stdout.read(len(inputs[0]))
+    publisher.stdin.write(b"".join(inputs[1:])[100:])
+    publisher.stdin.close()
+    outputs = split_frames(first_output + subscriber.stdout.read())
+    assert [publisher.wait(timeout=30), subscriber.wait(timeout=30)] == [0, 0]
+    assert count_verified_frames(inputs, outputs) >= 10
+
+
 def test_truncated_input_is_an_error_after_the_complete_frames(shared_cluster, tmp_path):
     inputs = [create_frame(index) for index in range(30)]
     inputs[20] = inputs[20][:-1] + bytes([inputs[20][-1] ^ 1])

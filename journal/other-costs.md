@@ -1,0 +1,130 @@
+# Costs besides one relay core
+
+[frame-path-tuning.md](frame-path-tuning.md) is about one relay loop with 12.5 KB frames. This entry is about the rest:
+workers, clients, several cores, large pools, other frame sizes and admissions. Unless a section says otherwise, the
+machine is an 8-core Zen 5 virtual machine that ran nothing else, and variants ran alternately. Runs of one binary still
+differ by up to 10%.
+
+## Workers
+
+A worker cost 103 µs per frame, although its work takes about 6 µs with warm caches. I expected waste in the scheduler.
+The profile is flat instead: 45 µs of kernel, and trivial functions such as `Buffer::allocate` at 1.7 µs, which is cache
+and TLB misses. A frame takes one `recv`, one `send`, one `timerfd_settime` and about two `epoll_wait`, so there is no
+system call to save either.
+
+So I wrote the floor: `bench/frame_path/bare_workers.cpp` forks processes that only receive, decrypt, transform, wait and
+send, with no event library, metrics or protocol.
+
+| 12,000 frames/s, µs per frame | Worker | `bare_workers` |
+| --- | --- | --- |
+| 33 processes | 91 to 109 (six runs) | 73, 86 |
+| 4 processes | 66 | |
+| 1 process | 39 | 40, 40 |
+| 25 processes at 9,000 frames/s, with a busy loop on every core | 63 to 77 (six runs) | 66, 69, 69 |
+
+The cost is that of waking a cold process twice per frame, once for the input and once after the service time. The
+product's code adds at most a quarter, and nothing once the process is warm or the virtual CPUs never halt. **No change was
+kept.**
+
+| Tried | Worker, µs per frame | Without it |
+| --- | --- | --- |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | 108 | 103 |
+| `-flto -fno-plt` | 100, 113, 98 | 105, 105, 103 |
+| CUBIC instead of the host's BBR | 105, 119, 101 | 105, 105, 103 |
+
+Not tried: epoll without libevent, which has 8 µs of the profile, because HTTP shares the loop. Reading input only when a
+service timer fires would halve the wake-ups, but would tune the product to the stand-in's synthetic wait.
+
+## Load generator
+
+| Change | 12.5 KB, µs per frame | 921 KB | Kept |
+| --- | --- | --- | --- |
+| Before | 73, 71, 68 | 1,586, 1,619, 1,611 | |
+| ISA-L's CRC-32 instead of zlib's | 66, 66, 66 | 1,045, 1,059, 1,104 | Yes |
+| Also coalescing its loop at 0.5 ms | 52, 53, 54 | | No |
+
+zlib had 9.7 µs of the profile, but removing it gained 5. The checker now shares a CRC library with the product, though
+no code; a unit test compares that library with zlib.
+
+Coalescing also lowered the relay's cost, from 59.5 to 56.4 µs, because frames then arrive in batches. A generator that
+flatters what it measures and adds its own delay is worse than one that needs a fifth more CPU.
+
+## Eight cores
+
+The first measurement gave 77% to 87% and no cause. It also had a fault: its 260 workers exceeded the 256 connections
+that the benchmark's HTTP client keeps, so reading their counters cost TLS handshakes every second. `measure_scaling.py`
+skips those counters and adds three controls. 32-core Zen 3 with one 32 MiB L3 cache, 400 streams per loop:
+
+| Configuration | Relay, µs per frame | Efficiency |
+| --- | --- | --- |
+| 1 loop, 33 workers | 56.7, 54.7 | 100% |
+| 1 loop, 260 workers | 65.4, 65.1 | 85% |
+| 8 independent clusters of 1 loop and 33 workers | 73.8, 72.3 | 76% |
+| 8 relay processes, 260 workers | 80.9, 74.9 | 72% |
+| 1 process with 8 loops, 260 workers | 78.8, 76.3 | 72% |
+
+Eight loops cost what eight processes cost, so shared counters, the allocator and the distribution of connections are not
+the cause. Eight clusters that share only the machine already lose 24%, and a pool eight times larger alone loses 15%,
+since fewer frames then share a write. The workers and the load run on the same machine, so the controls cannot say how
+much of the 24% the relays cause to each other.
+
+## 3,000 workers
+
+The monitor's handshakes had made the CPU figure invalid. Without them the relay costs 108 to 114 µs per frame in seven
+runs at 6,000 frames/s. The only relay of a cluster also sends all 4,500 canaries a second, so that is 63 µs per dispatch.
+Scanning its 3,000 probes every 10 ms takes 10 µs per frame. With 200 relays each has 45 probes, so I left it.
+
+On 8 cores the p99 delay was 50 to 182 ms, and most blanks were late frames that the relay had emitted in time. I guessed
+wrong twice:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| BBR's pacing holds the egress connection back | CUBIC | p99 182 ms against 114; the egress send queue stayed under 1.3 MB |
+| A subscriber reads only 256 KiB per iteration, and falls behind | 16 reads per iteration from nodes, with busy loops on every core | p99 31.9, 31.7, 30.6 against 30.2, 31.2, 32.3 ms |
+| The same | With 120 admissions a second instead | 31.5, 29.8, 30.1 against 30.0, 31.2, 30.7 ms |
+
+`schedstat` then showed the generator waiting for a core as long as it ran: 3,000 processes and the controllers use 3.6 of
+the other 7 cores, in bursts. That sampler itself took time from the relay, which then shed streams.
+
+## Large and small frames, and fan-out
+
+| Relay profile, µs | Total | Kernel | Cipher | Checksums and comparison | Copy | Rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| A 921 KB frame | 1,601 | 859 | 388 | 155 | 76 | 123 |
+| A 1 KB frame | 42 | 26 | 2 | | | 14 |
+| One of 1,000 viewers | 16.8 | 12.2 | 2.0 | | | 2.6 |
+
+The copy after decryption looked like the gap for large frames. Decrypting a message's middle records straight into its
+body took 12 lines and gave 1,772, 1,546 and 1,612 µs against 1,706, 1,578 and 1,766; workers were unchanged too. I read
+that as the misses on the cold destination moving into the cipher. It would put unauthenticated bytes into a message
+buffer for no measurable gain, so it was dropped.
+
+A viewer has its own TLS session, so it costs one encryption and one `send` at least; these are 85% of the profile.
+
+## Admissions
+
+Streams with a mean life of 1 s, 3 relays, one run each:
+
+| Offered per second | p99 admission, ms | Busiest controller, cores | Relays, cores | Clients, cores |
+| --- | --- | --- | --- | --- |
+| 500 | 8 | 0.20 | 1.4 | 1.9 |
+| 1,000 | 17 | 0.22 | 2.2 | 3.2 |
+| 1,500 | 518, with 912 refusals and blanks | 0.35 | 2.2 | 3.4 |
+
+The controller is not the limit. A stream costs two TLS handshakes, to its primary and its standby, and the clients' side
+of them used up the machine. My first run had one load thread, which saturated at 450 a second.
+
+## Command line
+
+µs of CPU per frame at 30 frames/s, from `measure_clients.py`:
+
+| Command | Before | After | Cause |
+| --- | --- | --- | --- |
+| `publish --input -`, 1080p | **14.2, 13.9, 14.9 frames/s** | 30 frames/s | It emptied the 64 KiB pipe, then slept 2 ms. It now watches the descriptor. |
+| The same, 720p | 1,982, 2,197, 1,985 | 1,265, 1,378, 1,270 | |
+| `publish --input FILE`, 1080p | 1,750, 1,907, 2,041 | 1,495, 1,811, 1,849 | Two copies fewer |
+| `subscribe --format y4m`, 720p | 4,380, 4,102, 4,012 | 1,030, 1,012, 906 | A division per sample; now 16 bytes per copy |
+| `publish --synthetic`, 720p | 869, 875, 812 | 585, 496, 617 | The background is copied by rows |
+
+Start-up takes about 20 ms, most of it in the dynamic loader: the binary needs 60 shared libraries, about half of them
+through libcurl. Static linking would give up Debian's security updates, so it stays.
