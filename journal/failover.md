@@ -69,6 +69,25 @@ The simulator passes the last three, because it charges no CPU time. They had th
 [handshakes during a move](standby-connection.md), [streams piling up in a rolling restart](rolling-restart.md), and,
 found later on a slower processor, [a large fan-out](fan-out-slices.md).
 
+After those three changes (commit 33bf785), three runs each on 8 virtual cores of a Zen 5 host that took 0.1 to 16
+core-seconds from a run. The last three scenarios are reduced to 4 relays, 45 workers and 600 streams. Every run met its
+limits.
+
+| Scenario | Blank per million | p99 delay, ms |
+| --- | --- | --- |
+| relay_domain_loss | 0 / 0 / 0 | 33 / 32 / 32 |
+| relay_pair_loss | 2,128 / 322 / 611 | 52 / 38 / 39 |
+| rolling_restart | 0 / 0 / 0 | 40 / 30 / 32 |
+| popular_stream | 0 / 0 / 0 | 31 / 29 / 29 |
+| relay_crash | 0 / 0 / 0 | 30 / 30 / 30 |
+| store_outage | 0 / 0 / 0 | 32 / 29 / 29 |
+| relay_silent | 1,050 / 982 / 912 | 32 / 31 / 31 |
+
+No stream that stayed on its relay had a blank. In `relay_silent` the pause cost 2.9 to 3.1 frames for each of its 150
+streams, and every blank fell within 0.3 s of a fault. The slack is in the limits, not in CPU time: earlier runs from
+which the host took 13 to 29 core-seconds missed them twice in `relay_silent` and once in `relay_pair_loss`, with late
+frames on streams that had not moved.
+
 ## Overload must cost frames, not streams
 
 On a starved machine, 1,955 of 2,000 publishers ended with `UNKNOWN_STREAM`. The first guess was the absence

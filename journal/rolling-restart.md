@@ -30,6 +30,9 @@ The simulator had passed the scenario, because 379 streams cost it no more than 
 The 3 s delay was meant to protect streams from a relay that fails again. The warm-up still covers its first second, and
 a crash now costs a moved stream [less than one frame](standby-connection.md).
 
+The imbalance is certain, but not that it caused those late frames: the same machine had such episodes in scenarios
+without a drain, and passed this one with the standby connection alone.
+
 ## Gain
 
 The peak fell from 379 to 253 streams on a relay (200 would be even), for 526 hand-overs in the run. On a real cluster

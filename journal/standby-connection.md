@@ -69,7 +69,8 @@ The price: if the standby has failed silently in the last 4 s, the publisher com
 
 A system-wide profile of the 120 ms after the kill shows about 200 ms of extra CPU time and no hot spot: 72 ms in the
 kernel for relays, including the teardown of the killed ones, 29 for workers, 41 in the generator and 15 in the
-controllers. Token checks and the 400 new standbys are too small a part to be worth deferring.
+controllers. Token checks, the 400 new standbys and page faults for the standbys' retained output (about 10 ms) are too
+small a part to be worth deferring or preparing.
 
 ## What went wrong on the way
 
