@@ -16,6 +16,8 @@ class Buffer {
   // The content is unspecified: it may be an earlier frame, so the caller must overwrite every byte.
   [[nodiscard]] static Buffer allocate(std::size_t size);
   [[nodiscard]] static Buffer copy_from(ByteView bytes);
+  // Prefetches the memory that the next allocate(size) of this thread will return, if it is pooled.
+  static void prefetch_allocation(std::size_t size);
 
   Buffer(const Buffer& other) : block_(other.block_), data_(other.data_), size_(other.size_) {
     if (block_ != nullptr) {
@@ -48,6 +50,8 @@ class Buffer {
   [[nodiscard]] ByteView view() const { return {data_, size_}; }
   // Writes are visible through every copy.
   [[nodiscard]] MutableByteView mutable_view() { return {data_, size_}; }
+  // The memory that a copy or the destructor accesses.
+  [[nodiscard]] const void* get_reference_count_address() const { return block_; }
 
  private:
   struct alignas(16) Block {

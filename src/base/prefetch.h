@@ -9,8 +9,18 @@ namespace privacy_relay {
 inline void prefetch_bytes(ByteView bytes) {
   constexpr std::size_t kCacheLineBytes = 64;
   for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
-    __builtin_prefetch(&bytes[offset]);
+    __builtin_prefetch(bytes.data() + offset);
   }
+  if (!bytes.empty()) {
+    __builtin_prefetch(bytes.data() + bytes.size() - 1);
+  }
+  // GCC otherwise treats a function that only prefetches as having no effect, and removes its calls.
+  asm volatile("");
+}
+
+template <typename Object>
+void prefetch_object(const Object& object) {
+  prefetch_bytes({reinterpret_cast<const std::uint8_t*>(&object), sizeof(Object)});
 }
 
 }  // namespace privacy_relay

@@ -77,6 +77,14 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
       owner_.scheduler_.submit_frame(context_, sequence, std::move(input), deadline);
     }
 
+    void list_working_set(WorkingSet& working_set) const override {
+      working_set.add_object(*this);
+      working_set.add_range(context_.workers.get_face().get(), sizeof(Face));
+      for (const AffinitySet::Member& member : context_.workers.get_members()) {
+        working_set.add_object(*member.hold);
+      }
+    }
+
    private:
     PoolDispatcher& owner_;
     StreamContext context_;

@@ -20,6 +20,8 @@ class OutcomeSink {
   virtual ~OutcomeSink() = default;
   virtual void on_frame_verified(VerifiedFrame frame, const std::string& worker_name) = 0;
   virtual void on_frame_failed(SequenceNumber sequence, BlackReason reason) = 0;
+  // Optional: adds the objects that the outcome of the last submitted frame will access.
+  virtual void list_outcome_working_set(WorkingSet& /*working_set*/) const {}
 };
 
 // One stream's set of workers. While it exists, the relay keeps connections to those workers and the
@@ -31,6 +33,8 @@ class Route {
   virtual void set_face(FacePointer face) = 0;
   // `input` must be a valid frame.
   virtual void submit_frame(SequenceNumber sequence, Buffer input, TimePoint deadline) = 0;
+  // Adds the objects that submit_frame() accesses.
+  virtual void list_working_set(WorkingSet& /*working_set*/) const {}
 };
 
 class Dispatcher {

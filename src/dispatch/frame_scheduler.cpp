@@ -9,8 +9,13 @@ using State = SentAttempt::State;
 
 // One scan of the frames in flight replaces several timer operations for each frame.
 constexpr Duration kTickPeriod = 2ms;
-// A later tick means that this process did not run, which is not held against any worker.
+// A tick that is this much later than usual means that this process did not run, which is not held against
+// any worker. The usual lag is that of a busy loop's batches, during which the workers do run.
 constexpr Duration kMaxTickLag = 5ms;
+constexpr Duration kMaxUsualTickLag = 8ms;
+// The verifier reads the input again. A longer prefetch would evict its own start.
+constexpr std::size_t kMaxPrefetchedInputBytes = std::size_t{16} << 10U;
+constexpr std::size_t kScanPrefetchDistance = 8;
 // Attempts of one frame, apart from refused ones.
 constexpr std::uint32_t kMaxExecutedCount = 4;
 // Wrong results beyond which the input, not a worker, is suspected.
@@ -92,6 +97,7 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   stream.unfinished_excess_count += frame.is_excess ? 1 : 0;
   // A later frame cannot be emitted before the excess frames, so it must not overtake them at a worker.
   frame.is_burst = stream.unfinished_excess_count > 0;
+  frame.update_working_set();
   advance_frame(frame, now);
 }
 
@@ -110,13 +116,19 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
 
 void FrameScheduler::on_tick() {
   const TimePoint now = runtime_.now();
-  const Duration stall = now - tick_time_ > kMaxTickLag ? now - tick_time_ : Duration::zero();
+  const Duration lag = now - tick_time_;
+  const Duration stall = lag > usual_tick_lag_ + kMaxTickLag ? lag : Duration::zero();
+  usual_tick_lag_ += (std::min(lag, kMaxUsualTickLag) - usual_tick_lag_) / 16;
   const Duration pool_wait = pool_wait_.get_wait();
   // Shorter waits are ordinary, and the hedge delay already includes them.
   const bool has_pool_backlog = pool_wait > timing_.get_median_latency() / 2;
   std::size_t kept_count = 0;
   // A sink may submit a frame, which invalidates iterators.
   for (std::size_t index = 0; index < active_frames_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    if (index + kScanPrefetchDistance < active_frames_.size()) {
+      __builtin_prefetch(active_frames_[index + kScanPrefetchDistance]);
+      __builtin_prefetch(&active_frames_[index + kScanPrefetchDistance]->attempts);
+    }
     PendingFrame& frame = *active_frames_[index];
     if (stall > Duration::zero()) {
       for (SentAttempt& attempt : frame.attempts) {
@@ -284,6 +296,9 @@ void FrameScheduler::on_result(WorkerLink& link, const ResultHeader& header, con
     return;
   }
   PendingFrame& frame = frames_[frame_index];
+  prefetch_object(frame);
+  frame.working_set.prefetch();
+  prefetch_bytes(frame.input.view().first(std::min(frame.input.size(), kMaxPrefetchedInputBytes)));
   if (attempt_index >= frame.attempts.size() || frame.get_attempt_id(attempt_index) != header.attempt_id) {
     return;
   }

@@ -66,6 +66,7 @@ class FrameScheduler {
   std::vector<PendingFrame*> active_frames_;  // In order of submission.
   std::unique_ptr<Timer> tick_timer_;
   TimePoint tick_time_;
+  Duration usual_tick_lag_{};
 };
 
 }  // namespace privacy_relay

@@ -33,6 +33,17 @@ void PendingFrame::allow_wait(Duration wait) {
   }
 }
 
+void PendingFrame::update_working_set() {
+  working_set.clear();
+  working_set.add_range(stream, sizeof(StreamContext));
+  working_set.add_range(input.get_reference_count_address(), 1);
+  if (const FacePointer& face = stream->workers.get_face()) {
+    working_set.add_object(*face);
+    working_set.add_range(face->reference.data(), 1);
+  }
+  stream->sink.list_outcome_working_set(working_set);
+}
+
 void PendingFrame::cancel_attempts() {
   for (std::size_t attempt_index = 0; attempt_index < attempts.size(); ++attempt_index) {
     SentAttempt& attempt = attempts[attempt_index];

@@ -65,6 +65,8 @@ struct PendingFrame {
 
   // Postpones the hedge and overdue times of each attempt that allows for less queueing than `wait`.
   void allow_wait(Duration wait);
+  // Records what a result will access. Requires `stream`.
+  void update_working_set();
 
   // Makes every attempt obsolete. Links stay charged with them until the workers respond.
   void cancel_attempts();
@@ -83,6 +85,7 @@ struct PendingFrame {
   SequenceNumber sequence{};
   Buffer input;
   Verifier* verifier = nullptr;  // Null until the first attempt.
+  WorkingSet working_set;
   Verification verification;
   absl::InlinedVector<SentAttempt, kMaxAttemptCount> attempts;
 };

@@ -18,9 +18,10 @@ constexpr Duration kRefusalBackoff = 4ms;
 // Utilization that a newly healthy worker is charged with, per second that remains of its ramp.
 constexpr double kRampUtilizationPerSecond = 0.7;
 // A frame that joins others in one write saves a system call, a packet and a wake-up of the worker. It may
-// do so only while the worker has a free slot for it. See journal/frame-path-tuning.md.
-constexpr double kSharedWriteFactor = 0.7;
-constexpr double kMaxSharedWriteLoad = 1.0;
+// do so only while the worker will have a slot for it about when the write arrives. The limit is above 1
+// because results arrive unread during a batch. See journal/frame-path-tuning.md.
+constexpr double kSharedWriteFactor = 0.45;
+constexpr double kMaxSharedWriteLoad = 1.3;
 constexpr double kExcluded = std::numeric_limits<double>::infinity();
 
 // Returns the factor by which the earlier attempts of `frame` raise the cost of `link`.

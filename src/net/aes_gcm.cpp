@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "net/openssl_aes_gcm.h"
 #include "security/openssl_support.h"
 
 #if defined(__x86_64__)
@@ -13,52 +14,6 @@
 
 namespace privacy_relay {
 namespace {
-
-class OpenSslAesGcm final : public AesGcm {
- public:
-  explicit OpenSslAesGcm(const Key& key) {
-    check_openssl(
-        context_ && EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr, nullptr) == 1,
-        "initialize AES-GCM");
-  }
-
-  void start_sealing(const Nonce& nonce, ByteView associated_data) override {
-    check_openssl(EVP_EncryptInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), nullptr) == 1,
-                  "set a nonce");
-    seal_fragment(associated_data, nullptr);
-  }
-
-  void seal_fragment(ByteView plaintext, std::uint8_t* ciphertext) override {
-    check_openssl(process_bytes(plaintext, ciphertext), "encrypt");
-  }
-
-  void finish_sealing(std::uint8_t* tag) override {
-    int size = 0;
-    check_openssl(EVP_EncryptFinal_ex(context_.get(), tag, &size) == 1 &&
-                      EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1,
-                  "compute a tag");
-  }
-
-  bool open_message(const Nonce& nonce, ByteView associated_data, ByteView sealed,
-                    std::uint8_t* plaintext) override {
-    int size = 0;
-    return EVP_DecryptInit_ex2(context_.get(), nullptr, nullptr, nonce.data(), nullptr) == 1 &&
-           EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kTagBytes,
-                               const_cast<std::uint8_t*>(sealed.last(kTagBytes).data())) == 1 &&
-           process_bytes(associated_data, nullptr) &&
-           process_bytes(sealed.first(sealed.size() - kTagBytes), plaintext) &&
-           EVP_DecryptFinal_ex(context_.get(), plaintext, &size) == 1;
-  }
-
- private:
-  // A null `output` makes `input` associated data.
-  bool process_bytes(ByteView input, std::uint8_t* output) {
-    int size = 0;
-    return EVP_CipherUpdate(context_.get(), output, &size, input.data(), static_cast<int>(input.size())) == 1;
-  }
-
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_{EVP_CIPHER_CTX_new()};
-};
 
 #if defined(__x86_64__)
 
@@ -93,6 +48,8 @@ class IpsecMbAesGcm final : public AesGcm {
     return CRYPTO_memcmp(tag.data(), sealed.last(kTagBytes).data(), kTagBytes) == 0;
   }
 
+  void list_working_set(WorkingSet& working_set) const override { working_set.add_object(*this); }
+
  private:
   // The manager serves only as the table of functions for this CPU, so threads can share it.
   static const IMB_MGR& get_functions() {
@@ -124,7 +81,7 @@ std::unique_ptr<AesGcm> create_aes_gcm([[maybe_unused]] CipherLibrary library, c
     return std::make_unique<IpsecMbAesGcm>(key);
   }
 #endif
-  return std::make_unique<OpenSslAesGcm>(key);
+  return create_openssl_aes_gcm(key);
 }
 
 }  // namespace privacy_relay

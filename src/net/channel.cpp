@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kLingerTimeout = 10s;
 // Bounds the time that one connection's backlog takes from an iteration.
 constexpr int kMaxWritesPerFlush = 4;
-// Nearly a full packet, so waiting would save nothing. Writing at once also finds the payloads in the CPU
+// Nearly two full packets, so waiting would save little. Writing at once also finds the payloads in the CPU
 // cache, and lets a connection that carries many streams keep up however long the iteration takes.
-constexpr std::size_t kImmediateFlushBytes = std::size_t{52} << 10U;
+constexpr std::size_t kImmediateFlushBytes = std::size_t{112} << 10U;
 
 }  // namespace
 
@@ -76,7 +76,7 @@ void Channel::send_message(MessageType type, ByteView head, const Buffer& payloa
 void Channel::schedule_service() {
   if (!is_service_scheduled_) {
     is_service_scheduled_ = true;
-    core_.schedule_service(*this);
+    core_.get_group(peer_role_).schedule_service(*this);
   }
 }
 
@@ -106,7 +106,11 @@ void Channel::service() {
   }
 }
 
-void Channel::on_readable() {
+void Channel::read_input() {
+  if (state_ == State::kClosed) {
+    return;  // By a callback since the poll.
+  }
+  is_socket_drained_ = false;
   if (state_ == State::kHandshaking) {
     schedule_handshake();
   } else if (is_lingering_) {
@@ -114,9 +118,32 @@ void Channel::on_readable() {
     unread_ = {};
     static_cast<void>(receive());
   } else if (is_reading_enabled_ && !has_buffered_input_ && !is_suspended()) {
+    // Its cache misses overlap with the system call.
+    records_->prefetch_plaintext_buffer();
     if (const std::optional<ByteView> input = receive()) {
       deliver_messages(*input);
     }
+  }
+  if (edge_poller_ != nullptr && (!is_socket_drained_ || has_hangup_)) {
+    edge_poller_->rearm_socket(socket_, this);
+  }
+}
+
+void Channel::update_working_set() {
+  working_set_.clear();
+  if (records_ && handler_ != nullptr) {
+    records_->get_reading_cipher().list_working_set(working_set_);
+    working_set_.add_range(handle_, sizeof(Handle));
+    working_set_.add_range(send_queue_.get_storage_address(), sizeof(Buffer));
+    handler_->list_working_set(working_set_);
+  }
+}
+
+void Channel::prefetch_for_writing() {
+  if (records_) {
+    WorkingSet working_set;
+    records_->get_writing_cipher().list_working_set(working_set);
+    working_set.prefetch();
   }
 }
 
@@ -125,8 +152,9 @@ std::optional<ByteView> Channel::receive() {
   const MutableByteView scratch = core_.input_scratch;
   const MutableByteView free_space = scratch.subspan(unread_.size());
   const ssize_t size = recv(socket_.get(), free_space.data(), free_space.size(), 0);
+  is_socket_drained_ = size < std::ssize(free_space);
   if (size > 0) {
-    core_.note_transfer(size == std::ssize(free_space));
+    core_.note_transfer(!is_socket_drained_);
     const Buffer prefix = std::move(unread_);
     std::copy_n(prefix.data(), prefix.size(), scratch.begin());
     return scratch.first(prefix.size() + static_cast<std::size_t>(size));
@@ -247,11 +275,25 @@ void Channel::update_watchers() {
   }
   const bool is_active = !is_suspended() && !is_handshake_scheduled_;
   const bool is_open = state_ == State::kOpen;
-  read_watcher_->set_enabled(is_active &&
-                             (state_ == State::kHandshaking ||
-                              (is_open && !has_input_ended_ && (is_reading_enabled_ || is_lingering_))));
+  set_input_watched(is_active && (state_ == State::kHandshaking ||
+                                  (is_open && !has_input_ended_ && (is_reading_enabled_ || is_lingering_))));
   write_watcher_->set_enabled(is_active && (state_ == State::kConnecting || !unsent_.empty() ||
                                             (is_open && send_queue_.get_byte_count() > 0)));
+}
+
+void Channel::set_input_watched(bool is_watched) {
+  EdgePoller* const poller = is_watched ? core_.get_group(peer_role_).get_edge_poller() : nullptr;
+  read_watcher_->set_enabled(is_watched && poller == nullptr);
+  if (poller == edge_poller_) {
+    return;
+  }
+  if (edge_poller_ != nullptr) {
+    std::exchange(edge_poller_, nullptr)->remove_socket(socket_);
+  }
+  if (poller != nullptr) {
+    poller->add_socket(socket_, this);
+    edge_poller_ = poller;
+  }
 }
 
 void Channel::release_handle() {
@@ -297,7 +339,7 @@ void Channel::close_socket() {
   is_lingering_ = true;
   if (socket_) {
     // Disabled rather than destroyed, because one of them may be running.
-    read_watcher_->set_enabled(false);
+    set_input_watched(false);
     write_watcher_->set_enabled(false);
   }
   socket_ = {};

@@ -13,6 +13,7 @@
 
 namespace privacy_relay {
 
+class EdgePoller;
 class LoopCore;
 
 enum class ConnectionFailure : std::uint8_t { kConnect, kHandshake, kTimeout, kTransport, kFraming };
@@ -32,7 +33,11 @@ class Channel {
   [[nodiscard]] std::unique_ptr<Connection> start_outgoing(Role expected_role, ConnectionHandler& handler);
   void start_incoming(FileDescriptor socket, std::weak_ptr<Runtime::AcceptCallback> on_accept);
 
-  // Runs the work that LoopCore::schedule_service() deferred to the end of the iteration.
+  // Runs the read that ChannelGroup::schedule_read() deferred to the end of the poll.
+  void read_input();
+  // The end of the input or an error follows the bytes in the socket, and will cause no further event.
+  void note_hangup() { has_hangup_ = true; }
+  // Runs the work that ChannelGroup::schedule_service() deferred to the end of the iteration.
   void service();
   // Runs the step that LoopCore::schedule_handshake() deferred.
   void continue_handshake();
@@ -45,6 +50,12 @@ class Channel {
     return state_ == State::kClosed && handle_ == nullptr && !is_service_scheduled_ &&
            !is_handshake_scheduled_;
   }
+  // The object itself should be in the CPU cache for these.
+  void prefetch_for_reading() const { working_set_.prefetch(); }
+  void prefetch_for_writing();
+  // Records what the next read_input() will access.
+  void update_working_set();
+
   [[nodiscard]] bool has_undelivered_output() const;
   [[nodiscard]] TimePoint get_creation_time() const { return creation_time_; }
 
@@ -60,7 +71,6 @@ class Channel {
   void leave_pending_handshakes();
   void announce_connection();
 
-  void on_readable();
   void on_writable();
   [[nodiscard]] std::optional<ByteView> receive();
   void deliver_messages(ByteView input);
@@ -70,6 +80,7 @@ class Channel {
   void flush();
   void transmit(ByteView ciphertext);
   void update_watchers();
+  void set_input_watched(bool is_watched);
 
   void limit_retransmission(Duration timeout);
   void set_delivery_deadline(TimePoint deadline);
@@ -98,6 +109,11 @@ class Channel {
   bool has_output_ended_ = false;
   // `plaintext_` or `unread_` may hold messages for which the socket will not become readable again.
   bool has_buffered_input_ = false;
+  // The last read_input() emptied the socket's buffer.
+  bool is_socket_drained_ = false;
+  bool has_hangup_ = false;
+  // Non-null while it watches the socket in place of `read_watcher_`.
+  EdgePoller* edge_poller_ = nullptr;
   FileDescriptor socket_;
   Connection* handle_ = nullptr;
   ConnectionHandler* handler_ = nullptr;
@@ -110,6 +126,7 @@ class Channel {
   // The rest of the last decrypted record.
   Buffer plaintext_;
   std::optional<RecordLayer> records_;
+  WorkingSet working_set_;
   std::optional<Watcher> read_watcher_;
   std::optional<Watcher> write_watcher_;
 

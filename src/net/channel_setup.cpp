@@ -70,7 +70,8 @@ void Channel::connect_to(const Resolver::Result& result) {
 
 void Channel::attach_socket(FileDescriptor socket) {
   socket_ = std::move(socket);
-  read_watcher_.emplace(core_.poller, socket_.get(), EV_READ, [this] { on_readable(); });
+  read_watcher_.emplace(core_.poller, socket_.get(), EV_READ,
+                        [this] { core_.get_group(peer_role_).schedule_read(*this); });
   write_watcher_.emplace(core_.poller, socket_.get(), EV_WRITE, [this] { on_writable(); });
   update_watchers();
 }

@@ -17,7 +17,7 @@ class CoalescingPolicy {
   [[nodiscard]] Duration get_interval() const {
     const double pressure =
         std::clamp((utilization_ - kLowUtilization) / (kHighUtilization - kLowUtilization), 0.0, 1.0);
-    return base_interval_ + from_seconds(pressure * to_seconds(kMaxExtension));
+    return base_interval_ + from_seconds(pressure * pressure * to_seconds(kMaxExtension));
   }
   [[nodiscard]] bool is_enabled() const { return base_interval_ > Duration::zero(); }
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now - sample_time_ >= kSamplePeriod; }
@@ -31,9 +31,9 @@ class CoalescingPolicy {
   }
 
  private:
-  static constexpr double kLowUtilization = 0.6;
+  static constexpr double kLowUtilization = 0.55;
   static constexpr double kHighUtilization = 0.85;
-  static constexpr Duration kMaxExtension = 3ms;
+  static constexpr Duration kMaxExtension = 6500us;
   static constexpr double kGain = 0.25;
 
   Duration base_interval_;

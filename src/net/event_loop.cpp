@@ -72,7 +72,7 @@ void EventLoop::set_partitioned(bool is_partitioned) {
 }
 
 void EventLoop::set_coalescing_interval(Duration interval) {
-  core_->coalescing = CoalescingPolicy(interval);
+  core_->set_coalescing_interval(interval);
 }
 
 void EventLoop::set_cipher_library(CipherLibrary library) {

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kScratchBytes = std::size_t{256} << 10U;
 // A handshake step takes up to a millisecond, so a surge of connections must not run in one iteration.
 constexpr Duration kHandshakeBudget = 1ms;
+// Reading this many nodes takes about half a millisecond.
+constexpr std::size_t kMinLongBatchSize = 24;
 
 timespec to_timespec(TimePoint time) {
   const std::int64_t nanoseconds = time.time_since_epoch().count();
@@ -60,17 +62,38 @@ void LoopCore::run_iteration(TimePoint wake_time) {
   // two would expire timeouts whose answers are already in the socket buffers.
   last_poll_time_ = read_boot_clock();
   wake_time = std::min(wake_time, timers.get_next_expiry());
-  const bool may_block =
-      wake_time > last_poll_time_ && scheduled_channels_.empty() && handshake_queue_.empty();
+  const bool may_block = wake_time > last_poll_time_ && !nodes_.has_scheduled_service() &&
+                         !clients_.has_scheduled_service() && handshake_queue_.empty();
   if (may_block) {
     arm_wake_timer(wake_time);
   }
   poller.poll(may_block);
+  read_channels();
   timers.run_expired(last_poll_time_);
   service_channels();
   if (!handshake_queue_.empty()) {
     run_handshakes();
     service_channels();
+  }
+}
+
+// Nodes are read first, so that a relay selects workers with the load that their results have just reported.
+void LoopCore::read_channels() {
+  const bool is_long_batch = nodes_.read_channels() >= kMinLongBatchSize;
+  // The results do not wait for the clients' input. A channel with a scheduled read must not be destroyed.
+  if (is_long_batch && !clients_.has_scheduled_read()) {
+    service_channels();
+  }
+  clients_.read_channels();
+  poller.rethrow_exception();
+}
+
+void LoopCore::set_coalescing_interval(Duration interval) {
+  coalescing = CoalescingPolicy(interval);
+  // A loop that wakes for each message would pay for the additional polls, and has no batch to prefetch.
+  if (coalescing.is_enabled()) {
+    nodes_.enable_edge_triggering();
+    clients_.enable_edge_triggering();
   }
 }
 
@@ -111,18 +134,13 @@ void LoopCore::run_handshakes() {
 }
 
 void LoopCore::service_channels() {
-  // Channels that these callbacks schedule wait for the next iteration.
-  const std::size_t channel_count = scheduled_channels_.size();
-  for (std::size_t index = 0; index < channel_count; ++index) {
-    Channel* channel = scheduled_channels_[index];
-    poller.invoke_guarded([channel] { channel->service(); });
-    if (channel->is_destructible()) {
-      channels_.erase(channel);
+  // Frames for workers are more urgent than acknowledgments for publishers.
+  for (ChannelGroup* group : {&nodes_, &clients_}) {
+    group->service_channels([this](Channel& channel) {
+      channels_.erase(&channel);
       connection_gauge_.Decrement();
-    }
+    });
   }
-  scheduled_channels_.erase(scheduled_channels_.begin(),
-                            scheduled_channels_.begin() + static_cast<std::ptrdiff_t>(channel_count));
   poller.rethrow_exception();
 }
 

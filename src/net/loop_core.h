@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/channel.h"
+#include "net/channel_group.h"
 #include "net/coalescing_policy.h"
 #include "net/event_loop.h"
 #include "net/timer_queue.h"
@@ -25,7 +26,10 @@ class LoopCore {
   void run_iteration(TimePoint wake_time);
 
   [[nodiscard]] Channel& create_channel(SslPointer session, std::string peer_address);
-  void schedule_service(Channel& channel) { scheduled_channels_.push_back(&channel); }
+  [[nodiscard]] ChannelGroup& get_group(Role peer_role) {
+    return peer_role == Role::kClient ? clients_ : nodes_;
+  }
+  void set_coalescing_interval(Duration interval);
   // A handshake that has started goes first. In one first-in, first-out queue, an overload would make every
   // handshake time out after most of its work was done.
   void schedule_handshake(Channel& channel, bool has_started) {
@@ -65,6 +69,7 @@ class LoopCore {
 
  private:
   void wait_for_coalescing_interval();
+  void read_channels();
   void arm_wake_timer(TimePoint wake_time);
   void run_handshakes();
   void service_channels();
@@ -74,8 +79,9 @@ class LoopCore {
   TimePoint last_poll_time_;
   Duration coalescing_time_{};
   std::list<Watcher> watchers_;
+  ChannelGroup nodes_{poller};
+  ChannelGroup clients_{poller};
   absl::flat_hash_map<const Channel*, std::unique_ptr<Channel>> channels_;
-  std::vector<Channel*> scheduled_channels_;
   std::deque<Channel*> handshake_queue_;
   std::array<prometheus::Counter*, 5> failure_counters_{};
   prometheus::Gauge& connection_gauge_;

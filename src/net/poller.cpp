@@ -26,7 +26,6 @@ void Poller::poll(bool may_block) {
     throw std::system_error(errno, std::generic_category(), "cannot poll descriptors");
   }
   end_blocking();
-  rethrow_exception();
 }
 
 void Poller::end_blocking() {

@@ -16,7 +16,7 @@ class Poller {
  public:
   Poller();
 
-  // Runs the callbacks of all ready watchers, and rethrows the first exception that one of them threw.
+  // Runs the callbacks of all ready watchers. The caller must call rethrow_exception() afterwards.
   void poll(bool may_block);
 
   // An exception must not unwind through libevent, so every callback from it goes through this function.

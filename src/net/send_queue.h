@@ -14,6 +14,7 @@ class SendQueue {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Returns the first contiguous bytes. Requires get_byte_count() > 0.
   [[nodiscard]] ByteView get_front() const { return segments_[first_index_].view().subspan(first_offset_); }
+  [[nodiscard]] const void* get_storage_address() const { return segments_.data(); }
   // Requires byte_count <= get_front().size().
   void consume(std::size_t byte_count);
 

@@ -66,6 +66,14 @@ pid_t spawn_child(const ChildProcessOptions& options) {
     arguments.push_back(argument.data());
   }
   arguments.push_back(nullptr);
+  std::vector<char*> environment;
+  for (char** entry = environ; options.is_environment_inherited && *entry != nullptr; ++entry) {
+    environment.push_back(*entry);
+  }
+  for (const std::string& entry : options.additional_environment) {
+    environment.push_back(const_cast<char*>(entry.c_str()));
+  }
+  environment.push_back(nullptr);
 
   const FileDescriptor null_input = open_file("/dev/null", O_RDONLY);
   const FileDescriptor log = options.log_path.empty()
@@ -80,7 +88,7 @@ pid_t spawn_child(const ChildProcessOptions& options) {
     const Launch launch{
         .executable = options.executable.c_str(),
         .arguments = arguments.data(),
-        .environment = options.is_environment_inherited ? environ : &arguments.back(),
+        .environment = environment.data(),
         .input_descriptor = options.input_descriptor >= 0 ? options.input_descriptor : null_input.get(),
         .output_descriptor = log.get(),
         .error_pipe = error_writer.get(),

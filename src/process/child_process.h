@@ -23,6 +23,7 @@ struct ChildProcessOptions {
   int input_descriptor = -1;
   bool is_process_group_leader = false;
   bool is_environment_inherited = true;
+  std::vector<std::string> additional_environment;  // NAME=VALUE
 };
 
 // The kernel kills the child when this process dies. The child is reaped only by the destructor, so its

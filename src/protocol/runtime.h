@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/types.h"
+#include "base/working_set.h"
 #include "protocol/message_type.h"
 
 namespace privacy_relay {
@@ -37,6 +38,8 @@ class ConnectionHandler {
   virtual void on_drained(Connection& /*connection*/) {}
   // The last callback: the connection attempt failed, the peer closed, or the framing was invalid.
   virtual void on_closed(Connection& connection, const std::string& reason) = 0;
+  // Optional: adds the objects that the next on_message() is likely to access.
+  virtual void list_working_set(WorkingSet& /*working_set*/) const {}
 };
 
 // An ordered, authenticated message stream. The destructor stops all callbacks; queued messages are

@@ -71,6 +71,13 @@ void ClientSession::on_closed(Connection& /*connection*/, const std::string& /*r
   close();
 }
 
+void ClientSession::list_working_set(WorkingSet& working_set) const {
+  working_set.add_object(*this);
+  if (published_stream_ != nullptr) {
+    published_stream_->list_working_set(working_set);
+  }
+}
+
 bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   const auto header = parse_header<InputFrameHeader>(message);
   if (!header || published_stream_ == nullptr) {

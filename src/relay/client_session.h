@@ -24,6 +24,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
  private:
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
+  void list_working_set(WorkingSet& working_set) const override;
   void send_publish_update(const wire::PublishUpdate& update) override;
   void evict_publisher(const wire::Error& error) override;
 

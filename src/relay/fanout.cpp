@@ -79,6 +79,14 @@ void Fanout::continue_round() {
   round_timer_->arm_at(now);
 }
 
+void Fanout::list_working_set(WorkingSet& working_set) const {
+  // Most streams have only an egress subscription.
+  if (!subscriptions_.empty()) {
+    working_set.add_range(subscriptions_.data(), 1);
+    working_set.add_object(*subscriptions_.front());
+  }
+}
+
 void Fanout::close(const wire::Error& error) {
   for (StreamSubscription* subscription : std::exchange(subscriptions_, {})) {
     subscription->egress->send_failure(subscription->cursor.subscription_id, error);

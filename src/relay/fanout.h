@@ -38,6 +38,7 @@ class Fanout {
   // Ends every subscription with `error`.
   void close(const wire::Error& error);
 
+  void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] bool has_receiver() const { return receiver_count_ > 0; }
   // Output from this number on may still be due to a subscription, and must not be evicted.
   [[nodiscard]] SequenceNumber get_sent_end() const { return sent_end_; }

@@ -22,13 +22,12 @@ Dimensions get_input_dimensions(const InputFrameHeader& header, const Buffer& in
 
 }  // namespace
 
-FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assignment,
-                             std::function<void(TimePoint)> on_output)
+FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assignment, Delegate& delegate)
     : context_(context),
       stream_(StreamId{assignment.placement().stream_id()}),
       creator_(CreatorId{assignment.placement().creator_id()}),
       frames_per_second_(assignment.frames_per_second()),
-      on_output_(std::move(on_output)),
+      delegate_(delegate),
       rate_limiter_(assignment.frames_per_second() * kFrameRateTolerance,
                     assignment.bytes_per_second() * kByteRateTolerance, kBurstAllowance,
                     context.runtime.now()) {}
@@ -70,6 +69,18 @@ void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, T
     route_->submit_frame(header.sequence, std::move(input), deadline);
   }
   emit_resolved_slots(now);
+}
+
+void FramePipeline::list_working_set(WorkingSet& working_set) const {
+  window_.list_append_working_set(working_set);
+  if (route_) {
+    route_->list_working_set(working_set);
+  }
+}
+
+void FramePipeline::list_outcome_working_set(WorkingSet& working_set) const {
+  delegate_.list_output_working_set(working_set);
+  working_set.add_object(window_.get_last_slot());
 }
 
 std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& slot, const Buffer& input) {
@@ -159,7 +170,7 @@ void FramePipeline::emit_resolved_slots(TimePoint now) {
   }
   if (window_.get_emitted_end() != announced_end_) {
     announced_end_ = window_.get_emitted_end();
-    on_output_(now);
+    delegate_.on_output();
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "protocol/client_messages.h"
@@ -14,9 +13,16 @@ namespace privacy_relay {
 // An input goes only to the Route; the window receives only what the Route's verifier returns.
 class FramePipeline : private OutcomeSink {
  public:
-  // `on_output` runs after the window's emitted end has advanced, possibly inside a method of this class.
-  FramePipeline(RelayContext& context, const wire::Assignment& assignment,
-                std::function<void(TimePoint)> on_output);
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // The window's emitted end has advanced. It may run inside a method of the pipeline.
+    virtual void on_output() = 0;
+    // Adds the objects that on_output() accesses.
+    virtual void list_output_working_set(WorkingSet& working_set) const = 0;
+  };
+
+  FramePipeline(RelayContext& context, const wire::Assignment& assignment, Delegate& delegate);
 
   // Connects to the creator's workers and follows the creator's face, unless it does so already.
   void open_route();
@@ -38,11 +44,14 @@ class FramePipeline : private OutcomeSink {
   // Resolves a frame whose outcome is overdue.
   void sweep(TimePoint now);
 
+  // Adds the objects that ingest_frame() accesses, apart from the pipeline itself.
+  void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
 
  private:
   void on_frame_verified(VerifiedFrame frame, const std::string& worker_name) override;
   void on_frame_failed(SequenceNumber sequence, BlackReason reason) override;
+  void list_outcome_working_set(WorkingSet& working_set) const override;
 
   // Returns why the frame must not be dispatched, if there is a reason.
   [[nodiscard]] std::optional<BlackReason> find_black_reason(const OutputSlot& slot, const Buffer& input);
@@ -53,7 +62,7 @@ class FramePipeline : private OutcomeSink {
   StreamId stream_;
   CreatorId creator_;
   double frames_per_second_;
-  std::function<void(TimePoint)> on_output_;
+  Delegate& delegate_;
   RateLimiter rate_limiter_;
   bool is_forced_black_ = false;
   bool is_shed_for_cpu_ = false;

@@ -42,6 +42,19 @@ const OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
   return slot;
 }
 
+void OutputWindow::list_append_working_set(WorkingSet& working_set) const {
+  if (slots_.empty()) {
+    return;
+  }
+  // An index beyond the size is the ring's storage for a later slot.
+  for (const std::size_t index : {std::size_t{0}, std::size_t{1}, slots_.size()}) {
+    working_set.add_object(slots_[index]);
+  }
+  if (const auto* frame = std::get_if<VerifiedFrame>(&slots_[0].output)) {
+    working_set.add_range(frame->get_payload().get_reference_count_address(), 1);
+  }
+}
+
 void OutputWindow::evict_emitted_before(TimePoint time, SequenceNumber sequence_limit) {
   while (emitted_count_ > 0 && slots_[0].emission_time < time && slots_[0].sequence < sequence_limit) {
     evict_oldest_slot();

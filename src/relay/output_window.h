@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/ring_queue.h"
+#include "base/working_set.h"
 #include "verify/verified_frame.h"
 
 namespace privacy_relay {
@@ -50,6 +51,11 @@ class OutputWindow {
   [[nodiscard]] const OutputSlot* find_emitted_slot(SequenceNumber sequence) const;
   // Marks the head slot as emitted and returns it, if it is resolved.
   [[nodiscard]] const OutputSlot* emit_head_slot(TimePoint now);
+
+  // Requires a slot.
+  [[nodiscard]] const OutputSlot& get_last_slot() const { return slots_[slots_.size() - 1]; }
+  // Adds the objects that the next append and eviction access.
+  void list_append_working_set(WorkingSet& working_set) const;
 
   // Keeps the slots from `sequence_limit` on.
   void evict_emitted_before(TimePoint time, SequenceNumber sequence_limit);

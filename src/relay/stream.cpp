@@ -25,7 +25,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment,
                std::function<void(const Stream&)> on_status_change)
     : context_(context),
       on_status_change_(std::move(on_status_change)),
-      pipeline_(context, assignment, [this](TimePoint now) { send_output(now); }),
+      pipeline_(context, assignment, *this),
       fanout_(context.runtime, pipeline_.get_window()) {
   assign(assignment);
 }
@@ -161,6 +161,8 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
         static_cast<double>(to_integer(header.sequence) - to_integer(next_sequence)));
   }
   pipeline_.ingest_frame(header, std::move(input), now);
+  // Not after a result: the buffer that the next result reuses is then the checked input, which is cached.
+  pipeline_.evict_output(fanout_.get_sent_end(), now);
   return std::nullopt;
 }
 
@@ -250,9 +252,18 @@ void Stream::set_shed_for_cpu(bool is_shed) {
   }
 }
 
-void Stream::send_output(TimePoint now) {
+void Stream::list_working_set(WorkingSet& working_set) const {
+  list_output_working_set(working_set);
+  pipeline_.list_working_set(working_set);
+}
+
+void Stream::list_output_working_set(WorkingSet& working_set) const {
+  working_set.add_object(*this);
+  fanout_.list_working_set(working_set);
+}
+
+void Stream::on_output() {
   fanout_.send_frames();
-  pipeline_.evict_output(fanout_.get_sent_end(), now);
   complete_end();
 }
 

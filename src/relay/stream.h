@@ -22,7 +22,7 @@ class PublisherPort {
 //
 // A stream is closed when it ends or the leader releases it. It then remains for a few seconds, so that
 // subscribers can fetch its last frames and the publisher can report the end to the standby.
-class Stream {
+class Stream : private FramePipeline::Delegate {
  public:
   // `on_status_change` runs when get_status() changes by itself or because of the publisher.
   Stream(RelayContext& context, const wire::Assignment& assignment,
@@ -30,7 +30,7 @@ class Stream {
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   // Disconnects the publisher and fails the remaining subscriptions.
-  ~Stream();
+  ~Stream() override;
 
   void assign(const wire::Assignment& assignment);
   // Asks the current publisher to move to the standby.
@@ -52,6 +52,8 @@ class Stream {
   void set_shed_for_cpu(bool is_shed);
 
   void sweep(TimePoint now);
+  // Adds the objects that ingest_frame() accesses.
+  void list_working_set(WorkingSet& working_set) const;
 
   [[nodiscard]] wire::StreamStatus get_status() const;
   [[nodiscard]] const wire::Assignment& get_assignment() const { return assignment_; }
@@ -75,7 +77,8 @@ class Stream {
   void evict_publisher(wire::ErrorCode code, const std::string& description);
   void complete_end();
   void abandon();
-  void send_output(TimePoint now);
+  void on_output() override;
+  void list_output_working_set(WorkingSet& working_set) const override;
   void update_subscriptions();
 
   RelayContext& context_;

@@ -5,7 +5,53 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST_F(ConnectionTest, DeliversMessagesOfEverySizeInOrder) {
+// The parameter enables coalescing, with which a loop's sockets are edge-triggered.
+class ConnectionPollingTest : public ConnectionTest, public testing::WithParamInterface<bool> {
+ protected:
+  ConnectionPollingTest() {
+    for (EventLoop* loop : {&server_loop_, &relay_loop_, &client_loop_}) {
+      loop->set_coalescing_interval(GetParam() ? 1us : 0us);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Coalescing, ConnectionPollingTest, testing::Bool());
+
+TEST_P(ConnectionPollingTest, ReportsAResetThatArrivesWithTheLastMessage) {
+  const auto ends = open_connection(relay_);
+  ends.first->connection->limit_retransmission(1s);
+  ends.first->connection->send(MessageType::kPing, {}, {});
+  relay_loop_.run_until([] { return false; }, 1ms);
+  // The second message misses its deadline, which resets the connection without a TLS close notification.
+  ends.first->connection->send(MessageType::kPing, {}, {});
+  ends.first->connection->set_delivery_deadline(relay_loop_.now());
+  ASSERT_TRUE(relay_loop_.run_until([&] { return ends.first->close_reason.has_value(); }, 5s));
+
+  EXPECT_TRUE(server_loop_.run_until([&] { return ends.second->close_reason.has_value(); }, 5s));
+  EXPECT_EQ(ends.second->messages.size(), 1);
+}
+
+TEST_P(ConnectionPollingTest, ServesALongBatchOfNodesAndClients) {
+  std::vector<std::pair<RecordingConnection*, RecordingConnection*>> connections;
+  connections.reserve(60);
+  for (int index = 0; index < 60; ++index) {
+    connections.push_back(open_connection(index % 2 == 0 ? relay_ : client_));
+  }
+  for (const auto& [outgoing, accepted] : connections) {
+    // Destroys channels in the middle of the batch.
+    accepted->respond = [](RecordingConnection& self, const Message&) { self.connection.reset(); };
+    outgoing->connection->send(MessageType::kPing, {}, {});
+    outgoing->connection.reset();
+  }
+  relay_loop_.run_until([] { return false; }, 5ms);
+  client_loop_.run_until([] { return false; }, 5ms);
+  ASSERT_TRUE(wait_until([&] { return server_metrics_.add_gauge("connections", "").Value() == 0; }));
+  for (const auto& [outgoing, accepted] : connections) {
+    EXPECT_EQ(accepted->messages.size(), 1);
+  }
+}
+
+TEST_P(ConnectionPollingTest, DeliversMessagesOfEverySizeInOrder) {
   RecordingConnection& outgoing = relay_.connect(address_, Role::kWorker);
   std::vector<Buffer> payloads;
   for (const std::size_t size :
@@ -26,26 +72,26 @@ TEST_F(ConnectionTest, DeliversMessagesOfEverySizeInOrder) {
   }
 }
 
-TEST_F(ConnectionTest, WritesAFullPacketWithoutWaitingForTheIterationToEnd) {
+TEST_P(ConnectionPollingTest, WritesFullPacketsWithoutWaitingForTheIterationToEnd) {
   const auto ends = open_connection(relay_);
-  ends.first->connection->send(MessageType::kPing, {}, make_random_payload(60'000, 1));
+  ends.first->connection->send(MessageType::kPing, {}, make_random_payload(120'000, 1));
   EXPECT_TRUE(server_loop_.run_until([&] { return !ends.second->messages.empty(); }, 5s));
 }
 
-TEST_F(ConnectionTest, ReportsPeerRoles) {
+TEST_P(ConnectionPollingTest, ReportsPeerRoles) {
   const auto from_relay = open_connection(relay_);
   EXPECT_EQ(from_relay.first->connection->get_peer_role(), Role::kWorker);
   EXPECT_EQ(from_relay.second->connection->get_peer_role(), Role::kRelay);
   EXPECT_EQ(open_connection(client_).second->connection->get_peer_role(), Role::kClient);
 }
 
-TEST_F(ConnectionTest, ResolvesHostNames) {
+TEST_P(ConnectionPollingTest, ResolvesHostNames) {
   RecordingConnection& outgoing =
       relay_.connect("localhost" + address_.substr(address_.find(':')), Role::kWorker);
   EXPECT_TRUE(wait_until([&] { return outgoing.is_connected; }));
 }
 
-TEST_F(ConnectionTest, ReportsConnectFailuresThroughTheHandler) {
+TEST_P(ConnectionPollingTest, ReportsConnectFailuresThroughTheHandler) {
   RecordingConnection& refused = relay_.connect(reserve_loopback_address(), Role::kWorker);
   RecordingConnection& malformed = relay_.connect("no port", Role::kWorker);
   EXPECT_FALSE(malformed.close_reason);
@@ -54,7 +100,7 @@ TEST_F(ConnectionTest, ReportsConnectFailuresThroughTheHandler) {
   EXPECT_THAT(*malformed.close_reason, HasSubstr("invalid address"));
 }
 
-TEST_F(ConnectionTest, AnswersOversizedMessageWithAnError) {
+TEST_P(ConnectionPollingTest, AnswersOversizedMessageWithAnError) {
   const auto ends = open_connection(client_);
   ends.first->connection->send(MessageType::kPing, {}, make_random_payload(4 << 20, 1));
   ASSERT_TRUE(wait_until([&] { return ends.first->close_reason && ends.second->close_reason; }));
@@ -62,7 +108,7 @@ TEST_F(ConnectionTest, AnswersOversizedMessageWithAnError) {
   EXPECT_EQ(ends.first->get_protos<wire::Error>(MessageType::kError).at(0).code(), wire::OVERSIZED);
 }
 
-TEST_F(ConnectionTest, RaisedLimitAppliesToTheNextMessage) {
+TEST_P(ConnectionPollingTest, RaisedLimitAppliesToTheNextMessage) {
   const auto ends = open_connection(client_);
   ends.second->respond = [](RecordingConnection& self, const Message&) {
     self.connection->set_max_message_bytes(kMaxMessageBytes);
@@ -72,7 +118,7 @@ TEST_F(ConnectionTest, RaisedLimitAppliesToTheNextMessage) {
   EXPECT_TRUE(wait_until([&] { return ends.second->messages.size() == 2; }));
 }
 
-TEST_F(ConnectionTest, DeliversQueuedMessagesAfterDestruction) {
+TEST_P(ConnectionPollingTest, DeliversQueuedMessagesAfterDestruction) {
   const auto ends = open_connection(relay_);
   for (int count = 0; count < 8; ++count) {
     ends.first->connection->send(MessageType::kPing, {}, make_random_payload(1 << 20, 1));
@@ -88,7 +134,7 @@ TEST_F(ConnectionTest, DeliversQueuedMessagesAfterDestruction) {
   }));
 }
 
-TEST_F(ConnectionTest, StopsCallbacksWhenAHandlerDestroysItsConnection) {
+TEST_P(ConnectionPollingTest, StopsCallbacksWhenAHandlerDestroysItsConnection) {
   const auto ends = open_connection(relay_);
   ends.second->respond = [](RecordingConnection& self, const Message&) { self.connection.reset(); };
   ends.first->connection->send(MessageType::kPing, {}, {});
@@ -98,7 +144,7 @@ TEST_F(ConnectionTest, StopsCallbacksWhenAHandlerDestroysItsConnection) {
   EXPECT_FALSE(ends.second->close_reason);
 }
 
-TEST_F(ConnectionTest, AppliesBackpressureWhileReadingIsDisabled) {
+TEST_P(ConnectionPollingTest, AppliesBackpressureWhileReadingIsDisabled) {
   const auto ends = open_connection(relay_);
   ends.second->respond = [](RecordingConnection& self, const Message&) {
     self.connection->set_reading_enabled(false);
@@ -121,7 +167,7 @@ TEST_F(ConnectionTest, AppliesBackpressureWhileReadingIsDisabled) {
   EXPECT_EQ(ends.first->drain_count, 1);
 }
 
-TEST_F(ConnectionTest, ResumesWithMessagesThatWereAlreadyReceived) {
+TEST_P(ConnectionPollingTest, ResumesWithMessagesThatWereAlreadyReceived) {
   const auto ends = open_connection(relay_);
   ends.second->respond = [](RecordingConnection& self, const Message&) {
     self.connection->set_reading_enabled(false);
@@ -136,7 +182,7 @@ TEST_F(ConnectionTest, ResumesWithMessagesThatWereAlreadyReceived) {
   EXPECT_EQ(to_string_view(ends.second->messages[2].body.view()), "third");
 }
 
-TEST_F(ConnectionTest, PartitionSuspendsNodesButNotClients) {
+TEST_P(ConnectionPollingTest, PartitionSuspendsNodesButNotClients) {
   const auto node = open_connection(relay_);
   const auto client = open_connection(client_);
   server_loop_.set_partitioned(true);
@@ -158,7 +204,7 @@ TEST_F(ConnectionTest, PartitionSuspendsNodesButNotClients) {
   }));
 }
 
-TEST_F(ConnectionTest, ReadsReadyMessagesBeforeRunningDueTimers) {
+TEST_P(ConnectionPollingTest, ReadsReadyMessagesBeforeRunningDueTimers) {
   const auto ends = open_connection(relay_);
   ends.first->connection->send(MessageType::kPing, {}, {});
   relay_loop_.run_until([] { return false; }, 20ms);
