@@ -152,7 +152,8 @@ void CanaryProber::advance_probe(Probe& probe, TimePoint now) {
     probe.timeout_time.reset();
     return;
   }
-  if (!probe.timeout_time) {
+  // The wait for this relay's own pacing of connections is not evidence against the worker.
+  if (!probe.timeout_time || (link.is_connect_queued && link.connect_failure_count == 0)) {
     probe.timeout_time = now + kSetupTimeout;
   }
   if (!link.is_ready()) {

@@ -150,6 +150,14 @@ TEST_F(DispatchTest, ProbationAtOneControllerDoesNotRaiseTheCanaryRate) {
   EXPECT_LE(workers[0].worker->get_statistics().canary_count - canary_count, 4);
 }
 
+TEST_F(DispatchTest, PacedConnectionsCauseNoCanaryTimeout) {
+  is_probe_assigned = true;
+  start_cluster(600);
+  network.run_for(2s);
+  EXPECT_GE(count_evidence(wire::CANARY_PASSED), 600);
+  EXPECT_EQ(count_evidence(wire::CANARY_TIMEOUT), 0);
+}
+
 TEST_F(DispatchTest, StopsDispatchWithoutAMajorityOfControllers) {
   start_cluster(6);
   controllers[0].node.pause();
