@@ -54,6 +54,28 @@ their canary face loaded there, that load queued behind hundreds of others, and 
 together. A queued face load no longer counts unless the relay is an assigned prober. With shedding removed, 10 s at
 136% load went from 30 / 32 false quarantines to 0 / 0.
 
+## So did slow relay hosts
+
+The largest real run had 43 false quarantines on hosts with steal time and saturated tunnels. To reproduce them I gave
+simulated hosts an extra one-way delay of 50 to 150 ms for 0.2 to 0.8 s at random (a temporary change to the simulator):
+60 relays, 900 workers, 12,000 streams at 7.5 frames/s, 16 s, one run each.
+
+| Delayed at any time | Timeouts from two relays suffice | They wait for the other probers |
+| --- | --- | --- |
+| About 5% of the relays | 371 false quarantines | 5 |
+| About 15% of the relays | 2,120 | 20 |
+| About 1% of the workers | 242 | Not run |
+
+"Two relays" was meant to exclude one bad path. But every relay that sees a frame time out probes that worker itself, so
+with many relays any two slow ones agree on all the workers that they share, and they do so before the assigned probers
+can report a pass. The verdict now waits until each prober has timed out too, or for 400 ms. A worker that is really slow
+times out for all of them at once: `quarantine_ms` is unchanged, 120 ms in `peak.toml` and 155 ms in `amplification.toml`.
+The blanks, which are the delayed relays' own frames, did not change consistently (16,389 to 14,873 and 61,433 to 69,113
+per million).
+
+A worker whose own host is delayed beyond the deadline does fail its canaries, and P3 requires that quarantine. The real
+run's record cannot tell how many of the 43 were of each kind.
+
 ## A faulty relay
 
 With two relays, one that computes wrong answers probes every worker and would quarantine the pool within 0.7 s.

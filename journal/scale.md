@@ -133,5 +133,5 @@ peak is in the first second, probably from `wrk` sending many handshakes at once
   at the extremes, so I attribute them to the tunnels without having separated the legs of the path.
 - At the full node count, a stream's first frames are sometimes blank during the ramp (about 1,000 frames for
   40,000 streams).
-- 43 false quarantines in the largest run, and a p99 face write of 2 s: every write waits for all 200 relays, so
+- 43 false quarantines in the largest run ([quarantine.md](quarantine.md) removes one cause), and a p99 face write of 2 s: every write waits for all 200 relays, so
   the slowest host sets it.

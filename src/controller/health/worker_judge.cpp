@@ -9,6 +9,18 @@ constexpr auto kCauseNames = std::to_array<const char*>({"wrong_canary", "canary
 // A wrong frame triggers canaries only above this multiple of the pool's mean. With a rare error on every
 // worker, more canaries would only produce more quarantines.
 constexpr double kProbePoolFactor = 4;
+// A probe request, a canary that times out, and its report.
+constexpr Duration kProberAnswerTimeout = 400ms;
+
+// A few relays with a slow network time out on hundreds of workers together, before the probers that the
+// first timeout has alerted can report a pass.
+bool is_awaiting_prober(TimePoint now, const WorkerMember& worker) {
+  return worker.state == wire::WORKER_HEALTHY &&
+         now - worker.verdict.get_first_timeout_time() < kProberAnswerTimeout &&
+         std::any_of(worker.probers.begin(), worker.probers.end(), [&](const RelayMember* prober) {
+           return !prober->is_outlier && !worker.verdict.has_timeout_from(prober->source);
+         });
+}
 
 }  // namespace
 
@@ -58,8 +70,9 @@ void WorkerJudge::apply_evidence(TimePoint now, RelayMember& relay, const wire::
     case wire::CANARY_TIMEOUT:
       // A draining worker stops answering when it exits.
       if (!worker->is_draining &&
-          worker->verdict.record_timeout(relay.source,
-                                         worker->probers.size() < 2 || auditor_.has_one_source())) {
+          worker->verdict.record_timeout(now, relay.source,
+                                         worker->probers.size() < 2 || auditor_.has_one_source()) &&
+          !is_awaiting_prober(now, *worker)) {
         quarantine(now, *worker, Cause::kCanaryTimeouts);
       }
       break;

@@ -17,7 +17,7 @@ constexpr double kExpiredWrongFrameScore = 0.25;
 
 void WorkerVerdict::record_pass(TimePoint now) {
   consecutive_timeout_count_ = 0;
-  consecutive_timeout_sources_ = {};
+  consecutive_timeout_sources_.clear();
   if (state_ == wire::WORKER_HEALTHY) {
     return;
   }
@@ -32,14 +32,17 @@ void WorkerVerdict::record_pass(TimePoint now) {
   }
 }
 
-bool WorkerVerdict::record_timeout(EvidenceSource source, bool has_one_source) {
+bool WorkerVerdict::record_timeout(TimePoint now, EvidenceSource source, bool has_one_source) {
   timeout_sources_during_passes_.add(source);
   if (has_one_source || timeout_sources_during_passes_.has_two()) {
     reset_passes();
   }
-  consecutive_timeout_sources_.add(source);
+  if (consecutive_timeout_count_ == 0) {
+    first_timeout_at_ = now;
+  }
+  consecutive_timeout_sources_.insert(source);
   return ++consecutive_timeout_count_ >= kQuarantineTimeoutCount &&
-         (has_one_source || consecutive_timeout_sources_.has_two());
+         (has_one_source || consecutive_timeout_sources_.size() > 1);
 }
 
 bool WorkerVerdict::record_wrong_frame(TimePoint now, EvidenceSource source, CreatorId creator,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <optional>
 
@@ -37,7 +39,12 @@ class WorkerVerdict {
 
   void record_pass(TimePoint now);
   // Returns true if the timeouts fail the worker. `has_one_source` means that no second relay can confirm.
-  [[nodiscard]] bool record_timeout(EvidenceSource source, bool has_one_source);
+  [[nodiscard]] bool record_timeout(TimePoint now, EvidenceSource source, bool has_one_source);
+  // Whether `source` has reported one of the consecutive timeouts, and when the first of them arrived.
+  [[nodiscard]] bool has_timeout_from(EvidenceSource source) const {
+    return consecutive_timeout_sources_.contains(source);
+  }
+  [[nodiscard]] TimePoint get_first_timeout_time() const { return first_timeout_at_; }
   // Returns true if the wrong frames fail the worker. `pool_mean` is the mean of get_wrong_frame_score().
   [[nodiscard]] bool record_wrong_frame(TimePoint now, EvidenceSource source, CreatorId creator,
                                         double pool_mean, bool has_one_source);
@@ -61,7 +68,8 @@ class WorkerVerdict {
   DistinctPair<EvidenceSource> timeout_sources_during_passes_;
 
   std::uint32_t consecutive_timeout_count_ = 0;
-  DistinctPair<EvidenceSource> consecutive_timeout_sources_;
+  absl::btree_set<EvidenceSource> consecutive_timeout_sources_;
+  TimePoint first_timeout_at_;
 
   DecayingSum wrong_frames_{kWrongFrameTimeConstant};
   DistinctPair<EvidenceSource> wrong_frame_sources_;

@@ -115,6 +115,24 @@ TEST(WorkerHealth, TimeoutsOfOneRelayNeitherQuarantineNorBlockProbation) {
   EXPECT_EQ(plane.count_quarantines(), 0);
 }
 
+TEST(WorkerHealth, TimeoutsOfTwoRelaysWaitForTheOtherProber) {
+  for (const wire::EvidenceKind outcome : {wire::CANARY_PASSED, wire::EVIDENCE_UNSPECIFIED}) {
+    ControlPlane plane({.relay_count = 3});
+    const ScriptedWorker& worker = *plane.workers[0];
+    for (std::size_t index = 0; index < 3; ++index) {
+      plane.relays[index]->run_canary = [&, index](std::uint64_t incarnation) {
+        return incarnation != worker.incarnation ? wire::CANARY_PASSED
+               : index < 2                       ? wire::CANARY_TIMEOUT
+                                                 : outcome;
+      };
+    }
+    for (const std::size_t index : {0, 1, 0, 1}) {
+      plane.relays[index]->report_evidence(worker, wire::CANARY_TIMEOUT);
+    }
+    EXPECT_EQ(wait_for_quarantine(plane, 0, 1s), outcome != wire::CANARY_PASSED);
+  }
+}
+
 TEST(WorkerHealth, FrameTimeoutTriggersCanariesAtOnce) {
   ControlPlane plane;
   for (std::size_t index = 0; index < 6; ++index) {
