@@ -133,8 +133,11 @@ bool Session::handle_worker_message(const Message& message) {
 }
 
 bool Session::handle_peer_message(const Message& message) {
-  return message.type == MessageType::kStreamEnds &&
-         handle_proto<wire::StreamEnds>(message, [this](const auto& batch) { record_ends(batch.ends()); });
+  // A controller's status page subscribes to streams like a client.
+  if (message.type != MessageType::kStreamEnds) {
+    return handle_client_message(message);
+  }
+  return handle_proto<wire::StreamEnds>(message, [this](const auto& batch) { record_ends(batch.ends()); });
 }
 
 void Session::record_ends(const google::protobuf::RepeatedPtrField<wire::StreamEnd>& ends) {
