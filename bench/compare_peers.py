@@ -14,6 +14,7 @@ import subprocess
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 from measure_proxy import PROXY_COMMANDS, measure_proxy
 from measure_relay import DEFAULT_BINARY, Load, RelayResult, measure_relay
@@ -23,6 +24,15 @@ STREAM_COUNTS = (1000, 900, 800, 700, 600, 500, 400, 300, 200, 100, 50)
 SMALL_CONNECTION_COUNT = 200
 INVARIANT_COUNTERS = ("wrong_frames", "duplicate_frames", "reordered_frames", "missing_frames",
                       "stale_reference_frames")
+
+
+class ProxySetup(NamedTuple):
+    name: str
+    connection_count: int
+    backend_count: int
+
+    def __str__(self) -> str:
+        return f"{self.name}, {self.connection_count} connections, {self.backend_count} backends"
 
 
 def read_library_version() -> str:
@@ -38,6 +48,32 @@ def run_relay(label: str, command: list[str], load: Load) -> RelayResult:
     return result
 
 
+def list_proxy_setups(load: Load) -> list[ProxySetup]:
+    small_count = min(load.streams, SMALL_CONNECTION_COUNT)
+    topologies = sorted({(small_count, 1), (load.streams, 1), (small_count, load.get_worker_count())})
+    return [ProxySetup(name, *topology) for name in PROXY_COMMANDS for topology in topologies]
+
+
+def report_comparison(load: Load, relay_costs: list[float], default_results: list[RelayResult],
+                      proxy_costs: dict[ProxySetup, list[float]]) -> float:
+    medians = {setup: statistics.median(costs) for setup, costs in proxy_costs.items()}
+    best_setup = min(medians, key=medians.__getitem__)
+    pool_cost = min(cost for setup, cost in medians.items() if setup.backend_count > 1)
+    relay_cost = statistics.median(relay_costs)
+    default_cost = statistics.median(result.cpu_us_per_frame for result in default_results)
+    miss_count = sum(not result.has_passed for result in default_results)
+    ratio = medians[best_setup] / relay_cost
+    print(f"best proxy ({best_setup}): {1e6 / medians[best_setup]:.0f} frames per core-second\n"
+          f"relay, {load.streams} streams, {load.get_worker_count()} workers: {1e6 / relay_cost:.0f} frames "
+          f"per core-second, {ratio:.2f} times as many\n"
+          f"  its worst run against the best run of any proxy: "
+          f"{min(map(min, proxy_costs.values())) / max(relay_costs):.2f}\n"
+          f"  against the best proxy with as many backends as it has workers: {pool_cost / relay_cost:.2f}\n"
+          f"  with libIPSec_MB (the default; not like for like; {miss_count} runs missed a limit): "
+          f"{medians[best_setup] / default_cost:.2f}", flush=True)
+    return ratio
+
+
 def compare_at_load(binary: str, load: Load, round_count: int,
                     library_directory: Path | None) -> float | None:
     """Return the best proxy's median cost over the relay's, or None if the relay missed a limit."""
@@ -50,28 +86,14 @@ def compare_at_load(binary: str, load: Load, round_count: int,
         if library_directory and {path.parent for path in relay.tls_libraries} != {library_directory}:
             raise SystemExit(f"the relay loaded {relay.tls_libraries}, expected files in {library_directory}")
         relay_costs.append(relay.cpu_us_per_frame)
-        for name in PROXY_COMMANDS:
-            for connection_count in sorted({load.streams, min(load.streams, SMALL_CONNECTION_COUNT)}):
-                label = f"{name}, {connection_count} connections"
-                proxy = measure_proxy(name, connection_count, load.frame_bytes, load.seconds)
-                if proxy.tls_libraries != relay.tls_libraries:
-                    raise SystemExit(f"{name} loaded {proxy.tls_libraries}, the relay {relay.tls_libraries}")
-                proxy_costs[label].append(proxy.cpu_us_per_frame)
-                print(f"{label}: {proxy.cpu_us_per_frame:.1f} us/frame", flush=True)
+        for setup in list_proxy_setups(load):
+            proxy = measure_proxy(*setup, load.frame_bytes, load.seconds)
+            if proxy.tls_libraries != relay.tls_libraries:
+                raise SystemExit(f"{setup} loaded {proxy.tls_libraries}, the relay {relay.tls_libraries}")
+            proxy_costs[setup].append(proxy.cpu_us_per_frame)
+            print(f"{setup}: {proxy.cpu_us_per_frame:.1f} us/frame", flush=True)
         default_results.append(run_relay("relay with libIPSec_MB", [binary], load))
-
-    proxy_cost, label = min((statistics.median(costs), label) for label, costs in proxy_costs.items())
-    relay_cost = statistics.median(relay_costs)
-    default_cost = statistics.median(result.cpu_us_per_frame for result in default_results)
-    miss_count = sum(not result.has_passed for result in default_results)
-    print(f"best proxy ({label}): {1e6 / proxy_cost:.0f} frames per core-second\n"
-          f"relay ({load.streams} streams): {1e6 / relay_cost:.0f} frames per core-second, "
-          f"{proxy_cost / relay_cost:.2f} times as many; "
-          f"{min(min(costs) for costs in proxy_costs.values()) / max(relay_costs):.2f} for its worst run "
-          "against the best run of any proxy\n"
-          f"relay with libIPSec_MB (the default; not like for like): {1e6 / default_cost:.0f} frames per "
-          f"core-second, {proxy_cost / default_cost:.2f} times as many; {miss_count} runs missed a limit")
-    return proxy_cost / relay_cost
+    return report_comparison(load, relay_costs, default_results, proxy_costs)
 
 
 def compare_with_library(arguments: argparse.Namespace, library_directory: Path | None) -> float:
@@ -91,7 +113,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--library-directory", type=Path, help="holds libssl.so.3 and libcrypto.so.3")
     parser.add_argument("--max-streams", type=int, default=STREAM_COUNTS[0], help="the first load to try")
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=10, help="measured time of each run")
+    parser.add_argument("--seconds", type=int, default=8, help="measured time of each run")
     arguments = parser.parse_args()
     if arguments.library_directory and not (arguments.library_directory / "libssl.so.3").exists():
         parser.error(f"--library-directory {arguments.library_directory} has no libssl.so.3")

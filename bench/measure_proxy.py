@@ -48,70 +48,74 @@ def wait_for_port(port: int) -> None:
     raise SystemExit(f"nothing listens on port {port} after 10 s")
 
 
-def write_files(directory: Path, substitutions: dict[str, int]) -> None:
+def write_files(directory: Path, proxy_port: int, backend_ports: list[int], frame_bytes: int) -> None:
+    substitutions = {
+        "PROXY_PORT": proxy_port, "FRAME_BYTES": frame_bytes,
+        "HAPROXY_SERVERS": "\n".join(f"    server s{port} 127.0.0.1:{port}" for port in backend_ports),
+        "NGINX_SERVERS": "\n".join(f"        server 127.0.0.1:{port};" for port in backend_ports)}
     for template in TEMPLATE_DIRECTORY.iterdir():
         text = re.sub(r"@([A-Z_]+)@", lambda match: str(substitutions[match[1]]), template.read_text())
         (directory / template.name).write_text(text)
-    (directory / "frame.bin").write_bytes(b"y" * substitutions["FRAME_BYTES"])
+    (directory / "frame.bin").write_bytes(b"y" * frame_bytes)
     arguments = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=a -keyout -"
     pem = subprocess.run(arguments.split(), check=True, capture_output=True)
     (directory / "server.pem").write_bytes(pem.stdout)
 
 
 def read_backend_counts(directory: Path) -> BackendCounts:
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(str(directory / "backend.sock"))
-        connection.sendall(b"show info\n")
-        fields = dict(re.findall(r"^(\w+): (\d+)$", connection.makefile().read(), re.MULTILINE))
-    return BackendCounts(int(fields["CumReq"]), int(fields["CumSslConns"]))
+    frame_count = handshake_count = 0
+    for socket_path in directory.glob("*.sock"):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(socket_path))
+            connection.sendall(b"show info\n")
+            fields = dict(re.findall(r"^(\w+): (\d+)$", connection.makefile().read(), re.MULTILINE))
+        frame_count += int(fields["CumReq"])
+        handshake_count += int(fields["CumSslConns"])
+    return BackendCounts(frame_count, handshake_count)
 
 
-def is_steady(start: BackendCounts, end: BackendCounts) -> bool:
-    # The added handshake excludes the time before the first frames, in which the counts barely change.
-    handshake_count = end.handshake_count - start.handshake_count + 1
-    return handshake_count < MAX_HANDSHAKES_PER_FRAME * (end.frame_count - start.frame_count)
-
-
-def wait_until_steady(directory: Path) -> None:
-    for _ in range(MAX_WARMUP_SECONDS):
-        start = read_backend_counts(directory)
-        time.sleep(1)
-        if is_steady(start, read_backend_counts(directory)):
-            return
+def measure_steady_cost(proxy_pid: int, directory: Path, seconds: int) -> float:
+    """Return the microseconds per frame of the first interval in which the proxy has stopped connecting."""
+    for _ in range(MAX_WARMUP_SECONDS // seconds + 1):
+        start_seconds, start = read_cpu_seconds(proxy_pid), read_backend_counts(directory)
+        time.sleep(seconds)
+        end_seconds, end = read_cpu_seconds(proxy_pid), read_backend_counts(directory)
+        frame_count = end.frame_count - start.frame_count
+        # The added handshake excludes the time before the first frames, in which the counts barely change.
+        if end.handshake_count - start.handshake_count + 1 < MAX_HANDSHAKES_PER_FRAME * frame_count:
+            return (end_seconds - start_seconds) * 1e6 / frame_count
     raise SystemExit(f"the proxy still opens backend connections after {MAX_WARMUP_SECONDS} s")
 
 
-def measure_proxy(name: str, connection_count: int, frame_bytes: int, seconds: int) -> ProxyResult:
+def measure_proxy(name: str, connection_count: int, backend_count: int, frame_bytes: int,
+                  seconds: int) -> ProxyResult:
     """Each connection sends a frame when its last one returns.
 
-    The backend and wrk have one thread each. More threads would sleep more often, and on loopback the proxy
-    pays for waking them: see journal/peer-comparison.md.
+    wrk and each backend have one thread. More threads would sleep more often, and on loopback the proxy pays
+    for waking them: see journal/peer-comparison.md.
     """
     proxy_cores, load_cores = split_cores(1)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        proxy_port, backend_port = reserve_port(stack), reserve_port(stack)
-        write_files(directory,
-                    {"PROXY_PORT": proxy_port, "BACKEND_PORT": backend_port, "FRAME_BYTES": frame_bytes})
-        stack.enter_context(run_on_cores(load_cores[:1], BACKEND_COMMAND, cwd=directory))
+        proxy_port = reserve_port(stack)
+        backend_ports = [reserve_port(stack) for _ in range(backend_count)]
+        write_files(directory, proxy_port, backend_ports, frame_bytes)
+        for port in backend_ports:
+            stack.enter_context(run_on_cores(load_cores[:-1][:backend_count] or load_cores,
+                                             ["env", f"PORT={port}", *BACKEND_COMMAND], cwd=directory))
         proxy = stack.enter_context(
             run_on_cores(proxy_cores, PROXY_ENVIRONMENT + PROXY_COMMANDS[name], cwd=directory))
-        wait_for_port(backend_port)
-        wait_for_port(proxy_port)
+        for port in [*backend_ports, proxy_port]:
+            wait_for_port(port)
         arguments = ["wrk", "--threads", 1, "--connections", connection_count, "--timeout", "20s",
                      "--script", "post_frame.lua", "--duration", "1h", f"https://127.0.0.1:{proxy_port}"]
         generator = stack.enter_context(
             run_on_cores(load_cores[-1:], arguments, cwd=directory, stdout=subprocess.PIPE))
-        wait_until_steady(directory)
-        start_seconds, start = read_cpu_seconds(proxy.pid), read_backend_counts(directory)
-        time.sleep(seconds)
-        end_seconds, end = read_cpu_seconds(proxy.pid), read_backend_counts(directory)
+        measure_steady_cost(proxy.pid, directory, seconds=1)  # The warm-up.
+        cost = measure_steady_cost(proxy.pid, directory, seconds)
         tls_libraries = read_tls_libraries(proxy.pid)
         generator.send_signal(signal.SIGINT)  # It prints its summary.
         output = generator.communicate()[0]
         if generator.returncode != 0 or "Non-2xx" in output or "Socket errors" in output:
             raise SystemExit(f"{name} did not forward every frame:\n{output}")
-    if not is_steady(start, end):
-        raise SystemExit(f"{name} opened backend connections while it was measured: from {start} to {end}")
-    return ProxyResult((end_seconds - start_seconds) * 1e6 / (end.frame_count - start.frame_count),
-                       tls_libraries)
+    return ProxyResult(cost, tls_libraries)

@@ -6,8 +6,6 @@
 #include <new>
 #include <vector>
 
-#include "base/prefetch.h"
-
 namespace privacy_relay {
 namespace {
 
@@ -59,12 +57,6 @@ Buffer Buffer::allocate(std::size_t size) {
   buffer.data_ = static_cast<std::uint8_t*>(memory) + sizeof(Block);
   buffer.size_ = size;
   return buffer;
-}
-
-void Buffer::prefetch_allocation(std::size_t size) {
-  if (const auto& blocks = pool.free_blocks[get_size_class(size)]; !blocks.empty()) {
-    prefetch_bytes({static_cast<const std::uint8_t*>(blocks.back()), sizeof(Block) + size});
-  }
 }
 
 Buffer Buffer::copy_from(ByteView bytes) {

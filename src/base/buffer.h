@@ -16,8 +16,6 @@ class Buffer {
   // The content is unspecified: it may be an earlier frame, so the caller must overwrite every byte.
   [[nodiscard]] static Buffer allocate(std::size_t size);
   [[nodiscard]] static Buffer copy_from(ByteView bytes);
-  // Prefetches the memory that the next allocate(size) of this thread will return, if it is pooled.
-  static void prefetch_allocation(std::size_t size);
 
   Buffer(const Buffer& other) : block_(other.block_), data_(other.data_), size_(other.size_) {
     if (block_ != nullptr) {

@@ -13,8 +13,6 @@ constexpr Duration kTickPeriod = 2ms;
 // any worker. The usual lag is that of a busy loop's batches, during which the workers do run.
 constexpr Duration kMaxTickLag = 5ms;
 constexpr Duration kMaxUsualTickLag = 8ms;
-// The verifier reads the input again. A longer prefetch would evict its own start.
-constexpr std::size_t kMaxPrefetchedInputBytes = std::size_t{16} << 10U;
 constexpr std::size_t kScanPrefetchDistance = 8;
 // Attempts of one frame, apart from refused ones.
 constexpr std::uint32_t kMaxExecutedCount = 4;
@@ -298,7 +296,6 @@ void FrameScheduler::on_result(WorkerLink& link, const ResultHeader& header, con
   PendingFrame& frame = frames_[frame_index];
   prefetch_object(frame);
   frame.working_set.prefetch();
-  prefetch_bytes(frame.input.view().first(std::min(frame.input.size(), kMaxPrefetchedInputBytes)));
   if (attempt_index >= frame.attempts.size() || frame.get_attempt_id(attempt_index) != header.attempt_id) {
     return;
   }

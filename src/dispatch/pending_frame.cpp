@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "frame/frame.h"
+
 namespace privacy_relay {
 
 void PendingFrame::add_attempt(const SentAttempt& attempt) {
@@ -37,6 +39,7 @@ void PendingFrame::update_working_set() {
   working_set.clear();
   working_set.add_range(stream, sizeof(StreamContext));
   working_set.add_range(input.get_reference_count_address(), 1);
+  working_set.add_range(input.data(), kFrameHeaderBytes);
   if (const FacePointer& face = stream->workers.get_face()) {
     working_set.add_object(*face);
     working_set.add_range(face->reference.data(), 1);

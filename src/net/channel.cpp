@@ -118,8 +118,6 @@ void Channel::read_input() {
     unread_ = {};
     static_cast<void>(receive());
   } else if (is_reading_enabled_ && !has_buffered_input_ && !is_suspended()) {
-    // Its cache misses overlap with the system call.
-    records_->prefetch_plaintext_buffer();
     if (const std::optional<ByteView> input = receive()) {
       deliver_messages(*input);
     }

@@ -55,7 +55,6 @@ TlsStatus RecordLayer::open_record(ByteView& input, Buffer& plaintext) {
     return end_read();
   }
   Buffer record = Buffer::allocate(sealed_bytes - AesGcm::kTagBytes);
-  last_record_bytes_ = record.size();
   prefetch_bytes(record.view());
   if (!reading_key_.get_cipher().open_message(reading_key_.take_nonce(), header,
                                               input.subspan(kHeaderBytes, sealed_bytes),

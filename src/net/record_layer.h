@@ -49,8 +49,6 @@ class RecordLayer {
   void seal_records(SendQueue& queue, OutputCursor& output);
   void seal_close_notification(OutputCursor& output);
 
-  // Prefetches the buffer that the next record will be decrypted into, if it is about as long as the last.
-  void prefetch_plaintext_buffer() const { Buffer::prefetch_allocation(last_record_bytes_); }
   [[nodiscard]] const AesGcm& get_reading_cipher() { return reading_key_.get_cipher(); }
   [[nodiscard]] const AesGcm& get_writing_cipher() { return writing_key_.get_cipher(); }
   // The cause of kFailed.
@@ -70,7 +68,6 @@ class RecordLayer {
   TrafficKey writing_key_;
   std::uint64_t max_records_per_key_;
   std::size_t max_content_bytes_;
-  std::size_t last_record_bytes_ = 0;
   bool is_server_;
   bool is_key_update_requested_ = false;
   int key_updates_in_read_ = 0;
