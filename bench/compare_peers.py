@@ -61,13 +61,13 @@ def report_comparison(load: Load, relay_costs: list[float], default_results: lis
     pool_cost = min(cost for setup, cost in medians.items() if setup.backend_count > 1)
     relay_cost = statistics.median(relay_costs)
     default_cost = statistics.median(result.cpu_us_per_frame for result in default_results)
+    best_run_cost = min(min(costs) for costs in proxy_costs.values())
     miss_count = sum(not result.has_passed for result in default_results)
     ratio = medians[best_setup] / relay_cost
     print(f"best proxy ({best_setup}): {1e6 / medians[best_setup]:.0f} frames per core-second\n"
           f"relay, {load.streams} streams, {load.get_worker_count()} workers: {1e6 / relay_cost:.0f} frames "
           f"per core-second, {ratio:.2f} times as many\n"
-          f"  its worst run against the best run of any proxy: "
-          f"{min(map(min, proxy_costs.values())) / max(relay_costs):.2f}\n"
+          f"  its worst run against the best run of any proxy: {best_run_cost / max(relay_costs):.2f}\n"
           f"  against the best proxy with as many backends as it has workers: {pool_cost / relay_cost:.2f}\n"
           f"  with libIPSec_MB (the default; not like for like; {miss_count} runs missed a limit): "
           f"{medians[best_setup] / default_cost:.2f}", flush=True)
