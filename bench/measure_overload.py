@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import tempfile
@@ -57,10 +58,11 @@ def cause_shortage(options: argparse.Namespace, relay_pid: int, relay_cores: lis
 
 def run_benchmark(options: argparse.Namespace) -> Any:
     relay_cores, load_cores = split_cores(1)
+    binary, *bench_options = shlex.split(options.variant)
     with tempfile.TemporaryDirectory() as directory:
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(format_scenario(options))
-        arguments = [options.binary, "bench", scenario_path, "--report", report_path,
+        arguments = [binary, "bench", scenario_path, "--report", report_path, *bench_options,
                      "--directory", Path(directory, "cluster"), "--relay-max-frames-per-second", 1e5,
                      "--relay-max-ingress-bytes-per-second", 1e11,
                      "--relay-max-egress-bytes-per-second", 1e11]
@@ -68,7 +70,7 @@ def run_benchmark(options: argparse.Namespace) -> Any:
             assert bench.stdout is not None
             progress = next(filter(None, map(PROGRESS_LINE.match, bench.stdout)), None)
             if progress is None:
-                raise SystemExit(f"{options.binary} bench exited before its load started")
+                raise SystemExit(f"{binary} bench exited before its load started")
             relay_pid = find_children(bench.pid, "relay")[0]
             move_to_cores(relay_pid, relay_cores)
             time.sleep(SHORTAGE_START_SECONDS - int(progress[1]))
@@ -91,7 +93,7 @@ def print_report(report: Any) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", default=DEFAULT_BINARY)
+    parser.add_argument("--variant", default=shlex.quote(DEFAULT_BINARY), metavar="'BINARY [BENCH_OPTION...]'")
     parser.add_argument("--relays", type=int, default=1)
     parser.add_argument("--streams", type=int, default=500)
     parser.add_argument("--frame-bytes", type=int, default=12_556)

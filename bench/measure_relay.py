@@ -21,6 +21,9 @@ from processes import find_children, move_to_cores, read_tls_libraries, run_on_c
 DEFAULT_BINARY = str(Path(__file__).resolve().parents[1] / "build/release/bin/privacy-relay")
 FRAMES_PER_SECOND = 30
 SLOT_UTILIZATION = 0.6
+# Starting a stream costs the relay milliseconds. On a faster ramp it overloads, and sheds or refuses streams.
+RAMP_SECONDS = 10
+WARMUP_SECONDS = 13
 MAX_P99_DELAY_MS = 45
 MAX_BLANK_PPM = 10
 MAX_SAMPLED_WORKERS = 256  # Reading the counters of more workers would disturb the measurement.
@@ -55,8 +58,8 @@ class Load:
     def format_scenario(self, seed: int) -> str:
         return f"""
             seed = {seed}
-            warmup_s = 6
-            duration_s = {6 + self.seconds}
+            warmup_s = {WARMUP_SECONDS}
+            duration_s = {WARMUP_SECONDS + self.seconds}
             cluster = {{relays = {self.relays}, workers = {self.get_worker_count()}, failure_domains = 4}}
             [worker]
             slots = {self.slots}
@@ -64,7 +67,7 @@ class Load:
             service_p99_ms = {2 * self.service_ms}
             [[streams]]
             count = {self.streams}
-            ramp_s = 4
+            ramp_s = {RAMP_SECONDS}
             fps = {self.frame_rate}
             mean_frame_bytes = {self.frame_bytes}
             max_strangers = 6

@@ -40,6 +40,8 @@ class CpuLimiter {
   [[nodiscard]] bool is_limit_provisional(TimePoint now) const {
     return limit_ && now < provisional_end_time_;
   }
+  // True if the last window had no idle time and a long iteration. It precedes most overloads.
+  [[nodiscard]] bool is_saturated() const { return is_saturated_; }
   // The recent share of time in which the loop had work.
   [[nodiscard]] double get_utilization() const { return utilization_; }
 
@@ -66,6 +68,7 @@ class CpuLimiter {
   Duration backlog_duration_{};
   Duration marginal_duration_{};
   double utilization_ = 0;
+  bool is_saturated_ = false;
 
   std::optional<double> limit_;
   TimePoint provisional_end_time_;

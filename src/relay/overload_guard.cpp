@@ -49,8 +49,12 @@ void OverloadGuard::take_sample() {
   const CpuLimiter::Sample sample{totals_.elapsed - previous.elapsed, totals_.idle - previous.idle,
                                   totals_.dispatched_frame_count - previous.dispatched_frame_count,
                                   totals_.slow_frame_count - previous.slow_frame_count};
+  const bool was_saturated = limiter_.is_saturated();
   limiter_.record_sample(now, sample, rates_);
   apply_limit(now);
+  if (limiter_.is_saturated() && !was_saturated) {
+    on_overload_();
+  }
 }
 
 void OverloadGuard::record_frame(TimePoint now) {
@@ -80,6 +84,7 @@ void OverloadGuard::apply_limit(TimePoint now) {
 }
 
 void OverloadGuard::fill_load(wire::RelayLoad& load) const {
+  load.set_is_saturated(limiter_.is_saturated());
   load.set_loop_utilization(limiter_.get_utilization());
   load.set_frames_per_second_limit(limiter_.get_limit().value_or(0));
   load.set_is_limit_provisional(limiter_.is_limit_provisional(context_.runtime.now()));

@@ -11,7 +11,7 @@ namespace privacy_relay {
 // Sheds the newest streams of a relay that lacks CPU time, so that the others meet their deadlines (P5).
 class OverloadGuard {
  public:
-  // `on_overload` runs after each decrease of the limit.
+  // `on_overload` runs when the loop becomes saturated, and after each decrease of the limit.
   OverloadGuard(RelayContext& context, StreamTable& streams, std::function<void()> on_overload);
 
   // Call it before each input frame is ingested.

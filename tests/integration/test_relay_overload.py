@@ -1,10 +1,14 @@
 """A relay that lacks CPU time (P5): busy processes share its core until it notices."""
+import contextlib
 import os
 import time
 from pathlib import Path
 
+import pytest
+
 from cluster import start_child, wait_until
-from controller_support import read_black_reasons, start_admitted_publisher, start_publisher, wait_for_output
+from controller_support import start_admitted_publisher, wait_for_output
+from wire_client import Connection, ServerError
 
 CREATORS = range(1, 7)
 # Frames of 0.5 MB, so that a few streams are a load that a share of one core cannot carry.
@@ -23,26 +27,40 @@ def start_competitors_until_overload(cluster, relay):
         competitors.append(start_child(["taskset", "--cpu-list", core, "sha256sum", "/dev/zero"]))
         cluster.processes.append(competitors[-1])
         time.sleep(0.7)
-        if relay.get_metric("relay_shed_frames_per_second") > 0:
+        if relay.get_metric("relay_overloads_total") > 0:
             return competitors
     raise AssertionError(f"{relay} sheds nothing with {MAX_COMPETITOR_COUNT} competing processes")
 
 
-def test_relay_without_cpu_time_sheds_its_newest_streams_and_recovers(start_cluster):
+def start_recording(cluster, creator, path):
+    with path.open("w") as output:
+        cluster.start_command("subscribe", "--creator", creator, "--format", "json", stdout=output)
+    wait_until(path.read_text, description=f"output of creator {creator}")
+
+
+def test_relay_without_cpu_time_sheds_its_newest_streams_and_recovers(start_cluster, tmp_path):
     cluster = start_cluster(relays=1)
-    relay = cluster.relays[0]
+    relay, leader = cluster.relays[0], cluster.find_leader()
+    token = cluster.issue_token("publish", 20)
     publishers = [start_admitted_publisher(cluster, creator, *SCENE_ARGUMENTS) for creator in CREATORS]
-    wait_for_output(cluster, CREATORS[-1], None)
+    oldest_path, newest_path = tmp_path / "oldest.jsonl", tmp_path / "newest.jsonl"
+    start_recording(cluster, CREATORS[0], oldest_path)
+    start_recording(cluster, CREATORS[-1], newest_path)
 
     competitors = start_competitors_until_overload(cluster, relay)
-    wait_for_output(cluster, CREATORS[-1], "shed")
-    assert "shed" not in read_black_reasons(cluster, CREATORS[0], frame_count=30)
-    assert "NO_CAPACITY" in start_publisher(cluster, 20, "--fps", 120).stderr.readline()
+    wait_until(lambda: '"shed"' in newest_path.read_text(), description="a shed frame of the newest stream")
+    # One request without retries: the relay keeps its limit for only 5 s after it has last shed a stream.
+    with contextlib.closing(Connection(cluster, leader.address)) as connection:
+        connection.send_proto("AdmitRequest", request_id=1, token=token, creator_id=20, frames_per_second=240,
+                              bytes_per_second=1e6)
+        with pytest.raises(ServerError, match="NO_CAPACITY|UNAVAILABLE"):
+            connection.receive_message("PlacementResponse")
 
     for competitor in competitors:
         competitor.kill()
     for creator in CREATORS:
         wait_for_output(cluster, creator, None)
     wait_until(lambda: relay.get_metric("relay_shed_frames_per_second") == 0)
+    assert '"shed"' not in oldest_path.read_text()
     assert [publisher.poll() for publisher in publishers] == [None] * len(CREATORS)
-    assert cluster.find_leader().get_metric("quarantines_total") == 0
+    assert leader.get_metric("quarantines_total") == 0

@@ -25,8 +25,8 @@ wire::Error make_no_relay_error() {
   return make_retry_error(wire::UNAVAILABLE, "no relay is ready");
 }
 
-bool has_provisional_limit(RelayPair pair) {
-  return pair.primary->node->load.is_limit_provisional() ||
+bool is_shortage_provisional(RelayPair pair) {
+  return pair.primary->node->load.is_saturated() || pair.primary->node->load.is_limit_provisional() ||
          (pair.standby != nullptr && pair.standby->node->load.is_limit_provisional());
 }
 
@@ -100,9 +100,9 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   }
   if (pair.primary == nullptr) {
     send_refusal(reply, make_no_relay_error());
-  } else if (!has_capacity && !is_within_previous_load && has_provisional_limit(pair)) {
+  } else if (!has_capacity && !is_within_previous_load && is_shortage_provisional(pair)) {
     send_refusal(reply,
-                 make_retry_error(wire::UNAVAILABLE, "a relay is measuring its capacity after an overload"));
+                 make_retry_error(wire::UNAVAILABLE, "the relays are short of CPU time at the moment"));
   } else if (!has_capacity && !is_within_previous_load) {
     send_refusal(reply, make_retry_error(wire::NO_CAPACITY,
                                          fmt::format("no primary and standby relay have capacity for {:g} "

@@ -14,6 +14,9 @@ std::uint32_t get_failure_index(const RelayAllocation& primary, const RelayAlloc
 }
 
 bool has_primary_capacity(const RelayAllocation& relay, const StreamLoad& load) {
+  if (relay.node->load.is_saturated()) {
+    return false;
+  }
   const StreamLoad total = relay.primary_load + load;
   if (relay.get_utilization(total + relay.standby_load) <= kMaxUtilization) {
     return true;

@@ -49,6 +49,17 @@ TEST_F(OverloadReliefTest, OverloadedRelayGetsNoNewStreams) {
   }
 }
 
+TEST_F(OverloadReliefTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
+  for (const auto& relay : plane.relays) {
+    relay->is_saturated = true;
+  }
+  plane.network.run_for(200ms);
+  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
+  overloaded_relay.is_saturated = false;
+  plane.network.run_for(200ms);
+  EXPECT_EQ(&plane.get_relay(plane.admit_streams(1).at(0).placement().primary()), &overloaded_relay);
+}
+
 TEST_F(OverloadReliefTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
   for (const auto& relay : plane.relays) {
     relay->frames_per_second_limit = 15 * 30;

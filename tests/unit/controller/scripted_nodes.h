@@ -54,6 +54,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   bool is_ready = true;
   double frames_per_second_limit = 0;
   bool is_limit_provisional = false;
+  bool is_saturated = false;
   double loop_utilization = 0;
   std::uint32_t reachable_worker_count = 0;
   std::uint32_t suspect_worker_count = 0;

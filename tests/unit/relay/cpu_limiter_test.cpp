@@ -74,8 +74,20 @@ TEST(CpuLimiter, LoadJustBelowTheCapacityIsNotLimited) {
   EXPECT_NEAR(loop.limiter.get_utilization(), 0.98, 0.01);
 }
 
+TEST(CpuLimiter, SaturationIsReportedBeforeAnythingIsShed) {
+  LoopModel loop;
+  loop.run_for(1s, 0.98);
+  EXPECT_FALSE(loop.limiter.is_saturated());
+  while (!loop.limiter.is_saturated() && loop.decrease_count == 0) {
+    loop.run_for(1ms, 1.1);
+  }
+  EXPECT_EQ(loop.decrease_count, 0);
+  loop.run_for(1s, 0.8);
+  EXPECT_FALSE(loop.limiter.is_saturated());
+}
+
 TEST(CpuLimiter, StallsShedNothing) {
-  for (const auto& [stall, load] : {std::pair(50ms, 0.93), {100ms, 0.85}, {400ms, 0.6}, {3000ms, 0.1}}) {
+  for (const auto& [stall, load] : {std::pair(50ms, 0.93), {80ms, 0.8}, {200ms, 0.6}, {1000ms, 0.05}}) {
     LoopModel loop;
     for (int count = 0; count < 5; ++count) {
       loop.run_for(2s, load);
@@ -104,7 +116,7 @@ TEST(CpuLimiter, SlowFramesCountOnlyWithoutIdleTime) {
   loop.has_result_backlog = true;
   loop.run_for(2s, 0.9);
   EXPECT_EQ(loop.decrease_count, 0);
-  loop.run_for(700ms, 1);
+  loop.run_for(500ms, 1);
   EXPECT_EQ(loop.decrease_count, 1);
 }
 

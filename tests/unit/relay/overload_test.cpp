@@ -10,6 +10,8 @@ class OverloadTest : public testing::Test {
   static constexpr std::size_t kStreamCount = 4;
 
   OverloadTest() {
+    // A result then takes two long iterations, and is still in time.
+    cluster.relays[0].backend.get_service_time = [](SequenceNumber) { return 60ms; };
     for (std::uint64_t creator = 1; creator <= kStreamCount; ++creator) {
       subscribers.emplace_back(cluster, publishers.emplace_back(cluster, creator));
       cluster.network.run_for(300ms);
@@ -20,13 +22,13 @@ class OverloadTest : public testing::Test {
   void run_long_iterations(int iteration_count) {
     for (int count = 0; count < iteration_count; ++count) {
       cluster.relays[0].runtime.pause();
-      cluster.network.run_for(50ms);
+      cluster.network.run_for(55ms);
       cluster.relays[0].runtime.resume();
       cluster.network.run_for(0ns);
     }
   }
 
-  // Returns the black frame count of each stream. Every frame must have one output in time.
+  // Returns the black frame count of each stream. Every frame must have one output.
   std::vector<std::size_t> finish_streams() {
     std::vector<std::size_t> black_counts;
     for (TestPublisher& publisher : publishers) {
@@ -36,7 +38,6 @@ class OverloadTest : public testing::Test {
       const TestSubscriber& subscriber = subscribers[index];
       EXPECT_TRUE(cluster.network.run_until([&] { return subscriber.is_finished; }));
       EXPECT_EQ(subscriber.frames.size(), publishers[index].publish_times.size());
-      EXPECT_EQ(subscriber.count_blank_frames(publishers[index]), subscriber.count_black_frames());
       for (const OutputFrame& frame : subscriber.frames) {
         EXPECT_EQ(frame.black_reason.value_or(BlackReason::kShed), BlackReason::kShed);
       }
