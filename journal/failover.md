@@ -139,3 +139,17 @@ available, and answered every request with it. The clients had a higher generati
 `failed_generation` of a `ResumeRequest` would reveal that for the publisher, but not for a subscriber. So the leader now
 gives a placement of an earlier term a new generation when either client asks about it. Doing that for every stream
 after an election would cost two messages for each of 40,000 streams.
+
+## A leader that does not know it was replaced
+
+Fencing by term protects grants, because they need the relays. It did not protect refusals. The promise check found a
+partitioned leader that told subscribers for 8 s that its successor's streams did not exist, and that answer is final. A
+leader now denies a stream only while it hears from a ready relay, which in turn hears from a majority of controllers.
+Requiring a recent renewal in the store would be stricter, but would turn every denial during a store outage into a
+timeout.
+
+## An inventory that crosses a release
+
+One seed in 6,000 ended with four streams reserved forever. A paused relay resumed and read a new leader's release of an
+ended stream. The new term made it send its inventory first, which still listed the stream, so the leader adopted it
+again, while the relay dropped it without a timeout. The leader now adopts no inactive stream that it has itself ended.

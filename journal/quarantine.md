@@ -54,6 +54,11 @@ their canary face loaded there, that load queued behind hundreds of others, and 
 together. A queued face load no longer counts unless the relay is an assigned prober. With shedding removed, 10 s at
 136% load went from 30 / 32 false quarantines to 0 / 0.
 
+The opposite error followed from the same rule. A stalled worker with two slots of 80 ms refused every canary, since none
+could finish in 100 ms behind a busy slot, and the promise check saw it get frames 4.3 s into its stall. Counting long runs
+of refusals at the relay would make overload quarantine again. The worker can tell the two apart, because overload does not
+lengthen the time in a slot, so it now leaves a canary unanswered while all its slots have been held for 280 ms.
+
 ## So did slow relay hosts
 
 The largest real run had 43 false quarantines on hosts with steal time and saturated tunnels. To reproduce them I gave

@@ -108,7 +108,7 @@ to 3:
 
 The counts on the left follow the machine's other load, which differed between the rows. I expected the lost end reports
 to be the cause. They were not: every frame arrived, later than the benchmark waited. One handshake may take 10 s, so 5 s
-was too short to call a frame lost. The benchmark now waits 40 s. A late frame still counts as blank.
+was too short to call a frame lost. The benchmark now waits 40 s. A frame after 5 s still fails the run, as `overdue_frames`.
 
 ## The burst at the end
 

@@ -17,6 +17,8 @@ namespace privacy_relay::bench {
 // How long after a stream stops its last frames may arrive before they count as missing. It exceeds the
 // clients' own timeouts, so that a late frame, which is blank anyway, is not reported as lost.
 inline constexpr Duration kDrainTimeout = 40s;
+// A frame that arrives this long after its stream has stopped fails the run too, as an overdue frame.
+inline constexpr Duration kMaxTailDelay = 5s;
 
 struct LoadOptions {
   TimePoint start_time;  // Time 0 of the scenario.

@@ -25,6 +25,7 @@ struct Violations {
   std::uint64_t duplicate_frames = 0;
   std::uint64_t reordered_frames = 0;
   std::uint64_t missing_frames = 0;
+  std::uint64_t overdue_frames = 0;  // Arrived more than kMaxTailDelay after their stream had stopped.
   std::uint64_t stale_reference_frames = 0;
   std::uint64_t lost_writes = 0;
   std::uint64_t unreadable_creators = 0;  // Their writes could not be checked after the run.

@@ -70,6 +70,7 @@ void PartialReport::add_load_statistics(const LoadStatistics& statistics) {
                  {"missing_frames", violations.missing_frames},
                  {"stale_reference_frames", violations.stale_reference_frames},
                  {"lost_writes", violations.lost_writes},
+                 {"overdue_frames", violations.overdue_frames},
                  {"unreadable_creators", violations.unreadable_creators},
                  {"published_frames", statistics.published_frames},
                  {"admitted_streams", statistics.admitted_streams},

@@ -10,9 +10,9 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::array kInvariantFields = {"wrong_frames",       "duplicate_frames",       "reordered_frames",
-                                         "missing_frames",     "stale_reference_frames", "lost_writes",
-                                         "unreadable_creators"};
+constexpr std::array kInvariantFields = {"wrong_frames",        "duplicate_frames",       "reordered_frames",
+                                         "missing_frames",      "stale_reference_frames", "lost_writes",
+                                         "unreadable_creators", "overdue_frames"};
 
 constexpr const char* kKeptBlanksSum = "streams/kept/blank_frames";
 

@@ -107,6 +107,7 @@ void StreamSession::publish_due_frames() {
     return;
   }
   has_stopped_ = true;
+  overdue_time_ = now + kMaxTailDelay;
   if (!is_publisher_finished_) {
     publisher_.finish();
   }
@@ -145,6 +146,7 @@ void StreamSession::EgressHandler::on_frame(const OutputFrame& frame) {
   const Duration arrival_time = session_.context_.get_elapsed_time();
   if (session_.checker_.check_frame(observe_frame(frame))) {
     session_.recorder_->record_frame(to_integer(frame.sequence), frame.black_reason, arrival_time);
+    session_.context_.statistics.violations.overdue_frames += arrival_time > session_.overdue_time_ ? 1 : 0;
   }
 }
 

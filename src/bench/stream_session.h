@@ -67,6 +67,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   bool is_admitted_ = false;
   bool has_moved_ = false;
   bool has_stopped_ = false;
+  Duration overdue_time_ = Duration::max();
   bool is_publisher_finished_ = false;
   bool is_egress_finished_ = false;
   bool is_finished_ = false;

@@ -12,6 +12,8 @@ using State = CachedFace::State;
 
 // A memory bound. The deadline normally limits the queue long before it.
 constexpr std::size_t kMaxQueuedAttemptsPerSlot = 128;
+// Overload lengthens the queue, not the time for which one frame holds a slot.
+constexpr Duration kStallDuration = 2 * kFrameDeadline;
 
 }  // namespace
 
@@ -49,6 +51,10 @@ CachedFacePointer Scheduler::load_face(SessionId session, const FaceKey& key, By
 }
 
 void Scheduler::submit_attempt(Attempt attempt) {
+  // A refusal is no evidence, so it would keep a stalled worker out of quarantine.
+  if ((to_integer(attempt.header.creator) & kCanaryIdBit) != 0 && is_stalled(attempt.arrival_time)) {
+    return;
+  }
   if (!queue_.has_room_for(attempt) || !can_finish_in_time(attempt)) {
     refuse_attempt(attempt, ResultStatus::kOverloaded);
     return;
@@ -86,6 +92,12 @@ void Scheduler::set_fault(const Fault& fault) {
     }
   }
   fill_slots();
+}
+
+bool Scheduler::is_stalled(TimePoint now) const {
+  return free_slots_.empty() && std::ranges::all_of(slots_, [now](const Slot& slot) {
+           return !slot.job.face_to_load && now - slot.job.start_time > kStallDuration;
+         });
 }
 
 bool Scheduler::can_finish_in_time(const Attempt& attempt) const {

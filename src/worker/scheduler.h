@@ -67,6 +67,7 @@ class Scheduler {
     std::unique_ptr<Timer> timer;
   };
 
+  [[nodiscard]] bool is_stalled(TimePoint now) const;
   [[nodiscard]] bool can_finish_in_time(const Attempt& attempt) const;
   void expire_attempts();
   void fill_slots();

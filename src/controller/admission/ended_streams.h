@@ -60,6 +60,12 @@ class EndedStreams {
     return is_found ? &entry->second.placement : nullptr;
   }
 
+  // True if the stream has ended with this placement or a later one.
+  [[nodiscard]] bool has_ended(const wire::Placement& placement) const {
+    const auto entry = records_.find(StreamId{placement.stream_id()});
+    return entry != records_.end() && entry->second.placement.generation() >= placement.generation();
+  }
+
   [[nodiscard]] bool is_resumable(StreamId stream) const {
     const auto entry = records_.find(stream);
     return entry != records_.end() && entry->second.is_resumable;

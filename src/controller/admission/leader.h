@@ -60,6 +60,7 @@ class Leader {
   void announce_election();
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool is_awaiting_resumes() const;
+  [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
   [[nodiscard]] double get_frame_capacity() const {
     return health_.get_capacity().get_total() / dispatches_per_frame_;

@@ -30,6 +30,10 @@ bool is_shortage_provisional(RelayPair pair) {
          (pair.standby != nullptr && pair.standby->node->load.is_limit_provisional());
 }
 
+wire::Error make_outdated_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the leader has no ready relay, or has been replaced");
+}
+
 void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
   reply(nullptr, &error);
 }
@@ -133,6 +137,10 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     reply_when_installed(*stream, reply);
     return;
   }
+  if (may_be_outdated(id)) {
+    send_refusal(reply, make_outdated_error());
+    return;
+  }
   const StreamRecord* other = table_.find_creator_stream(CreatorId{ticket.creator_id()});
   if (reconciler_.get_ended_streams().is_replaced(id) || (other != nullptr && other->get_id() > id)) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
@@ -183,6 +191,8 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wi
     wire::Assignment assignment;
     *assignment.mutable_placement() = *ended;
     reply(&assignment, nullptr);
+  } else if (stream == nullptr ? may_be_outdated(followed_stream) : !health_.has_contact()) {
+    send_refusal(reply, make_outdated_error());
   } else if (stream == nullptr && followed_stream != StreamId{} &&
              get_admission_term(followed_stream) != victory_.term && is_awaiting_resumes()) {
     // UNKNOWN_STREAM would end a subscription that has been stalled since the previous leader was lost.
@@ -198,6 +208,15 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wi
     }
     reply(&stream->assignment, nullptr);
   }
+}
+
+// A leader that is cut off from the cluster does not learn of its successor, but clients may still reach it.
+// A relay is ready only while it reaches a majority of the controllers.
+bool Leader::may_be_outdated(StreamId requested_stream) const {
+  const auto& relays = health_.get_membership().relays;
+  return get_admission_term(requested_stream) > victory_.term || !health_.has_contact() ||
+         std::none_of(relays.begin(), relays.end(),
+                      [](const auto& entry) { return entry.second.is_live && entry.second.load.is_ready(); });
 }
 
 void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred,

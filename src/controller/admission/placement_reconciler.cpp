@@ -183,9 +183,12 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   if (status.state() == wire::STREAM_ENDED) {
     ended_streams_.add_stream(runtime_.now(), placement, status.is_abandoned());
   }
-  // This leader has removed a stream of its own term, rightly so unless a publisher is still using it.
+  // This leader has removed such a stream, rightly so unless a publisher is still using it. The inventory
+  // may have crossed the release, after which the relay would never end the stream.
+  const bool was_removed = get_admission_term(id) == term_ ||
+                           (ended_streams_.has_ended(placement) && !ended_streams_.is_replaced(id));
   if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED ||
-      (get_admission_term(id) == term_ && status.state() != wire::STREAM_ACTIVE)) {
+      (was_removed && status.state() != wire::STREAM_ACTIVE)) {
     installer_.send_release(relay, placement, wire::RELEASE_ENDED);
     return nullptr;
   }

@@ -35,12 +35,13 @@ class HealthMonitor {
   [[nodiscard]] Duration get_contact_duration() const;
   // True if relays are connected and none has reported recently.
   [[nodiscard]] bool is_isolated() const;
+  // True if a relay has reported within the last second.
+  [[nodiscard]] bool has_contact() const;
 
  private:
   void on_tick();
   void record_contact();
   void refresh_drain(RelayMember& relay);
-  [[nodiscard]] bool has_contact() const;
 
   Runtime& runtime_;
   const Overrides& overrides_;

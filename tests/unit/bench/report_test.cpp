@@ -74,7 +74,7 @@ TEST(ReportTest, EveryViolationFailsTheRun) {
   for (const auto field :
        {&Violations::wrong_frames, &Violations::duplicate_frames, &Violations::reordered_frames,
         &Violations::missing_frames, &Violations::stale_reference_frames, &Violations::lost_writes,
-        &Violations::unreadable_creators}) {
+        &Violations::unreadable_creators, &Violations::overdue_frames}) {
     LoadStatistics statistics;
     statistics.violations.*field = 1;
     PartialReport measurements;

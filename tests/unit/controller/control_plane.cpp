@@ -54,7 +54,8 @@ void ControlPlane::start_controller(std::size_t index) {
   if (!host.is_running()) {
     host.restart();
   }
-  store_clients_[index] = store.create_client(host);
+  store_clients_[index] =
+      store.create_client(host, [this, index] { return index != controller_without_store; });
   controllers[index] = std::make_unique<Controller>(
       host, *store_clients_[index], authorizer_, config_,
       ControllerOptions{.index = index, .ticket_key = "ticket key", .face_key = std::string(32, 'k')},

@@ -243,6 +243,42 @@ TEST(Placement, NextLeaderKnowsTheEndThatItReceivedAsAFollower) {
   EXPECT_FALSE(locate_stream(grant.placement().creator_id() + 1).has_placement());
 }
 
+TEST(Placement, IsolatedLeaderDoesNotDenyItsSuccessorsStreams) {
+  ControlPlane plane;
+  const std::size_t old_leader = plane.wait_for_leader();
+  plane.network.run_for(31s);
+  plane.network.set_isolated(*plane.controller_hosts[old_leader], true);
+  plane.controller_without_store = old_leader;
+  plane.network.run_for(4s);
+  ASSERT_TRUE(plane.controllers[old_leader]->get_status().is_leader);
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  wire::LocateRequest locate;
+  locate.set_creator_id(grant.placement().creator_id());
+  wire::ResumeRequest resume;
+  resume.set_ticket(grant.ticket());
+  EXPECT_EQ(
+      plane.send_requests(old_leader, MessageType::kLocateRequest, std::vector{locate}).at(0).error().code(),
+      wire::UNAVAILABLE);
+  EXPECT_EQ(
+      plane.send_requests(old_leader, MessageType::kResumeRequest, std::vector{resume}).at(0).error().code(),
+      wire::UNAVAILABLE);
+}
+
+TEST(Placement, LateInventoryDoesNotRestoreAStreamThatHasEnded) {
+  ControlPlane plane;
+  const wire::Placement placement = plane.admit_streams(1).at(0).placement();
+  ScriptedRelay& standby = plane.get_relay(placement.standby());
+  plane.network.set_isolated(standby.runtime, true);
+  plane.kill_controller(plane.wait_for_leader());
+  plane.network.run_for(5s);
+  plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
+  plane.network.run_for(100ms);
+  ASSERT_TRUE(plane.list_streams().empty());
+  plane.network.heal_all();
+  plane.network.run_for(1s);
+  EXPECT_TRUE(plane.list_streams().empty());
+}
+
 TEST(Placement, NewLeaderThatKnowsOnlyAnOldPlacementOverridesTheClients) {
   for (const bool is_publisher : {true, false}) {
     ControlPlane plane;

@@ -133,6 +133,20 @@ TEST_F(WorkerFaultTest, StallHoldsItsSlotUntilItIsClearedAndNeverReplies) {
   EXPECT_EQ(measure_attempt(), 10ms);
 }
 
+TEST_F(WorkerFaultTest, StalledWorkerRefusesFramesButLetsCanariesTimeOut) {
+  const Face frame_face = std::exchange(face, create_face(kCanaryIdBit | 1U));
+  relay->load_face(face);
+  worker->set_fault({.mode = FaultMode::kStall});
+  dispatch();
+  expect_result(dispatch(5ms), ResultStatus::kOverloaded);
+  network.run_for(300ms);
+  dispatch(5ms);
+  network.run_for(1s);
+  EXPECT_FALSE(relay->has_message());
+  face = frame_face;
+  expect_result(dispatch(5ms), ResultStatus::kOverloaded);
+}
+
 TEST_F(WorkerFaultTest, StallWithADelayReleasesItsSlot) {
   worker->set_fault({.mode = FaultMode::kStall, .delay = 50ms, .period = 80ms});
   dispatch();
