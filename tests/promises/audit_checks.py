@@ -1,10 +1,11 @@
 """Compares the audit log with what subscribers received. Only a complete record has the audit log."""
+import re
+
 from history import BLACK_HASHES, has_overlap
 from record_format import get_written_identity
 
 # Records wait up to 100 ms for the writer thread, and a killed relay loses them.
 UNWRITTEN_SECONDS = 0.25
-RETENTION_SECONDS = 0.5
 # A record gets its time next to the write to the socket, not atomically with it.
 TIME_TOLERANCE_SECONDS = 0.1
 
@@ -22,7 +23,14 @@ def check_face_version(checker, stream, record, visible):
             checker.report_violation("P4 versions", input_time, f"{name}, but shows {visible}")
 
 
+def count_unretained_frames(stream):
+    """From the subscriber's summary. Its relay did not emit those frames, or no longer had them."""
+    match = re.search(r'"not_retained": (\d+)', stream.exits.get("subscriber", {}).get("log", ""))
+    return int(match[1]) if match else 0
+
+
 def check_stream(checker, stream, kill_intervals, relay_intervals):
+    unretained_count = count_unretained_frames(stream)
     for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
         output_time, output_hash, visible = output
         name = f"frame {sequence} of stream {stream.index}"
@@ -30,14 +38,15 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
         records = [record for record in stream.audit_records.get(sequence, ())
                    if record.hash == (None if is_black else output_hash)]
         if not records:
-            # A subscriber renders frames as black that a relay never received or no longer retains.
-            is_unretained = is_black and (output_time - input_time > RETENTION_SECONDS or
-                                          has_overlap(relay_intervals, input_time, output_time))
-            if not is_unretained and not has_overlap(kill_intervals, input_time, output_time):
-                # On a slow host, the writer thread can be further behind when its relay is killed.
-                check = "audit time" if has_overlap(kill_intervals, input_time, output_time + 2) else "audit"
-                checker.report_violation(check, output_time, f"{name} ({is_black=}) matches none of the "
-                                         f"records {stream.audit_records.get(sequence, [])}")
+            if has_overlap(kill_intervals, input_time, output_time):
+                continue
+            if is_black and unretained_count > 0:
+                unretained_count -= 1
+                continue
+            # On a slow host, the writer thread can be further behind when its relay is killed.
+            check = "audit time" if has_overlap(kill_intervals, input_time, output_time + 2) else "audit"
+            checker.report_violation(check, output_time, f"{name} ({is_black=}) matches none of the records "
+                                     f"{stream.audit_records.get(sequence, [])}")
             continue
         checker.counts["audit: matched frames"] += 1
         record = min(records, key=lambda record: record.time)

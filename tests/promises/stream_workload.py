@@ -1,11 +1,13 @@
 """Publishers and subscribers that record what they send and receive."""
 import asyncio
 import itertools
+import json
 import signal
 import struct
 import subprocess
 import threading
 import time
+from collections import Counter
 
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, create_input_frame,
                            get_dimensions, get_time, hash_frame, list_visible_identities, stand_in)
@@ -106,6 +108,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
 
 
 async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
+    black_counts = Counter()
     try:
         async with privacy_relay.Subscriber(cluster, creator, run.cluster.issue_token("subscribe", "*"),
                                             first_sequence=0) as subscriber:
@@ -113,6 +116,8 @@ async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
             async for frame in subscriber:
                 record_output(run, stream, frame.content or
                               create_black_frame(frame.column_count or 1, frame.row_count or 1))
+                black_counts.update([frame.black_reason.name.lower()] if frame.is_black else [])
+        run.write_event("exit", stream=stream, client="subscriber", code=0, log=json.dumps(black_counts))
     finally:
         is_subscribed.set()
 

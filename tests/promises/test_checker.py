@@ -117,6 +117,13 @@ def test_modified_audit_record_fails(events, check, index, value):
     assert list_failed_checks(events) == {check}
 
 
+@pytest.mark.parametrize("log", ["", '{"deadline": 1}', '{"not_retained": 1}'])
+def test_black_output_needs_an_audit_record_unless_it_was_not_retained(events, log):
+    select_events(events, "output", 1)[5]["hash"] = BLACK_HASH
+    select_events(events, "exit", 1)[0]["log"] = log
+    assert ("audit" in list_failed_checks(events)) == ("not_retained" not in log)
+
+
 def test_audit_record_may_be_missing_only_before_a_relay_is_killed(events):
     del select_events(events, "audit")[0]["records"][5]
     assert list_failed_checks(events) == {"audit"}
