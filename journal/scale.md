@@ -116,8 +116,9 @@ I had attributed the change of leader to the 40,000 ends alone. Two loads arrive
 shared machine:
 
 - **The ends.** Each was a request with a token and a ticket to all three controllers, besides the relays' statuses. The
-  requests are gone ([stream-ends.md](stream-ends.md)). `scale_test.cpp` measured 1.2 s of the leader's CPU time for the
-  statuses of 40,000 ends, on cores with three times as many runnable threads.
+  requests are gone ([stream-ends.md](stream-ends.md)). `EveryStreamEnds` in `scale_test.cpp` measures what remains for the
+  leader, without sockets: 0.55 and 0.74 s of CPU time for 40,000 ends, on cores with over three times as many runnable
+  threads. A follower takes over after 1.4 s. I did not spread that work over time, so a host half as fast is near the limit.
 - **The benchmark's read-back** of every creator that streamed, which starts 300 ms later and goes to the first
   controller. With 4,000 streams it cost that controller about 0.7 s, against about 0.1 s for the ends.
 
@@ -125,7 +126,8 @@ The HTTP server ran every waiting request in one iteration of the loop. With `wr
 and one follower killed, the relays' health age reached 0.44 to 1.34 s in seven runs, and the leader was replaced in one.
 Handlers now get 2 ms of each iteration: 0.37 to 0.61 s in five runs, no change of leader, and the same 4,000 to 5,000
 requests/s. In the steady state the age fell from about 0.33 s to 0.2 s, of which 0.1 s is the report period. The remaining
-peak is in the first second, probably from `wrk` sending many handshakes at once. The 256-host run has not been repeated.
+peak is in the first second, probably from `wrk` sending many handshakes at once. The 256-host run has not been repeated,
+and I did not reproduce the saturation of all three controllers described above.
 
 ## Still open
 

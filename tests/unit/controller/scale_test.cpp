@@ -1,4 +1,4 @@
-// Prints the leader's CPU time at full scale, without sockets and TLS. It takes a minute, so it is disabled:
+// Prints the leader's CPU time at full scale, without sockets and TLS. It takes minutes, so it is disabled:
 //   controller_test --gtest_also_run_disabled_tests --gtest_filter='*Scale*'
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -72,15 +72,29 @@ TEST(DISABLED_Scale, EveningPeak) {
   plane.controllers[leader]->resign_leadership([] {});
   measure_phase(plane, *plane.controller_hosts[next_leader], "a new leader rebuilds", 1s);
   EXPECT_EQ(plane.get_leader_status().stream_count, kStreamCount);
+}
 
+TEST(DISABLED_Scale, EveryStreamEnds) {
+  // Few workers and a low frame rate, because the scripted relays' cost grows with the workers.
+  ControlPlane plane({.relay_count = 200, .worker_count = 20, .domain_count = 20});
+  const std::size_t leader = plane.wait_for_leader();
+  for (std::uint64_t first_creator = 0; first_creator < 40'000; first_creator += 5000) {
+    std::vector<wire::AdmitRequest> requests;
+    for (std::uint64_t index = 1; index <= 5000; ++index) {
+      requests.push_back(plane.create_admit_request(first_creator + index, 0.01));
+    }
+    plane.send_requests(leader, MessageType::kAdmitRequest, requests);
+  }
+  ASSERT_EQ(plane.get_leader_status().stream_count, 40'000);
+  measure_phase(plane, *plane.controller_hosts[leader], "steady state", 100ms);
   for (const auto& relay : plane.relays) {
     for (auto& [stream_id, status] : relay->streams) {
       status.mutable_assignment()->mutable_placement()->set_end_sequence(1);
-      relay->set_stream_state(stream_id, wire::STREAM_ENDED, status.epoch());
+      relay->set_stream_state(stream_id, wire::STREAM_ENDED, 1);
     }
   }
-  measure_phase(plane, *plane.controller_hosts[next_leader], "every stream ends", 1s);
-  EXPECT_LT(plane.get_leader_status().stream_count, kStreamCount / 100);
+  measure_phase(plane, *plane.controller_hosts[leader], "every stream ends", 100ms);
+  EXPECT_EQ(plane.get_leader_status().stream_count, 0);
 }
 
 }  // namespace
