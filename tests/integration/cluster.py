@@ -183,13 +183,15 @@ class Cluster:
 
     def stop(self):
         """Kill every process, and fail if a log has a sanitizer report."""
+        # `up` goes first, because it may restart a node that is killed before it.
+        for process in self.processes:
+            process.kill()
         for node in self.nodes:
             node.send_signal(signal.SIGKILL)
         for node in self.nodes:
             node.kill()
             os.close(node.pid_descriptor)
         for process in self.processes:
-            process.kill()
             process.wait()
         self.nodes, self.processes = [], []
         (self.directory / "nodes.json").unlink(missing_ok=True)

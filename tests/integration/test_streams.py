@@ -5,7 +5,6 @@ import random
 import signal
 import struct
 import subprocess
-import time
 
 import pytest
 
@@ -155,34 +154,3 @@ def test_audit_log_matches_the_output_across_relay_threads_and_a_drain(start_clu
     for output, record in zip(outputs, records):
         assert output.items() <= record.items() or output["reason"] == "not_retained"
     assert query_audit_log("--time", records[10]["time"], "--window-ms", 1) == [records[10]]
-
-
-def test_rolling_restart_of_every_node_blanks_nothing(start_cluster, tmp_path):
-    cluster = start_cluster(relays=3, workers=4, failure_domains=3)
-    paths = {creator: tmp_path / f"{creator}.json" for creator in range(1, 7)}
-    subscribers = [start_subscriber(cluster, creator, "--format", "json", "--output", path)
-                   for creator, path in paths.items()]
-    publishers = [
-        cluster.start_command("publish", "--creator", creator, "--synthetic", stderr=subprocess.PIPE)
-        for creator in paths]
-    wait_until(lambda: all(len(read_records(path)) > 30 for path in paths.values()))
-    first_sequences = {creator: len(read_records(path)) for creator, path in paths.items()}
-
-    for node in cluster.nodes:
-        assert node.drain() == 0
-        node.start()
-        node.wait_until_ready()
-        if node.role == "worker":
-            wait_until(lambda: cluster.find_leader().get_json("/v1/status")["healthy_worker_count"] == 4)
-        elif node.role == "controller":
-            time.sleep(1)  # Relays reconnect and obtain its lease, which its readiness does not cover.
-
-    for publisher in publishers:
-        publisher.send_signal(signal.SIGTERM)
-    for (creator, path), publisher, subscriber in zip(paths.items(), publishers, subscribers):
-        summary = publisher.communicate(timeout=30)[1].decode()
-        assert (publisher.returncode, subscriber.wait(30)) == (0, 0), summary
-        records = read_records(path)
-        assert "moved to" in summary and f"published {len(records)} frames" in summary
-        assert [record["sequence"] for record in records] == list(range(len(records)))
-        assert [record for record in records[first_sequences[creator]:] if record["outcome"] == "black"] == []

@@ -6,6 +6,7 @@ import base64
 import contextlib
 import itertools
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,11 +14,11 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, wait_until
-from controller_support import list_admin_records
+from controller_support import get_worker_states, list_admin_records
 from test_streams import read_records
 
 PREVIOUS_BINARY = Path(os.environ.get("PRIVACY_RELAY_PREVIOUS_BINARY", BINARY))
-STREAM_COUNT = int(os.environ.get("PRIVACY_RELAY_UPGRADE_STREAM_COUNT", 4))
+STREAM_COUNT = int(os.environ.get("PRIVACY_RELAY_UPGRADE_STREAM_COUNT", 6))
 IMPORTED_FACES = {creator: b"face of creator %d" % creator for creator in range(1, 301)}
 FORCED_CREATOR, SHORT_STREAM_CREATOR, WRITTEN_CREATOR = 1001, 1002, 1003
 SHORT_STREAM_FRAME_COUNT = 15
@@ -28,14 +29,14 @@ if PREVIOUS_BINARY != BINARY:
                  rollback=(BINARY, PREVIOUS_BINARY, ROLES))
 
 
-def start_stream(cluster, binary, creator, *publisher_arguments):
+def start_stream(cluster, binary, creator):
     """Return the publisher, the subscriber and the path of its output."""
     path = cluster.directory / f"stream-{creator}.json"
     path.unlink(missing_ok=True)
     subscriber = cluster.start_command("subscribe", "--creator", creator, "--from", 0, "--wait", 60,
                                        "--format", "json", "--output", path, binary=binary)
-    publisher = cluster.start_command("publish", "--creator", creator, "--synthetic", *publisher_arguments,
-                                      binary=binary)
+    publisher = cluster.start_command("publish", "--creator", creator, "--synthetic", binary=binary,
+                                      stderr=subprocess.PIPE, text=True)
     return publisher, subscriber, path
 
 
@@ -47,7 +48,8 @@ def run_short_streams(cluster, is_stopped):
         publisher, subscriber, path = start_stream(cluster, binary, SHORT_STREAM_CREATOR + 1000 * index)
         wait_until(lambda: len(read_records(path)) >= SHORT_STREAM_FRAME_COUNT, 60)
         publisher.terminate()
-        assert (publisher.wait(60), subscriber.wait(60)) == (0, 0)
+        summary = publisher.communicate(timeout=60)[1]
+        assert (publisher.returncode, subscriber.wait(60)) == (0, 0), summary
 
 
 def write_faces(cluster, is_stopped):
@@ -86,13 +88,17 @@ def test_rolling_upgrade_blanks_nothing_and_keeps_every_record(start_cluster, ol
             assert node.drain() == 0
             node.start()
             node.wait_until_ready()
+            if node.role == "worker":
+                wait_until(lambda: get_worker_states(cluster.find_leader()).get(node.name) == "healthy")
             print(f"restarted {node.name} at frame {count_frames()[0]}")
     short_streams.result()
 
     for (publisher, subscriber, path), first_sequence in zip(streams, first_sequences):
         publisher.terminate()
-        assert (publisher.wait(30), subscriber.wait(30)) == (0, 0)
+        summary = publisher.communicate(timeout=30)[1]
+        assert (publisher.returncode, subscriber.wait(30)) == (0, 0), summary
         records = read_records(path)
+        assert "moved to" in summary and f"published {len(records)} frames" in summary
         assert [record["sequence"] for record in records] == list(range(len(records)))
         assert [record for record in records[first_sequence:] if record["outcome"] == "black"] == []
         assert len({record["face_version"] for record in records[first_sequence:]}) == 1

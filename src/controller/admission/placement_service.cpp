@@ -14,6 +14,21 @@ constexpr double kMaxBytesPerSecond = 1e10;
 constexpr std::size_t kMaxPendingFaceCount = 20'000;
 constexpr std::uint32_t kFaceRetryMilliseconds = 500;
 
+prometheus::Counter& get_request_counter(const Metrics& metrics, const std::string& request_name,
+                                         const std::string& outcome) {
+  return metrics.add_counter("placement_requests_total", "Admit, resume and locate requests.",
+                             {{"request", request_name}, {"outcome", absl::AsciiStrToLower(outcome)}});
+}
+
+// Prometheus cannot see the first increment of a series that did not exist before it.
+void add_request_counters(const Metrics& metrics) {
+  for (const char* request_name : {"admit", "resume", "locate"}) {
+    for (const char* outcome : {"granted", "not_leader", "unavailable", "no_capacity", "unknown_stream"}) {
+      get_request_counter(metrics, request_name, outcome);
+    }
+  }
+}
+
 wire::Error make_not_leader_error() {
   return make_error(wire::NOT_LEADER, "this controller is not the admission leader");
 }
@@ -72,7 +87,9 @@ PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr
       ends_(ends),
       authorizer_(authorizer),
       ticket_key_(std::move(ticket_key)),
-      metrics_(std::move(metrics)) {}
+      metrics_(std::move(metrics)) {
+  add_request_counters(metrics_);
+}
 
 void PlacementService::handle_request(const wire::AdmitRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("admit", request.request_id(), true, std::move(respond));
@@ -195,11 +212,8 @@ Leader::Reply PlacementService::create_reply(const char* request_name, std::uint
         response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
       }
     }
-    const std::string outcome =
-        assignment != nullptr ? "granted" : absl::AsciiStrToLower(wire::ErrorCode_Name(error->code()));
-    metrics_
-        .add_counter("placement_requests_total", "Admit, resume and locate requests.",
-                     {{"request", request_name}, {"outcome", outcome}})
+    get_request_counter(metrics_, request_name,
+                        assignment != nullptr ? "granted" : wire::ErrorCode_Name(error->code()))
         .Increment();
     respond(response);
   };
