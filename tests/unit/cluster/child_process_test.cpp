@@ -23,6 +23,16 @@ TEST(ChildProcessTest, ReportsExitCodeOutputAndCpuTime) {
   EXPECT_EQ(std::string(std::istreambuf_iterator<char>(log), {}), "a\nb\n");
 }
 
+TEST(ChildProcessTest, AddsToTheEnvironment) {
+  for (const bool is_inherited : {false, true}) {
+    const ChildProcess child({.executable = "/bin/sh",
+                              .arguments = {"-c", "exit $CODE"},
+                              .is_environment_inherited = is_inherited,
+                              .additional_environment = {"CODE=3"}});
+    EXPECT_EQ(child.wait_for_exit(10s), 3);
+  }
+}
+
 TEST(ChildProcessTest, MissingExecutableThrows) {
   EXPECT_THROW(ChildProcess({.executable = "/missing"}), std::system_error);
 }

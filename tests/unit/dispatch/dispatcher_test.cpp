@@ -225,6 +225,27 @@ TEST_F(DispatchTest, FramesThatAPartitionHoldsNeverReachTheirWorkers) {
   EXPECT_EQ(verified_count, 10);
 }
 
+TEST_F(DispatchTest, HedgesInTimeWhileTheLoopRunsInLongBatches) {
+  start_cluster(6);
+  const auto run_batches = [&](int batch_count) {
+    for (int index = 0; index < batch_count; ++index) {
+      submit_frame();
+      relay_node.pause();
+      network.run_for(7500us);
+      relay_node.resume();
+      network.run_for(0ms);
+    }
+  };
+  run_batches(100);
+  const prometheus::Counter& hedges = metrics.add_counter("attempts_total", "", {{"kind", "hedge"}});
+  const double hedge_count = hedges.Value();
+  for (const TestWorker& worker : workers) {
+    worker.worker->set_fault({.mode = FaultMode::kStall});
+  }
+  run_batches(8);  // 60 ms, which leaves the hedge more than half of the deadline.
+  EXPECT_GT(hedges.Value(), hedge_count);
+}
+
 TEST_F(DispatchTest, DelayedRelayReportsNoCanaryLatency) {
   is_probe_assigned = true;
   start_cluster(6);
