@@ -93,7 +93,8 @@ def print_report(report: Any) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--variant", default=shlex.quote(DEFAULT_BINARY), metavar="'BINARY [BENCH_OPTION...]'")
+    parser.add_argument("--variant", default=shlex.quote(DEFAULT_BINARY),
+                        metavar="'BINARY [BENCH_OPTION...]'")
     parser.add_argument("--relays", type=int, default=1)
     parser.add_argument("--streams", type=int, default=500)
     parser.add_argument("--frame-bytes", type=int, default=12_556)

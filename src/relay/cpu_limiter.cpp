@@ -22,6 +22,8 @@ constexpr Duration kMaxWorkPerFrame = 20ms;
 // The load after a decrease, relative to the estimated capacity. The remainder clears the backlog and pays
 // for the shed frames.
 constexpr double kDrainFactor = 0.7;
+// Until the backlog has cleared, every stream loses frames, and one that is shed returns within a second.
+constexpr double kMaxFirstFactor = 0.5;
 constexpr double kMaxEstimatedOverload = 2;
 constexpr double kMarginalFactor = 0.9;
 
@@ -113,6 +115,7 @@ void CpuLimiter::evaluate_window(TimePoint now, StreamRates rates) {
 
 void CpuLimiter::lower_limit(TimePoint now, StreamRates rates, double factor) {
   if (!limit_) {
+    factor = std::min(factor, kMaxFirstFactor);
     provisional_end_time_ = now + kProvisionalDuration;
     probe_start_time_ = now;
   } else if (has_raised_limit_) {
