@@ -10,7 +10,9 @@ handler may destroy any connection from any callback.
 **libevent polls; it does nothing else on the frame path.** It was chosen for evhttp, which lets the HTTPS API share
 the loop. Its bufferevents were never tried for frames: they keep two buffer chains per connection and copy into
 both. Ciphertext passes through two 256 KiB scratch areas per loop instead, so an idle connection holds no buffer.
-libevent costs 1.5% to 2% of a relay's CPU time, nearly all of it cache misses in `evmap_io_active_`.
+libevent costs 1.5% to 2% of a relay's CPU time, nearly all of it cache misses in `evmap_io_active_`. Loops that batch
+now watch their sockets' input with their own edge-triggered epoll: see
+[cache-misses-and-wake-ups.md](cache-misses-and-wake-ups.md).
 
 **Timers are our own heap on one `timerfd`.** libevent's timers use `CLOCK_MONOTONIC`, but leases need
 `CLOCK_BOOTTIME`. Only timers that were due *before* a poll run after it. If the clock were read after the poll, a

@@ -1,8 +1,11 @@
 # Tuning the frame path
 
+This is the first round; [cache-misses-and-wake-ups.md](cache-misses-and-wake-ups.md) continues it, and
+[peer-comparison.md](peer-comparison.md) corrects its ratios.
+
 The goal was twice the frames per core of the best proxy, and 1,000 streams per core. The result is 2.04 times and 600
 streams on Zen 5, and 1.46 times and 400 streams on Zen 3. The first figure needs a cipher that the proxies do not
-have; see [tls-records.md](tls-records.md). `docs/performance.md` has every run.
+have; see [tls-records.md](tls-records.md).
 
 ## Roofline
 

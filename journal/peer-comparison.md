@@ -41,6 +41,13 @@ gave them the core in turns of 200 ms. OpenSSL 3.6.5, 200 connections, a busy ma
 Fewer connections suit a proxy's caches, but 32 connections are not this job: 32 streams would use 6% of the core. The script
 measures each proxy with as many connections as the relay has streams, and also with 200, and takes whichever is cheaper.
 
+## One backend or a pool
+
+The relay's load has 8 workers per 100 streams, each a process that sleeps between frames, and the relay pays for waking
+them. A proxy with one backend pays almost none of that. With 49 backends HAProxy cost 122 and 138 µs against 103 and 102, and
+nginx 94 against 65. The pool is the fairer model of the alternative product, but choosing it after seeing that it favors the
+relay would be tuning the benchmark. The script measures both and prints both; its last line uses the cheapest proxy setup.
+
 ## The same library
 
 `relay.use_openssl_cipher` makes the relay use OpenSSL for records too. `LD_LIBRARY_PATH` selects the version for all

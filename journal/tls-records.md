@@ -100,4 +100,4 @@ missed the delay limit, so it proves nothing. At 200 streams it gave 81 to 87 µ
 
 The proxies have the same OpenSSL but cannot use libIPSec_MB. `make bench-peers` therefore measures the relay both ways:
 2.04 by default, and 1.34 with OpenSSL's cipher. With an OpenSSL that has VAES the proxies would gain about 14 µs per frame
-on Zen 5, and I would expect a ratio near 1.7. That was not measured.
+on Zen 5, and I would expect a ratio near 1.7. [peer-comparison.md](peer-comparison.md) has the later measurement.

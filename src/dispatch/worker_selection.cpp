@@ -19,7 +19,7 @@ constexpr Duration kRefusalBackoff = 4ms;
 constexpr double kRampUtilizationPerSecond = 0.7;
 // A frame that joins others in one write saves a system call, a packet and a wake-up of the worker. It may
 // do so only while the worker will have a slot for it about when the write arrives. The limit is above 1
-// because results arrive unread during a batch. See journal/frame-path-tuning.md.
+// because results arrive unread during a batch. See journal/cache-misses-and-wake-ups.md.
 constexpr double kSharedWriteFactor = 0.45;
 constexpr double kMaxSharedWriteLoad = 1.3;
 constexpr double kExcluded = std::numeric_limits<double>::infinity();

@@ -12,7 +12,7 @@ namespace privacy_relay {
 
 // Edge-triggered input readiness for the sockets of a loop that handles them in batches. Compared with a
 // Watcher, the kernel checks each socket once per message instead of twice, and an event accesses no
-// per-socket memory before its owner can prefetch it. See journal/frame-path-tuning.md.
+// per-socket memory before its owner can prefetch it. See journal/cache-misses-and-wake-ups.md.
 class EdgePoller {
  public:
   // A blocking poll of `parent` returns while this object has events.

@@ -161,7 +161,7 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
         static_cast<double>(to_integer(header.sequence) - to_integer(next_sequence)));
   }
   pipeline_.ingest_frame(header, std::move(input), now);
-  // Not after a result: the buffer that the next result reuses is then the checked input, which is cached.
+  // Not after a result, whose working set then needs no retained slot.
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   return std::nullopt;
 }
