@@ -50,7 +50,7 @@ These could not be switched at run time, so their figures are shares of a profil
 | Heap on huge pages | Relay code 14.2 to 11.5 µs. Whole runs with everything else: 52, 47, 48 and 45 µs, against 50, 53, 53 and 45 without. |
 | OpenSSL's provider functions instead of `EVP_*`, and a prefetch of the key schedule | libcrypto outside AES: 3.0 to 1.1 µs. In the cache the calls alone save 0.18 µs per record with 3.0, and 0.02 with 3.6. |
 | Edge-triggered epoll for loops that batch | Polling 2.5 µs (3.7 with a second poll per iteration) to 1.3 |
-| Read workers, flush, and only then poll publishers | No change in CPU time (−0.6 ± 0.8). A frame no longer waits for a whole iteration's results; that gain in delay was not measured by itself. |
+| Read workers, flush, and only then poll publishers | No change in CPU time (0.6 ± 0.8 saved). A frame no longer waits for a whole iteration's results; that gain in delay was not measured by itself. |
 | **All together**, alternating whole runs at 500 streams | **66, 64, 60 and 64 µs to 52, 47, 48 and 45** |
 
 With 440 streams, keyframes, and three of 33 workers first slow and then stalled, the release cost 64 and 63 µs with 0 and
@@ -85,7 +85,7 @@ with the usual lag; `HedgesInTimeWhileTheLoopRunsInLongBatches` fails without th
 
 ## What remains
 
-Time inside each call, measured with the time-stamp counter in a run of 47 µs per frame:
+Time inside each call, measured with the time-stamp counter in two runs of 47 µs per frame:
 
 | Part | Calls per frame | µs per call | µs per frame | Floor |
 | --- | --- | --- | --- | --- |

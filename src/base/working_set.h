@@ -10,18 +10,18 @@ namespace privacy_relay {
 
 // The memory that a later operation will access. A stream's objects leave the CPU cache between its frames,
 // and following their pointers would wait for one miss at a time. The list is made while they are in the
-// cache, and prefetch() overlaps all the misses. See journal/frame-path-tuning.md.
+// cache, and prefetch() overlaps all the misses. See journal/cache-misses-and-wake-ups.md.
 //
 // The addresses are never dereferenced, so they may outlive their objects.
 class WorkingSet {
  public:
-  // Ranges beyond this number are ignored.
+  // Ranges beyond this number, and null addresses, are ignored.
   static constexpr std::size_t kMaxRangeCount = 23;
 
   void clear() { range_count_ = 0; }
 
   void add_range(const void* address, std::uint16_t byte_count) {
-    if (range_count_ < kMaxRangeCount) {
+    if (address != nullptr && range_count_ < kMaxRangeCount) {
       addresses_[range_count_] = static_cast<const std::uint8_t*>(address);
       byte_counts_[range_count_++] = byte_count;
     }
