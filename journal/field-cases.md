@@ -29,4 +29,14 @@ resident memory in MB, at up to 200 streams/s:
 | 50,000 | 14.7 | 6.2 | 7.7 |
 | 100,000 | 25.3 | 6.3 | 7.7 |
 
-The test now subtracts the growth of the cache. No run has been long enough to reach the cache's limit.
+The test now subtracts the growth of the cache. A run of 500,000 streams with release 0.1.0 (49 minutes) passed the cache's limit:
+
+| Streams, each with a new creator | Cached records | Follower | Leader | Relay |
+| --- | --- | --- | --- | --- |
+| 100,000 | 100,000 | 25.3 | 28.9 | 7.5 |
+| 200,000 | 200,000 | 46.5 | 50.6 | 7.7 |
+| 300,000 | 200,324 | 47.2 | 50.8 | 7.7 |
+| 400,000 | 200,324 | 47.7 | 50.9 | 7.7 |
+| 500,000 | 200,324 | 47.9 | 50.9 | 7.7 |
+
+Growth falls from 212 bytes per stream to 2 for a follower and 0.3 for the leader in the last 100,000.

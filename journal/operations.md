@@ -17,7 +17,7 @@ A minimal Debian 12 from debootstrap, in QEMU with software emulation and 6 virt
 | Check | Result |
 | --- | --- |
 | Installing 0.2.0 over a running 0.1.0 | No process restarted, and an edited configuration was kept |
-| `systemctl restart` of each worker and relay under a stream | 0 black frames for the workers and 1 for each relay (`deadline`, under emulation) |
+| `systemctl restart` of each worker and relay under a stream | 0 black frames for the workers. For the relays, 1 each (`deadline`) on a host with a load of 60, and 0 in a second run |
 | SIGKILL of each role | Restarted once each, and no etcd was left behind |
 | `systemctl reload` | All four roles reloaded their certificates |
 | Hardening | No capabilities, no core files, no swap, read-only keys. More directives took `systemd-analyze security` from 5.4 to 2.1 without a refused system call in the logs. |
@@ -37,6 +37,24 @@ others run, so starting the first host would block, and so would its boot. `Priv
 The runbook's procedures for a backup and restore, two lost disks, defragmentation, certificate renewal and a wrong
 face key were run once each, on ten nodes that had only their role's exported keys. All worked as written. The restore
 was split over two pages, in an order that raised the registry alarm, and is now one list.
+
+## Upgrading from 0.1.0
+
+`tests/integration/test_upgrade.py` replaces all 13 nodes in turn, under 20 streams, short streams and face writes from
+clients of both releases. It starts with 300 faces, one deletion and one override. With stores first, with workers first
+and as a rollback, it had no black frame and kept every record. The 38 tests of 0.1.0 that use its Python client, its
+wire client and the HTTP APIs pass against the new nodes.
+
+With normal priority on a host with a load of 100 on 22 cores, the same test had 5 black frames (`deadline`). Tests that
+allow no black frame need a machine that is not oversubscribed.
+
+## Races in the test fixtures
+
+| Symptom | Cause |
+| --- | --- |
+| A paused relay confirmed the end of a stream | SIGSTOP stops the other threads only after one thread has been scheduled to take it. `pause()` now waits for all. |
+| A store's lock was still held after the test | The fixture killed the nodes before `up`, which restarted one. |
+| A metric series appeared in the middle of the churn test | The counter of an outcome was created by its first occurrence. The usual outcomes now start at 0. |
 
 ## The demo showed no leak being stopped
 
