@@ -153,3 +153,10 @@ timeout.
 One seed in 6,000 ended with four streams reserved forever. A paused relay resumed and read a new leader's release of an
 ended stream. The new term made it send its inventory first, which still listed the stream, so the leader adopted it
 again, while the relay dropped it without a timeout. The leader now adopts no inactive stream that it has itself ended.
+
+## One request, two grants
+
+Another seed dropped a live stream with `STREAM_REPLACED`. The client had sent its request to two leaders, and used the
+grant of the old one, whose partition ended just then. The new leader's unused grant had the higher ID, so it won. Two
+streams with one `request_id` are now duplicates, of which the opened one stays. If the leader sees the older grant before
+its publisher has opened it, it cannot tell, and that publisher still fails before its first frame.

@@ -193,6 +193,15 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
     return nullptr;
   }
   StreamRecord* other = table_.find_creator_stream(CreatorId{placement.creator_id()});
+  if (other != nullptr && status.assignment().request_id() != 0 &&
+      other->assignment.request_id() == status.assignment().request_id()) {
+    // Two leaders have granted one request. The publisher uses only one grant, which may have the lower ID.
+    if (status.state() != wire::STREAM_ACTIVE) {
+      installer_.send_release(relay, placement, wire::RELEASE_ENDED);
+      return nullptr;
+    }
+    installer_.remove_stream(*std::exchange(other, nullptr), wire::RELEASE_ENDED);
+  }
   if (ended_streams_.is_replaced(id) || (other != nullptr && other->get_id() > id)) {
     installer_.send_release(relay, placement, wire::RELEASE_REPLACED);
     return nullptr;

@@ -264,6 +264,24 @@ TEST(Placement, IsolatedLeaderDoesNotDenyItsSuccessorsStreams) {
       wire::UNAVAILABLE);
 }
 
+TEST(Placement, UnusedSecondGrantOfARequestDoesNotReplaceTheStream) {
+  ControlPlane plane;
+  const wire::AdmitRequest request = plane.create_admit_request(1);
+  const wire::Placement placement = plane.send_admit_request(request).placement();
+  ScriptedRelay& primary = plane.get_relay(placement.primary());
+  plane.network.set_isolated(primary.runtime, true);
+  plane.network.set_isolated(plane.get_relay(placement.standby()).runtime, true);
+  primary.set_stream_state(placement.stream_id(), wire::STREAM_ACTIVE, 1);
+  plane.kill_controller(plane.wait_for_leader());
+  plane.network.run_for(5s);
+  ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), placement.stream_id());
+  plane.network.heal_all();
+  plane.network.run_for(1s);
+  ASSERT_EQ(plane.list_streams().size(), 1);
+  EXPECT_EQ(plane.list_streams()[0].assignment.placement().stream_id(), placement.stream_id());
+  EXPECT_FALSE(primary.releases.contains(placement.stream_id()));
+}
+
 TEST(Placement, LateInventoryDoesNotRestoreAStreamThatHasEnded) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();
