@@ -248,7 +248,11 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
                  SimulatedCluster& cluster) {
   switch (fault.action) {
     case FaultAction::kWorkerFault:
-      return cluster.get_node(fault.node).worker->set_fault(is_active ? fault.worker_fault : Fault{});
+      // With timer jitter, this fault can overlap an adjacent one that kills the worker.
+      if (Worker* worker = cluster.get_node(fault.node).worker.get()) {
+        worker->set_fault(is_active ? fault.worker_fault : Fault{});
+      }
+      return;
     case FaultAction::kLatency:
       return fault.host->set_extra_latency(is_active ? fault.latency : Duration::zero());
     case FaultAction::kIsolate:
