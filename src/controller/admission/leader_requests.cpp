@@ -59,7 +59,8 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
       request.frames_per_second() - (previous == nullptr ? 0 : previous->assignment.frames_per_second());
   const double utilization = get_admission_utilization(health_.get_capacity());
   const double limit = utilization * get_frame_capacity();
-  if (added <= 0 || get_admitted_frames_per_second() + added <= limit) {
+  if (added <= 0 ||
+      get_admitted_frames_per_second() + added <= health_.get_capacity().get_confidence() * limit) {
     if (previous == nullptr && pacer_.is_full(runtime_.now())) {
       return make_retry_error(wire::UNAVAILABLE,
                               "the workers are still loading the faces of earlier streams");

@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinSampleCount = 0.5;
 // A worker this much slower than the median lowers only its own capacity, not the pool's mean.
 constexpr double kMaxMedianRatio = 3;
+// The distance from the admission limit to overload covers this relative error of the capacity.
+constexpr double kToleratedError = 0.08;
 constexpr Duration kMaxResultSummaryAge = 250ms;
 
 }  // namespace
@@ -114,6 +116,13 @@ void PoolCapacity::update_pool_mean(TimePoint now, const Membership& membership)
     }
   }
   pool_mean_seconds_ = total_seconds / total_count;
+  pool_sample_count_ = total_count;
+}
+
+// The error is three standard errors of slot times whose deviation is a third of their mean.
+double PoolCapacity::get_confidence() const {
+  const double error = 1 / std::sqrt(std::max(pool_sample_count_, 1.0));
+  return std::min((1 + kToleratedError) / (1 + error), 1.0);
 }
 
 }  // namespace privacy_relay

@@ -19,6 +19,9 @@ class PoolCapacity {
     return total_ + mean_worker_capacity_ * std::max(pool_wide_worker_count_ - own_worker_count_, 0.0);
   }
   [[nodiscard]] double get_usable_fraction() const { return usable_fraction_.get_value(); }
+  // Below 1 while the total rests on so few frames that it may be far too high, as after a restart of all
+  // workers.
+  [[nodiscard]] double get_confidence() const;
   // If every slot did nothing else. Infinite if loads take no time.
   [[nodiscard]] double get_face_loads_per_second() const { return face_loads_per_second_; }
 
@@ -31,6 +34,7 @@ class PoolCapacity {
   SlowdownDetector slowdown_detector_;
   double face_loads_per_second_ = 0;
   double pool_mean_seconds_ = 0;  // 0 until a healthy worker has reported a sample.
+  double pool_sample_count_ = 0;
   double total_ = 0;
   double own_worker_count_ = 0;
   // These two keep their last values while nothing is connected.

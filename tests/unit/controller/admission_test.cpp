@@ -56,6 +56,22 @@ TEST(Admission, SurgeIsCountedAtOnceAndStartedGradually) {
             200);
 }
 
+TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
+  ControlPlane plane({.worker_count = 3});
+  for (const auto& worker : plane.workers) {
+    worker->frames_per_heartbeat = 1;
+  }
+  plane.network.run_for(20s);
+  const std::size_t early_count = plane.admit_streams(100).size();
+  EXPECT_LT(early_count, 58);
+  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
+  for (const auto& worker : plane.workers) {
+    worker->frames_per_heartbeat = 100;
+  }
+  plane.network.run_for(1s);
+  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 62);
+}
+
 TEST(Admission, WitnessDoublesTheCost) {
   ControlPlane plane({.verifier = VerifierKind::kWitness});
   EXPECT_NEAR(fill_pool(plane).size(), kStreamLimit / 2, 1);

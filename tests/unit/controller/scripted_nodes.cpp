@@ -6,7 +6,6 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::uint64_t kTransformVersion = 1;
-constexpr std::uint64_t kFramesPerHeartbeat = 50;
 constexpr std::uint64_t kReportsPerHealthyCanary = 6;
 constexpr Duration kMaxUpdateAge = 1500ms;
 
@@ -40,9 +39,9 @@ ScriptedWorker::ScriptedWorker(SimulatedRuntime& host, const std::vector<std::st
       heartbeat_timer_(host, 250ms, [this] { send_heartbeat(); }) {}
 
 void ScriptedWorker::send_heartbeat() {
-  heartbeat_.set_completed_frame_count(heartbeat_.completed_frame_count() + kFramesPerHeartbeat);
+  heartbeat_.set_completed_frame_count(heartbeat_.completed_frame_count() + frames_per_heartbeat);
   heartbeat_.set_service_microseconds(heartbeat_.service_microseconds() +
-                                      kFramesPerHeartbeat * to_wire_microseconds(service_time));
+                                      frames_per_heartbeat * to_wire_microseconds(service_time));
   links_.broadcast(MessageType::kWorkerHeartbeat, heartbeat_);
 }
 

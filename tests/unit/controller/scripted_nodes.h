@@ -23,6 +23,7 @@ class ScriptedWorker {
   // What a canary to this worker yields; EVIDENCE_UNSPECIFIED is a refusal.
   wire::EvidenceKind canary_outcome = wire::CANARY_PASSED;
   Duration service_time = 10ms;
+  std::uint64_t frames_per_heartbeat = 50;
 
  private:
   void send_heartbeat();
