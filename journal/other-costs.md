@@ -19,6 +19,7 @@ send, with no event library, metrics or protocol.
 | --- | --- | --- |
 | 33 processes | 91 to 109 (six runs) | 73, 86 |
 | 4 processes | 66 | |
+| The same an hour later | 91, 104, 114 | 86, 86, 93 |
 | 1 process | 39 | 40, 40 |
 | 25 processes at 9,000 frames/s, with a busy loop on every core | 63 to 77 (six runs) | 66, 69, 69 |
 
@@ -68,10 +69,14 @@ the cause. Eight clusters that share only the machine already lose 24%, and a po
 since fewer frames then share a write. The workers and the load run on the same machine, so the controls cannot say how
 much of the 24% the relays cause to each other.
 
+These runs precede the relay's prefetching. A repeat after it fell into a period when the host took up to 10 of the cores
+away; 1 of its 30 multi-core runs kept the delay limit, so its 91% means nothing. On Zen 5, prefetching left the pool's
+effect as it was: 57.4, 58.2 and 58.7 µs with 260 workers against 47.6, 49.9 and 51.7 with 33.
+
 ## 3,000 workers
 
 The monitor's handshakes had made the CPU figure invalid. Without them the relay costs 108 to 114 µs per frame in seven
-runs at 6,000 frames/s. The only relay of a cluster also sends all 4,500 canaries a second, so that is 63 µs per dispatch.
+runs at 6,000 frames/s, including the experiments below. The only relay of a cluster also sends all 4,500 canaries a second, so that is 63 µs per dispatch.
 Scanning its 3,000 probes every 10 ms takes 10 µs per frame. With 200 relays each has 45 probes, so I left it.
 
 On 8 cores the p99 delay was 50 to 182 ms, and most blanks were late frames that the relay had emitted in time. I guessed
@@ -84,7 +89,8 @@ wrong twice:
 | The same | With 120 admissions a second instead | 31.5, 29.8, 30.1 against 30.0, 31.2, 30.7 ms |
 
 `schedstat` then showed the generator waiting for a core as long as it ran: 3,000 processes and the controllers use 3.6 of
-the other 7 cores, in bursts. That sampler itself took time from the relay, which then shed streams.
+the other 7 cores, in bursts. That sampler itself took time from the relay, which then shed streams. On 32 cores
+the same load has a p99 of 29 to 35 ms and no blank.
 
 ## Large and small frames, and fan-out
 
@@ -98,6 +104,10 @@ The copy after decryption looked like the gap for large frames. Decrypting a mes
 body took 12 lines and gave 1,772, 1,546 and 1,612 µs against 1,706, 1,578 and 1,766; workers were unchanged too. I read
 that as the misses on the cold destination moving into the cipher. It would put unauthenticated bytes into a message
 buffer for no measurable gain, so it was dropped.
+
+With 10 such streams the p99 was 40 to 55 ms, and I suspected that a frame needs several reads with a coalescing sleep
+between them. Without coalescing it was 59, 54 and 52 ms against 42, 43 and 47. With 11 streams it is 34, 34 and 42: the
+ramp starts 10 streams a whole number of frame periods apart, so their frames probably arrive together.
 
 A viewer has its own TLS session, so it costs one encryption and one `send` at least; these are 85% of the profile.
 
@@ -126,5 +136,5 @@ of them used up the machine. My first run had one load thread, which saturated a
 | `subscribe --format y4m`, 720p | 4,380, 4,102, 4,012 | 1,030, 1,012, 906 | A division per sample; now 16 bytes per copy |
 | `publish --synthetic`, 720p | 869, 875, 812 | 585, 496, 617 | The background is copied by rows |
 
-Start-up takes about 20 ms, most of it in the dynamic loader: the binary needs 60 shared libraries, about half of them
+Start-up takes about 20 ms, and the dynamic loader leads its profile: the binary needs 60 shared libraries, about half of them
 through libcurl. Static linking would give up Debian's security updates, so it stays.
