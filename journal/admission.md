@@ -36,7 +36,38 @@ Real runs, one each, 30 workers (about 590 streams), 1,200 creators:
 
 I expected 82% to show the knee at 85% that the design's model has. It does not: the dispatcher holds 90% on a fast
 network. The last row is why the limit stays at 78%. With stale load reports, the 86% that remains after the loss is
-already too much. The limit does not adapt to the round trip; that is open.
+already too much. The next section adapts it.
+
+## One limit does not fit every pool
+
+The promise check saw black frames on running streams during surges, on 12 workers of 2 slots and 20 ms. I expected the
+limit to be wrong for that pool. It was not: the simulator gave 0 blanks at 77%, and the causes were synchronized stalls of
+the recorder and hedges into the resulting backlog (`promise-check.md`). Other pools did fail. Each row fills 12 to 30 workers
+to 30%, requests the pool's whole capacity in one instant, and kills a tenth of the workers. Three seeds together:
+
+| Slots | Median / p99 | Round trip | Fixed 78%: admitted, blank per million | Usable fraction: admitted, blank per million |
+| --- | --- | --- | --- | --- |
+| 2 | 20 / 30 ms | 0.2 ms | 77%, 0 | 75%, 0 |
+| 2 | 20 / 30 ms | 20 ms | 67%, 293 | 47%, 0 |
+| 2 | 40 / 80 ms | 0.2 ms | 77%, 5,677 | 49%, 0 |
+| 1 | 40 / 60 ms | 0.2 ms | 78%, 73,851 | 24%, 206 |
+| 8 | 13 / 26 ms | 20 ms | 76%, 7 | 68%, 0 |
+| 8 | 13 / 26 ms | 40 ms | 76%, 93,895 | 42%, 88 |
+| 8 | 40 / 80 ms | 20 ms | 77%, 7,996 | 36%, 369 |
+
+The model (`usable_fraction.cpp`) has no fitted coefficient: spare capacity must clear one queue step and one round trip
+of work within the slack that a slow attempt leaves, and canaries count as load. They are 18% of a one-slot, 40 ms worker. I
+checked it against sweeps of the limit from 24% to 72%. The last row never reaches 0 (265 at 24%), because single attempts
+miss the deadline.
+
+It is conservative at 20 ms. The fifth row had 7,092 per million before hedges stopped entering a backlog, so
+that change did most of the work there. `admission.toml` at 20 ms now admits 1,060 to 1,067 with 0 blanks in three seeds.
+
+Feedback from the relays' delay was rejected without a trial, since a surge is faster than any report. Applying the whole
+fraction to shedding too shed 93 and 916 frames in two of these rows as the estimate drifted; its square root shed none.
+
+A mean of few samples is a second error. One random seed in about 1,100 admitted 92% of the true capacity 0.7 s after
+all workers had restarted. The limit is now discounted by three standard errors beyond the first 8%.
 
 ## A surge hurts before it reaches the limit
 
@@ -50,6 +81,14 @@ several workers. Grants are now counted at once and started at half of the pool'
 
 Refusing with a retry time would have been simpler, but turns a surge into ten requests per client per second. Pacing
 by slots instead of capacity would take 15 s for 1,000 streams on a few fast workers.
+
+That pace ignored what a load costs. It now also keeps six loads for each stream within half of the spare slots, and a
+request that would wait over 2 s is told to retry; before, all such streams started together after 2 s.
+
+| Surge, three seeds | Paced by frame rate: blank per million | Also by load time |
+| --- | --- | --- |
+| Face loads of 100 ms | 1,785 | 0 |
+| Streams of 5 frames/s, so six times as many | 3,339 | 0 |
 
 ## Workers do not know that they are slow
 
@@ -65,6 +104,23 @@ The first version took slot time from heartbeats. A worker that slows to 30 ms p
 Latency mistakes the network for slot time, and Little's law mistakes face loads for it. Only a slow worker raises
 both. Detection takes about 1.7 s, during which every stream suffers; an overloaded worker refuses canaries, which
 removes samples just when they are needed.
+
+Real frames are a hundred times as many, so relays now report their rate, latency and wait every 100 ms. With standing
+queues every slot is busy, and the throughput is the capacity. The leader believes it after 200 ms if the latency has risen
+as well, and then follows the latency, because shedding removes the queues. Three seeds:
+
+| Slowdown | Canaries only: first shed frame, blanks on kept streams | With real frames |
+| --- | --- | --- |
+| To 30 ms, at 68% load | 0.7 to 0.8 s; 5,933 / 6,743 / 6,780 | 0.4 s; 1,092 / 1,181 / 1,335 |
+| To 18 ms, at 77% load | never; 10,389 / 9,904 / 10,030 | 0.7 s; 0 / 0 / 0 |
+
+The second row was a hole that I had not suspected: canaries ignore less than 40%, and 32% fills an admitted pool. Closing it
+raises the total from 37,000 to 86,000 per million, now all on the newest streams. Real runs of the first row: 0.4 s, and
+1,047 / 1,075 / 1,255 blanks on about 134 kept streams.
+
+On distant workers a surge raised both latency and busy slots, which shed 588 frames in three seeds. Heartbeats now report
+the slot time of face loads, which is subtracted. With that and the slower pace, and still at the fixed limit, none were
+shed; I did not separate the two.
 
 ## Shedding is a race of milliseconds
 
@@ -98,6 +154,11 @@ network, no bursts and no further fault, and 86% already loses frames at 20 ms. 
 delay could recover up to a fifth of the shed frames. Real, one run at one fifth of the size: 132,944 per million,
 none on a kept stream.
 
+Three earlier real runs at full size had 3, 0 and 398 blanks on kept streams. I found no cause in shedding and changed none of
+it: later runs on a quiet machine had 0, and one under five cores of steal had 7,491. The report now has
+`kept_blank_frames` and `shed_recovery_ms`, and `capacity_loss_small.toml` sets limits on both. Its three real runs had 0
+and 300 ms, which includes the restart and probation of the workers.
+
 ## The leader's own view is not the pool
 
 Random simulation found that a reset of the leader's connections blacked every stream for 140 ms: its workers rejoined
@@ -128,6 +189,5 @@ cannot show that gain, because its callbacks take no time.
 
 ## Open
 
-The end of a stream is soft state too. If a subscriber has lost both relays, the stream ends, and the leader dies
-before that subscriber has located it, the subscriber gets `UNKNOWN_STREAM` instead of the last frames as black. One
-of 300 random seeds does this. Closing it needs the end on a majority of controllers.
+The model treats the pool as its mean worker, and it is checked on distant workers only in the simulator. A relay's own
+capacity is in `relay-overload.md`.

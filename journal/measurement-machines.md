@@ -35,5 +35,5 @@ I did not find the cause of the difference.
 - Separate virtual machines did not help: their tunnelled network added about 25 ms at p99 ([scale.md](scale.md)).
 - The starved runs were still useful. The first lost whole streams, because TLS handshakes timed out and restarted
   under load ([failover.md](failover.md)). After that fix, a run with 70% blanks lost no frame.
-- One weakness is real: a relay that lacks CPU delays all its streams instead of shedding some. Admission trusts the
-  configured `max_frames_per_second`.
+- One weakness was real: a relay that lacked CPU delayed all its streams instead of shedding some. See
+  `relay-overload.md`.

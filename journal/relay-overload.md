@@ -1,0 +1,85 @@
+# A relay that lacks CPU time
+
+Admission trusted `relay.max_frames_per_second`. Under host steal whole runs had 50 to 70% blanks and a p99 of seconds,
+because a frame's deadline starts when the relay reads it, and the queue before that is invisible.
+
+All figures are from real clusters on one 8-core virtual machine, with `bench/measure_overload.py`. One relay has one
+core and shares it with busy processes for 10 s of 18. The machine's own speed varied by about 20% between runs, so only
+alternating runs compare.
+
+## Result
+
+550 streams on one relay, which is left a third of its core. Three alternating runs:
+
+| | Without the limit | With it |
+| --- | --- | --- |
+| Blank per million | 578,444 / 545,421 / 592,407 | 355,838 / 371,081 / 466,675 |
+| p99 delay | 2,048 / 3,424 / 2,687 ms | 272 / 199 / 281 ms |
+| Intact streams once the limit has settled | 0 | 226 to 281 / 184 to 247 / 128 to 140 |
+| Blanks for each stream that was never shed | no such stream | 39 / 20 / 36 |
+| False quarantines | 4 / 0 / 0 | 0 |
+
+The blanks of the kept streams are at the start of the shortage, except for one stall of the host after it. Shedding ended
+0.5 to 1.5 s after the competitors.
+
+| Case | Without the limit | With it |
+| --- | --- | --- |
+| 900 streams on 3 relays, one left a third of its core | 126,586 per million (one run) | 4,942 / 5,986 / 5,794; about 150 streams shed for under 1 s, then handed over |
+| 550 streams, half of a core: barely overloaded | 126,293 / 189,024 / 118,906, on every stream | 66,397 / 91,832 / 216,963; 6 to 24 blanks for each kept stream |
+| 550 streams, stopped for 60 ms of every 120 | not run | 314,818; 19 blanks for each kept stream, p99 224 ms |
+| 600 streams, stopped for 80 ms every 2 s | not run | 0, nothing shed |
+| 850 streams at 85 to 94% of a whole core (`measure_relay.py`) | not run | 0 / 0 / 0 |
+
+The third barely overloaded run shows the price: the limit settled at 340 to 370 streams where the relay almost carried
+550. Shedding decides who gets the blanks, and near the capacity it adds some.
+
+## What to measure
+
+| Signal | Outcome |
+| --- | --- |
+| CPU time of the thread | Not tried as a trigger: a starved relay shows 30%, like an idle one. |
+| Idle time, as a linear estimate of capacity | Wrong. The loop was 75% busy with 150 streams and 82% with 500, because a busier loop makes longer batches. Raising the limit in proportion took 3 s. It now serves only as "there is room". |
+| Three long iterations, the last over 28 ms | Shed half of the streams during an ordinary ramp, with no frame late. |
+| The same at 47 ms | Once in four runs at 95% load, one 55 ms iteration cost 5,098 shed frames, again with no frame late. |
+| Two at 47 ms, and a quarter of the frames slow (chosen) | No shedding at a steady 90 to 100% in four runs. |
+| Only iteration lengths | Missed a backlog for 1.5 s in which every kept frame was black. Each connection has a read budget, so I believe that results queued in the 12 worker sockets; iterations stayed under 40 ms. Hence the rule on slow frames without idle time. |
+| Only between iterations | At about five times the capacity, one iteration took 3 s. The relay now also checks at each input frame, and does not count gaps, which are stalls. |
+
+A late wake-up from the coalescing sleep counts as busy time, since another process has the core.
+
+## Shed frames are not free
+
+I expected a frame without a payload to cost a tenth of a whole one. With 699 of 700 streams shed and one header per
+read, the relay still needed over a quarter of a core: the system call costs more than the cipher. Streams kept of 450 on a
+third of a core, one run each:
+
+| A shed publisher sends | Kept |
+| --- | --- |
+| Whole frames, as clients of release 0.1 do | 105 |
+| A header for each frame | 141 |
+| Three headers at a time (chosen) | 176 |
+
+Not reading those sockets at all would be cheaper, but their publishers would take the silence for a failure and move.
+
+## Raising the limit
+
+| Rule | Outcome |
+| --- | --- |
+| Up to 85% busy, by 11% or more per 100 ms | A moment of faster hardware raised it twice, and the relay overloaded again. A relay that had run at 93% would never get its last streams back. |
+| Slowly on to 95% | With a competitor it reached the capacity within seconds, and 3,700 frames of all streams were lost. |
+| In proportion to the distance from 85%; on to 95% only if at most a fifth is shed (chosen) | Usually constant, or rising, for the whole shortage. In 1 of 4 runs of that version the hardware slowed and a second step followed. |
+
+## Two surprises
+
+**One slow relay blacked the whole pool.** Its late canaries looked like slow workers, and the leader shed every stream
+for seconds. A delayed relay now reports canaries without a latency.
+
+**The benchmark's ramp was an overload.** 150 new streams per second on a relay near 90% cost 1,200 to 19,000 frames of the
+running ones, hidden in the warm-up. A saturated relay now tells the leader to place elsewhere, a limit that is new or rising
+yields `UNAVAILABLE` instead of a refusal, and the benchmark ramps for 10 s. The saturation flag does not prevent
+the overload at 150 streams per second: the relay still shed in 3 of 4 runs.
+
+## Open
+
+The start of a shortage costs every stream of the relay 0.2 to 1.3 s. Most of it is the wait that tells a shortage from a
+stall, and then results that the relay must read although their frames are already black.
