@@ -183,13 +183,11 @@ TEST_F(HttpTest, PartitionHoldsCallsUntilItEnds) {
   EXPECT_EQ(wait_for_result().response.status, 201);
 }
 
-TEST_F(HttpTest, TimersRunBetweenSlowHandlers) {
+TEST_F(HttpTest, OneIterationRunsAtMostOneSlowHandler) {
   constexpr std::size_t kRequestCount = 12;
-  bool has_timer_run = true;
-  const auto timer = loop_.create_timer([&] { has_timer_run = true; });
+  bool has_handler_run = false;
   server_->add_route("GET", "/slow", [&](const HttpRequest&) {
-    EXPECT_TRUE(std::exchange(has_timer_run, false));
-    timer->arm_at(TimePoint{} - 1ns);  // Before the timer of the server.
+    EXPECT_FALSE(std::exchange(has_handler_run, true));
     std::this_thread::sleep_for(3ms);
     return HttpResponse{};
   });
@@ -197,7 +195,11 @@ TEST_F(HttpTest, TimersRunBetweenSlowHandlers) {
   for (std::size_t index = 0; index < kRequestCount; ++index) {
     client_->send({.address = address_, .target = "/slow"}, [&](const HttpResult&) { ++result_count; });
   }
-  EXPECT_TRUE(loop_.run_until([&] { return result_count == kRequestCount; }, 20s));
+  const auto finish_iteration = [&] {
+    has_handler_run = false;
+    return result_count == kRequestCount;
+  };
+  EXPECT_TRUE(loop_.run_until(finish_iteration, 20s));
 }
 
 }  // namespace
