@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from cluster import wait_until
 from python_client_support import Stream, client, create_client, run_test
 
 LAST_FRAME_COUNT = 5
@@ -59,6 +60,27 @@ def test_controllers_learn_the_end_if_the_primary_fails_before_it_reports(cluste
                 relay.kill()
             await finish_task
         assert sum(node.get_metric("recorded_stream_ends") for node in cluster.controllers) >= 2
+    run_test(inject_faults())
+
+
+def test_finish_succeeds_if_only_the_confirmation_is_lost(start_cluster):
+    # A leader without any relay would answer UNAVAILABLE.
+    cluster = start_cluster(relays=3, failure_domains=3)
+    leader = cluster.find_leader()
+
+    async def inject_faults():
+        async with end_stream(cluster) as stream:
+            stream.publisher._link._on_message = lambda _: None
+            finish_task = asyncio.create_task(stream.publisher.finish())
+            await asyncio.to_thread(wait_until, lambda: leader.get_metric("recorded_stream_ends") == 1)
+            addresses = stream.publisher._placement.get_addresses()
+            relays = [relay for relay in cluster.relays if relay.address in addresses]
+            for relay in relays:
+                relay.pause()
+            for relay in relays:
+                relay.kill()
+            await finish_task
+            assert not stream.publisher._is_ended
     run_test(inject_faults())
 
 

@@ -28,10 +28,12 @@ class ClientError(Exception):
 class RelayError(ClientError):
     """A refusal by a relay or controller. A timeout or connection failure has the code UNAVAILABLE."""
 
-    def __init__(self, code: ErrorCode, description: str, retry_after: float = 0) -> None:
+    def __init__(self, code: ErrorCode, description: str, retry_after: float = 0,
+                 end_sequence: int | None = None) -> None:
         super().__init__(f"{code.name}: {description}")
         self.code = code
         self.retry_after = retry_after  # In seconds; 0 if the server named no delay.
+        self.end_sequence = end_sequence  # The frame count of a stream that cannot resume because it ended.
 
 
 class FaceError(ClientError):

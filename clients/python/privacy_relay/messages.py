@@ -24,9 +24,11 @@ class Error:
     description: str = ""
     retry_after_ms: UInt32 = 0
     stream_id: Fixed64 = 0
+    end_sequence: Optional[UInt64] = None
 
     def create_exception(self) -> RelayError:
-        return RelayError(ErrorCode(self.code), self.description, self.retry_after_ms / 1000)
+        return RelayError(ErrorCode(self.code), self.description, self.retry_after_ms / 1000,
+                          self.end_sequence)
 
 
 @register_message

@@ -138,7 +138,9 @@ class Publisher:
         except RelayError as error:
             if self._is_ending and error.code in _LOST_CODES:
                 await self._report_end()
-            raise
+            # Otherwise a relay has emitted every frame, and only its confirmation was lost.
+            if not self._is_ending or error.end_sequence != self._next_sequence:
+                raise
         finally:
             self._stop_probing()
             self._standby.close()
