@@ -41,3 +41,17 @@ In a fresh clone on a minimal Debian 12, with the packages installed, on 24 core
 
 The total was 8 min 40 s and 91 CPU minutes. That suggests about an hour on two cores, with the waits of the integration
 tests; it was not run there.
+
+## On two cores
+
+`make test` under `taskset` on two cores of a busy host, without a compiler cache:
+
+| Version | Priority | Clusters at once | Build | Unit tests | Cluster tests |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | Normal, and raised for the cluster tests | 1 | 29 min | 49 s | 143 of 143 in 11 min 2 s |
+| During 0.2.0 | Raised | 2 | 13 min 10 s | 28 s | 222 of 226 in 8 min 24 s |
+| Late in 0.2.0 | Raised | 2 | | 1 of 21 failed | 125 of 254 without a failure, then stopped |
+
+I expected failures from the lack of CPU, and found none. The four in the second run were one regression, which left the
+status page without a picture. The unit test in the third failed on any number of cores. Both are fixed.
+Cluster tests mostly wait for timeouts, so two at once fit on two cores.

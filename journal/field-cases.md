@@ -40,3 +40,16 @@ The test now subtracts the growth of the cache. A run of 500,000 streams with re
 | 500,000 | 200,324 | 47.9 | 50.9 | 7.7 |
 
 Growth falls from 212 bytes per stream to 2 for a follower and 0.3 for the leader in the last 100,000.
+
+0.2.0 also keeps the ends of the last 200,000 streams. Its run was stopped after 445,000 streams:
+
+| Streams | Follower | Leader |
+| --- | --- | --- |
+| 100,000 | 30.3 | 36.2 |
+| 200,000 | 56.2 | 62.9 |
+| 300,000 | 57.0 | 63.7 |
+| 400,000 | 57.7 | 63.8 |
+| 445,000 | 57.8 | 63.8 |
+
+Both structures stop growing at 200,000 entries, and the leader is then flat. A follower still gains 3 to 7 bytes per
+stream. In 0.1.0 that growth slowed later in the run, which suggests heap fragmentation; it was not traced.
