@@ -19,7 +19,9 @@ def check_face_version(checker, stream, record, visible):
         checker.report_violation("P4 versions", input_time, f"{name}, after {acknowledged_version=}")
     if write := checker.acknowledgments.writes_by_version.get((stream.creator, record.face_version)):
         identity = get_written_identity(write)
-        if identity and identity.decode() not in visible or not identity and visible:
+        max_other_count = checker.is_leak_possible(input_time, stream.outputs[record.sequence][0])
+        expected = {identity.decode()} if identity else set()
+        if not expected <= set(visible) or len(set(visible) - expected) > max_other_count:
             checker.report_violation("P4 versions", input_time, f"{name}, but shows {visible}")
 
 
@@ -55,7 +57,7 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
         if is_late or record.time < input_time - TIME_TOLERANCE_SECONDS:
             checker.report_violation("audit time", output_time, f"{name} has {record}, outside {input_time=} "
                                      f"and {output_time=}")
-        if not is_black and not checker.is_documented_leak(input_time, output_time):
+        if not is_black:
             check_face_version(checker, stream, record, visible)
     if (sequence := max(stream.audit_records, default=-1)) >= len(stream.input_times):
         checker.report_violation("audit", stream.end_time, f"frame {sequence} of stream {stream.index} has a "

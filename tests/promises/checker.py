@@ -37,6 +37,14 @@ def get_p99_delay(frames):
     return sorted(frame.delay for frame in frames)[math.ceil(0.99 * len(frames)) - 1]
 
 
+def hash_skipped_face_outputs(input_frame, reference_face):
+    """The hashes of the correct output with exactly one tile left unprocessed."""
+    column_count, inputs = stand_in.decode_frame(input_frame)
+    _, outputs = stand_in.decode_frame(stand_in.transform_frame(input_frame, reference_face))
+    return {hash_frame(stand_in.encode_frame(column_count, [*outputs[:index], tile, *outputs[index + 1:]]))
+            for index, tile in enumerate(inputs) if tile != outputs[index]}
+
+
 def is_expected_exit(disruption, client, event):
     """Whether the client failed in the way that docs/protocol.md specifies for the stream's disruption."""
     if (disruption, client) == ("kill_publisher", "publisher"):
@@ -87,7 +95,7 @@ class Checker:
         return [get_written_identity(write) for write in writes[max(acknowledged_count - 1, 0):started_count]
                 ] + [None] * (acknowledged_count == 0)
 
-    def is_documented_leak(self, input_time, output_time):
+    def is_leak_possible(self, input_time, output_time):
         """docs/verifiers.md: `witness` can accept a face that workers in two failure domains both skip."""
         return self.history.verifier == "witness" and has_overlap(
             [(fault["time"], fault["end_time"]) for fault in self.history.faults["worker"]
@@ -109,12 +117,15 @@ class Checker:
             input_frame = create_input_frame(stream.creator, stream.index, sequence, self.history.is_extended)
             reference_face = identity if identity in identities else None
             permitted = self.list_permitted_identities(stream.creator, input_time, output_time)
-            if output_hash != hash_frame(stand_in.transform_frame(input_frame, reference_face)):
-                if len(visible) in (1, 2) and self.is_documented_leak(input_time, output_time):
-                    self.counts["P1 documented leaks of witness"] += 1
-                    continue
+            is_processed = output_hash == hash_frame(stand_in.transform_frame(input_frame, reference_face))
+            if is_processed and identity in permitted:
+                continue
+            if self.is_leak_possible(input_time, output_time) and any(
+                    output_hash in hash_skipped_face_outputs(input_frame, face) for face in permitted):
+                self.counts["P1 documented leaks of witness"] += 1
+            elif not is_processed:
                 self.report_violation("P1", output_time, f"{name} is not its processed input: {visible=}")
-            elif identity not in permitted:
+            else:
                 self.report_violation("P4 frames", input_time, f"{name} shows {identity}, {permitted=}")
 
     def check_frame_count(self, stream):

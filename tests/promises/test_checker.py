@@ -130,12 +130,17 @@ def test_audit_record_may_be_missing_only_before_a_relay_is_killed(events):
     assert list_failed_checks(events + create_fault_events("relay", "kill", ["relay-0"], 5.6, 6)) == set()
 
 
-@pytest.mark.parametrize("verifier, nodes, is_permitted", [
-    ("witness", ["worker-0", "worker-1"], True), ("witness", ["worker-0"], False),
-    ("checker", ["worker-0", "worker-1"], False)])
-def test_skipped_face_is_permitted_only_with_witness_and_two_failure_domains(events, verifier, nodes,
-                                                                             is_permitted):
+@pytest.mark.parametrize("verifier, node_count, skipped_indexes, is_permitted", [
+    ("witness", 2, [12], True), ("witness", 2, [3], True), ("witness", 2, [3, 12], False),
+    ("witness", 1, [12], False), ("checker", 2, [12], False)])
+def test_one_skipped_face_is_permitted_only_with_witness_and_two_failure_domains(
+        events, verifier, node_count, skipped_indexes, is_permitted):
+    """Stream 2 has no reference face. Tile 3 is a former face of its creator, and tile 12 a stranger."""
     events[0] = create_start_event(verifier)
-    select_events(events, "output", 1)[0].update(describe_first_output(1, create_reference_face(2, 0)))
-    events += create_fault_events("worker", "skip_face", nodes, 4.5, 6)
-    assert ("P1" not in list_failed_checks(events)) == is_permitted
+    input_frame = create_input_frame(1, 2, 0)
+    column_count, tiles = stand_in.decode_frame(stand_in.transform_frame(input_frame, None))
+    for index in skipped_indexes:
+        tiles[index] = stand_in.decode_frame(input_frame)[1][index]
+    select_events(events, "output", 2)[0].update(describe_output(stand_in.encode_frame(column_count, tiles)))
+    events += create_fault_events("worker", "skip_face", ["worker-0", "worker-1"][:node_count], 36, 38)
+    assert list_failed_checks(events).isdisjoint({"P1", "P4 frames"}) == is_permitted
