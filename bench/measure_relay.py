@@ -22,6 +22,7 @@ DEFAULT_BINARY = str(Path(__file__).resolve().parents[1] / "build/release/bin/pr
 FRAMES_PER_SECOND = 30
 SLOT_UTILIZATION = 0.6
 # Starting a stream costs the relay milliseconds. On a faster ramp it overloads, and sheds or refuses streams.
+# One frame period is added to it, which spreads the streams' phases evenly over the period.
 RAMP_SECONDS = 10
 WARMUP_SECONDS = 13
 MAX_P99_DELAY_MS = 45
@@ -67,7 +68,7 @@ class Load:
             service_p99_ms = {2 * self.service_ms}
             [[streams]]
             count = {self.streams}
-            ramp_s = {RAMP_SECONDS}
+            ramp_s = {RAMP_SECONDS + 1 / self.frame_rate}
             fps = {self.frame_rate}
             mean_frame_bytes = {self.frame_bytes}
             max_strangers = 6
