@@ -58,7 +58,8 @@ def write_files(directory: Path, proxy_port: int, backend_ports: list[int], fram
         (directory / template.name).write_text(text)
     (directory / "frame.bin").write_bytes(b"y" * frame_bytes)
     arguments = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=a -keyout -"
-    pem = subprocess.run(arguments.split(), check=True, capture_output=True)
+    # An OpenSSL from another directory may not find its configuration file.
+    pem = subprocess.run(arguments.split() + ["-config", "/dev/null"], check=True, capture_output=True)
     (directory / "server.pem").write_bytes(pem.stdout)
 
 
