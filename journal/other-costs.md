@@ -111,6 +111,22 @@ ramp starts 10 streams a whole number of frame periods apart, so their frames pr
 
 A viewer has its own TLS session, so it costs one encryption and one `send` at least; these are 85% of the profile.
 
+## Streams in phase
+
+The final runs showed a p50 of 4.4 to 5.0 ms and a p99 of 11 ms at half load with no service time, against 1.7 to 2.1 ms
+before. The clue was the generator, whose cost had fallen from 62 to 36 µs. The ramp had become 10 s, exactly 300 frame
+periods, so all 300 streams published at the same instant. With 301 streams the p50 was 1.6 to 1.7 ms again.
+
+| Relay, µs per frame | In phase | Even phases |
+| --- | --- | --- |
+| 300 or 301 streams, no service time | 40.5, 41.9, 42.3 | 47.5, 48.3, 46.2 |
+| 600 or 601 streams | 43.5, 40.2, 40.5 | 41.0, 41.1, 41.7 |
+| 80 or 79 streams of 100 KB | 222, 193, 206 | 253, 237, 240 |
+| 200 or 199 streams, 1,000 workers | 80, 86, 88 | 91, 93, 94 |
+
+The bursts flattered every row but the full load. The ramp is now one frame period longer. Earlier sections used a ramp of
+4 s, in which round stream counts also shared a few phases; their comparisons had the same load on both sides.
+
 ## Admissions
 
 Streams with a mean life of 1 s, 3 relays, one run each:
@@ -122,7 +138,8 @@ Streams with a mean life of 1 s, 3 relays, one run each:
 | 1,500 | 518, with 912 refusals and blanks | 0.35 | 2.2 | 3.4 |
 
 The controller is not the limit. A stream costs two TLS handshakes, to its primary and its standby, and the clients' side
-of them used up the machine. My first run had one load thread, which saturated at 450 a second.
+of them used up the machine. My first run had one load thread, which saturated at 450 a second. Six more runs at 1,000 a
+second had a p99 of 18 to 44 ms in five, and 492 ms with 16% blanks in one, so that rate is at the machine's limit.
 
 ## Command line
 
