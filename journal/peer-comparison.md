@@ -57,3 +57,25 @@ OpenSSL 3.0 and then conda-forge's 3.5 or later. The relay still frames its own 
 
 The search for the stream count and the measurement are now one loop. A relay run that misses the delay or blank limit
 discards all rounds at that count, so a ratio never includes a load that the relay failed. A wrong frame ends the script.
+
+## Results
+
+**The goal of 2.0 is missed, and so is that of 1,000 streams per core.** All runs are on Zen 5; costs are medians in µs.
+
+| Run | OpenSSL | Streams | Relay | Best proxy | Ratio | Against a pool of backends |
+| --- | --- | --- | --- | --- | --- | --- |
+| `make bench-peers`, 22 other cores busy | 3.6.5 | 600 | 48 | 82 | 1.71 | 1.71 |
+| | 3.0.22 | 400 | 63 | 89 | 1.42 | 1.57 |
+| `make bench-peers`, final code, idle guest | 3.6.5 | 600 | 41 | 56 | **1.39** | 1.75 |
+| | 3.0.22 | 400 | 62 | 73 | **1.17** | 1.63 |
+| The script with even phases, final code, 8 cores | 3.0.22 | 400 | 57 | 72 | 1.27 | 1.63 |
+| The same, one round only | 3.6.5 | 600 | 40 | 62 | 1.55 | 1.83 |
+
+The relay became a quarter cheaper in this round and the like-for-like ratio barely moved, because the corrected harness
+made the proxies cheaper by about as much. I had expected a quiet machine to help the relay more than the proxies. It was
+the reverse. With OpenSSL 3.6.5, 700 streams met the limits in two of five runs.
+
+The first two runs had a flaw: a ramp of exactly 300 frame periods starts 600 streams in two phases, so frames arrive in
+bursts. It showed as a p50 of 5.6 ms at half load with no service time, against 1.6 ms with even phases. At full load it
+made no difference (41, 41 and 42 µs against 44, 40 and 41). The last run ended after one round, when a worker's port was
+taken by an outgoing connection on a host whose ephemeral ports overlap those that the cluster picks.
