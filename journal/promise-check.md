@@ -3,64 +3,123 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
-## The run
+## Result
 
-Commit `78d3b8d`, seed 1338240287, **1,813 s with faults and 1,832 s in all**. The cluster (4 relays, 12 workers of 2 slots
-and 20 ms, 3 controllers, 3 store members), the clients and the recorder shared 4 virtual cores. There were 436 faults: 187 of
-workers, 80 of relays, 82 of controllers and 87 of store members, with every type at least 7 times. There were 53 surges.
+Commit `0f5b17e`, two runs of 30 minutes, each on its own 8-core AMD EPYC virtual machine with 1 to 1.5% of steal time. The
+cluster had 4 cores, and the clients and the recorder had the other 4. **Both pass every check.** The first repeats the seed,
+workload, faults and limits of the run that failed on `78d3b8d`, with a recorder that paces its streams correctly. The second seed was drawn from `/dev/urandom`.
 
-**The checker exits with 1: three checks fail.** No frame was wrong and no write was lost. The limits were set before the first
-record was checked and were not changed.
+| | `78d3b8d`, 4 shared cores | `0f5b17e` | `0f5b17e`, `--extended --verifier witness` |
+| --- | --- | --- | --- |
+| Seed | 1338240287 | 1338240287 | 3984203264 |
+| Faults of nodes | 436 | 433 | 398, and 98 times force-black |
+| Outputs; black ones | 1,157,974; 41,546 | 1,148,308; 36,690 | 1,093,610; 58,332 |
+| P1, P2 order: wrong, missing or reordered | 0 | 0 | 0 |
+| P2 delay, p99 with both clients | 140.0 ms | 70.1 ms | 139.9 ms |
+| P3: latest frame after a failed canary | **2,656 ms**, 139 workers | 132 ms, 139 workers | 76 ms, 75 workers; 19 intermittent ones pass |
+| P4: acknowledged writes; lost or stale | 32,187; 0 | 33,841; 0 | 30,215, and 3,227 competing ones; 0 |
+| P5: refusals; admissions above the limit | 1,096; 0 | 1,161; 0 | 1,106; 0 |
+| P5: black on existing streams in surges | **603 of 113,288** | 0 of 101,878 | 0 of 90,208 |
+| Black under tolerated faults (limit 0.1%) | **925 of 495,161** | 63 of 491,437 | 0 of 475,823 |
+| Black for each moved stream: kill, pause, partition | | 0, 2.0, 3.0 | 0, 1.0, 2.3 |
+| Black in relay drains | | 0 of 26,418 | 0 of 53,812 |
+| Black on other streams in relay faults | | 1 of 53,556 | 26 of 40,339 |
+| Outputs that match an audit record | | 1,148,182 | 1,093,380 |
 
-| Check | Examined | Result |
+The black totals include outages that the guarantees allow, such as all workers or two controllers, and in the last column
+forced frames. A p99 near 140 ms means that over 1% of the frames waited for their deadline; the check exempts no outage of
+relays or controllers.
+
+The 63 and the 26 black frames are the first frames of 7 subscriptions that began while a controller was paused. The lookup
+waited for a timeout or an election, and a relay retains only 500 ms. No relay emitted a black frame under a tolerated fault,
+except on streams whose own publisher had been paused.
+
+Two runs of 19 minutes followed on the same binary:
+
+- `--extended` with `checker`, seed 2232915623, 280 faults: every check passes, with 0 of 183,241 black under tolerated faults.
+- **The recorder of `0f5df00` on 4 shared cores**, seed 1338240287, 276 faults: P3 and both black ratios now pass (89 ms; 70 of
+  311,276; 53 of 61,518), but **the p99 of existing streams in surges is 152 ms, and the limit is 150**. That figure includes the
+  recorder, which sent 2,107 inputs over 40 ms late. The record cannot show how much of it is the product's.
+
+## The unexplained bursts
+
+The run on `78d3b8d` left four bursts of 20 to 46 black frames unexplained, all in surges. We guessed that the nodes lacked CPU
+time while a surge started 35 client processes. **That was wrong.** With the nodes on cores of their own, 30% busy, and a
+real-time process on each core that saw no stall, the bursts got larger: 120 black frames in 200 s on one machine, and 326 on
+another, which also had 10% of steal time in them. The audit log gave
+the reason `deadline` for all, and the metrics showed queues on every worker.
+
+The record's own input times showed the trigger. The recorder was one Python process, at 80% of a core. In a surge its threads
+waited up to 300 ms for the interpreter lock, and then every stream caught up at once, at up to 136% of the pool's capacity. The
+product amplified that: one interval of 100 ms with 35 frames too many, which is 30 ms of queue, led to 283 hedges and 157
+retries on 917 first attempts, and to 46 black frames. The old record had no audit log, so we infer the same cause for its bursts.
+
+| Change | By itself |
+| --- | --- |
+| Nodes and clients on separate cores | Nothing; see above |
+| One recorder process for each stream (`298fc93`) | On the unchanged product, 0 black frames on existing streams in surges, of 54,465 and 46,646 |
+| The product's changes, among them no hedges into a backlog of the whole pool (`40dc2e8`) | With the old recorder on shared cores, 0.086% black on existing streams instead of 0.53%, or of 0.16% without the unrelated benchmark. We did not run that commit alone |
+| 4 cores for the clients instead of 3 | Tolerated faults fell from 0.108% to 0, with another seed and commit. A client needs 38 ms of CPU time to start, so a surge saturated 3 cores for 1.5 s, and subscribers arrived after the relay's retention |
+
+We did not take the easier way of holding a stream's frames until its subscriber is ready, because that would have hidden the
+election delay below.
+
+## What the check found in the product
+
+| Finding | Evidence | Outcome |
 | --- | --- | --- |
-| P1 | 1,157,974 outputs, of which 41,546 black | 0 wrong |
-| P2 order | 1,449 streams | 0 missing, repeated or reordered; every client exited with 0 |
-| P2 delay | 1,052,655 frames | p99 140.0 ms, including both clients |
-| P3 | 139 permanently faulty workers | **1 violation**, 2.656 s; the next longest was 1.69 s |
-| P4 | 1,116,428 frames, 32,187 writes, 10,719 reads, 48 final reads | 0 stale or lost |
-| P5 load | 1,449 admissions, 1,096 refusals | None above the limit |
-| P5 existing streams | 113,288 frames during surges | **603 black, 0.53%**; the limit is 0.1% |
-| Tolerated faults | 495,161 frames | **925 black, 0.19%**; the limit is 0.1% |
-| Drain, liveness | 109 drains; the end of the run | Pass |
+| Frames that a partition held reached a quarantined worker when it ended | P3 three times, up to 5.4 s. They also cost 6 to 17 frames on other relays | Fixed in `ce58a9a` |
+| A 409 named an outdated version as the current one | Version 36, in a request that began after version 56 was acknowledged | Fixed in `b096e08` |
+| A leader that was cut off from all nodes told subscribers that live streams did not exist | 204 such answers in 7 s; 3 subscribers lost 160 frames each | Fixed in `286a94f` |
+| A stalled worker with 80 ms of service time refused every canary as overloaded, and was never quarantined | 194 canaries and 12 late frames in 4.7 s | Fixed in `286a94f`; not run again with that service time |
+| A new subscription waits for an election, and loses the frames beyond the retention | 28 to 43 frames for each of 4 subscribers | Stated in [guarantees.md](../docs/guarantees.md#what-failures-cost) |
+| A subscriber that finds no leader for 10 s exits with `UNAVAILABLE` | 3 of 1,355 streams, with faults 3.3 times as frequent | Stated in [clients.md](../docs/clients.md). **`P2 order` still fails on it** |
+| `witness` leaked 2 frames while all 12 workers skipped faces | Each equals the correct output except for one face | As [verifiers.md](../docs/verifiers.md#witness) states; counted, not failed |
+| When two controllers fail, relays notice it up to 90 ms apart, and streams move between them in vain | 46 moves; `no_face` from 0.7 s on instead of 1.5 s | Not changed |
 
-The black total includes outages that the guarantees allow, such as all workers or two controllers.
+## Every other run
 
-## Violations
+"Scale" is `--time-scale`: 0.3 means faults 3.3 times as frequent. No run lost a write, and the only wrong frames are the two
+leaks of `witness`. "Shared" is a 32-core machine that also ran builds, so its black ratios mean little.
 
-**P3.** A stalled worker was quarantined within 0.6 s, and received 4 frames 2.656 s after its first failed canary. They came
-with 34 canaries within 0.1 s of the end of a relay's 7.8 s partition. We infer that they were sent before the fault and waited
-in the connection; the record has no send times to prove it. [guarantees.md](../docs/guarantees.md#known-limits) now states this
-limit. The checker still reports it.
+| Commit | Seed | Options, scale | Seconds | Client cores | Faults | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0f5df00` | 1338240287 | Old recorder | 210, stopped | 3 | 50 | Tolerated 0.22%; P5 existing 0.90% |
+| `0f5df00` | 223728914 | Old recorder | 210, stopped | 3 | 54 | Tolerated 0.99%; P5 existing 3.3%; P2 delay 166 ms |
+| `0f5df00` | 1338240287 | | 900 | 3 | 218 | P3, three times |
+| `0f5df00` | 223728914 | | 620, stopped | 3 | 130 | Liveness: an outgoing connection took a restarted store member's port for 112 s. That host's ephemeral ports start at 16384; later runs use `--base-port` |
+| `2153db4` | 31001 | Extended | 600 | 3 | 129 | Tolerated 0.108% (late subscribers); the 409 |
+| `5846079` | 41001 | Extended, `witness` | 600 | 3 | 137 | Tolerated 0.105% (an election); relay drain 0.108% (late subscribers); the 409 |
+| `5846079` | 51001 | Extended, 12 streams, 0.15 | 240 | Shared | | None |
+| `09bf6a6` | 52001 | Extended | 600 | 4 | 131 | None |
+| `43c8030` | 61001 | Extended, 0.3 | 600 | 4 | 272 | Tolerated 0.45% (the leader that was cut off) |
+| `663a44e` | 1338240287 | | Void | 4 | | We started it twice in one directory, which destroyed its record |
+| `663a44e` | 53001 | Extended, 6 streams, 0.15 | 150 | Shared | | P3 (the stalled worker); both black ratios, as 80 ms of service time leave no time for a retry |
+| `30dd0ae` | 81001 | Extended, `witness` | 600 | 4 | 143 | Audit, 9 frames: the check was wrong |
+| `30dd0ae` | 1338240287 | | 900 | 4 | 220 | None |
+| `0f5df00` and `dd220b7`, mixed at random | 54001 | Extended, 16 streams, 0.25 | 300 | Shared | | The 409; 0.16% on other streams in relay faults, not diagnosed |
+| `8f452a3` | 101001 | Extended, 0.5 | 600 | 4 | 210 | None |
+| `aa8b167` | 111001 | Extended, 0.3 | 840 | 4 | 363 | P2 order: 1 subscriber found no leader |
+| `bf6b7c3` | 121001 | Extended, `witness`, 0.3 | 480 | 4 | 220 | P2 order: 2 subscribers found no leader. P4 frames: the 2 leaks |
 
-**Black frames near the admission limit.** Both failed ratios come from the same bursts, each of about one second:
+Trials of up to 30 s on the shared machine are not listed; one of them first showed the 409. Before the run on `78d3b8d`, a 20 s
+trial failed P2 delay and both black ratios, and a long run was stopped after 2 minutes because an unrelated benchmark used its
+cores. That benchmark also caused 685 of the 925 black frames, and 99 more came from a returning controller that put every worker
+on probation (fixed in `a4588c7`).
 
-| Second of the run | Black frames | Circumstance |
-| --- | --- | --- |
-| 0 to 1, 74 to 78, 126 to 127 | 685 | An unrelated benchmark used 30% or more of the same cores, until second 236 at the latest |
-| 280, 991 | 47, 52 | One paused controller resumed during a surge |
-| 911, 1431, 1745 | 44, 26, 20 | The first second or so of a surge; at the last two a worker was also faulty or drained |
-| 1360 | 46 | A worker began to corrupt 30% of its results during a surge |
+## Changes to the check
 
-After second 240 the tolerated faults pass (240 of 441,080, 0.05%) and **P5 still fails** (172 of 104,304, 0.16%).
+No limit, rate, seed or fault mix of the original check changed. Each replacement had a separate model review.
 
-A returning controller put every worker on probation, and all probers switched to the 100 ms period. On an idle cluster of the
-same size, canaries rose from about 50/s to 361/s for 0.3 s, which is 30% of this pool's capacity. `a4588c7` changes that; this
-check has not been repeated on it. **The other four bursts are unexplained.** A surge also starts about 35 client processes on
-the nodes' cores, so the record cannot tell a shortage of CPU time from queueing in the pool. Clients on separate cores would.
-
-## Earlier attempts
-
-- A 20 s trial with faults seven times as frequent failed P2 delay (190 ms) and both black ratios, and nothing else.
-- A first long run with the same seed was stopped after 2 minutes, because delays reached 550 ms with one faulty worker. We blamed
-  the recorder, which used up to a whole core, cached its TLS contexts, spread each surge over 1 s and lowered the write rate by
-  40%. That was only part of the cause: the unrelated benchmark was found afterwards. The second run was not restarted.
+- **The recorder's pacing**, as above. The checker now counts inputs that are over 40 ms late: 0 and 11 in the final runs.
+- **Black outputs without an audit record.** The first version excused them near a relay fault or after 500 ms. Streams also move
+  while two controllers are down. It now excuses as many as the subscriber reports as `not_retained`.
+- **The leak of `witness`.** The first version excused any output with one or two visible faces, but reported the leak of a
+  creator's deleted face under P4. It now needs the correct output with exactly one unprocessed tile.
 
 ## Not checked
 
-- Later commits. `05a6f07`, `acbcec3`, `48ee02f`, `5c3e750`, `a4588c7` and `ac98eec` change the product after the tested one.
-- P3 for intermittent faults, because a worker's statistics do not show which canary failed.
-- The `witness` verifier, plugins, frames other than 4 KB, and relays with several threads.
-- Concurrent or abandoned writes to one creator, old disks, power loss, clock drift, and partial or one-way partitions.
-- A stale face that is a multiple of 12 writes old looks current in a frame.
-- The relay's own sequence numbers and black reasons: outputs are matched by index, as `subscribe` writes them.
+- Power loss, clock drift, and partitions in one direction or between only some nodes. All nodes share one host.
+- Plugins, a relay that lacks CPU time, and more than about 36 streams.
+- How long admission and writes pause for an election.
+- The seed fixes each role's faults but not their interleaving, so a run cannot be replayed exactly.
