@@ -23,6 +23,9 @@ no free slot, a worker required time for its 93rd percentile (about 62 ms) plus 
 relay then used up the frame's eight attempt IDs on refusals within 3 ms. A worker now also accepts an attempt whose wait
 is less than half of its slack over the mean. The last row's gain is inside the noise; it stays because it is two lines.
 
+On real clusters, six runs after these changes had 7.0, 2.3, 7.0, 2.3, 11.7 and 7.0 ppm, so the limit is still missed at
+times. An earlier hedge would exceed the scenario's 1.05 dispatches per frame.
+
 `witness` already had four executed attempts, and keeps four: a fifth would give faulty workers more chances to agree.
 
 With the changes of the next section, 16 seeds have 22 blanks (3.2 ppm), 14 of them at the start of the fault.

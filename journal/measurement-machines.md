@@ -37,3 +37,33 @@ I did not find the cause of the difference.
   under load ([failover.md](failover.md)). After that fix, a run with 70% blanks lost no frame.
 - One weakness was real: a relay that lacked CPU delayed all its streams instead of shedding some. See
   `relay-overload.md`.
+
+## The second series
+
+Machine names are those of [scenario-results.md](../docs/scenario-results.md), which has the final runs. These came before
+them, on machine A, one run of each scenario. None violated an invariant; one report of the first row was lost.
+
+| Commit | Steal | Passed | Failures |
+| --- | --- | --- | --- |
+| 0f5df00 | Up to 8 cores | 2 of 10 | Handshakes at a move ([standby-connection.md](standby-connection.md)), `slow_service`, and late frames |
+| 0f5df00 | Up to 2 cores | 1 of 11 | Late frames in episodes of 0.3 to 1.4 s; 12 to 15 blanks at the start of a fault |
+| 11ec17a | None, then 13 to 20 cores | 7 of 10 | The three runs with steal |
+| 43c8030 | Under 0.15 core | 18 of 18 | |
+| 4c06b75 | 7 to 10 cores in four runs | 11 of 15 | Those four |
+| 8f452a3 | 4 to 10 cores in six runs | 4 of 10 | Those six |
+| fe4e492, the final source | Up to 3 cores | 5 of 7 | `peak`, 4,802 ppm with 121 core-seconds of steal; `amplification`, 2,280 ppm with 26 |
+
+- **Steal explains most failures, but not all.** The last one in the table was a single episode of 1.2 s. On 0f5df00,
+  `rolling_restart`, `long_tail` and `bursts` had such episodes with almost no steal. The first was a placement defect
+  ([rolling-restart.md](rolling-restart.md)). For the others we suspected TCP, but its counters showed no drops, and neither
+  the congestion control nor a larger read budget changed anything. The first touch of a page costs 14 µs on these machines,
+  which is a guess at the cause and no more.
+- A busy loop before a run does not predict the run's steal. A probe that sleeps and wakes does better, but of the seven
+  final runs that failed on A, two started after a quiet probe.
+- The six scenarios that failed on A were repeated once on B, three runs each. That was decided before the first of them, and
+  both series are reported.
+- Shedding changes what a starved run looks like. With 8 to 10 cores stolen, `relay_crash` had a p99 of 2 s before it, and
+  115 to 346 ms with it.
+- In two starved runs a faulty worker still received a frame after 4.6 and 8.2 s. A relay whose iterations take over 20 ms
+  extends every canary's timeout, so a slow worker never fails one. That reading is from the code; the runs have no trace.
+  Comparing a canary with the other workers' canaries, instead of with the clock, might fix it, and was not tried.
