@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdio>
 #include <memory>
 #include <system_error>
@@ -10,15 +12,19 @@ namespace privacy_relay {
 namespace {
 
 std::string read_stream(std::FILE* stream, const std::string& name, std::size_t max_bytes) {
-  std::string content(max_bytes + 1, '\0');
-  content.resize(stream == nullptr ? 0 : std::fread(content.data(), 1, content.size(), stream));
+  std::string content;
+  std::array<char, BUFSIZ> chunk{};
+  while (stream != nullptr && content.size() <= max_bytes && std::feof(stream) == 0 &&
+         std::ferror(stream) == 0) {
+    const std::size_t byte_count = std::min(chunk.size(), max_bytes + 1 - content.size());
+    content.append(chunk.data(), std::fread(chunk.data(), 1, byte_count, stream));
+  }
   if (stream == nullptr || std::ferror(stream) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot read " + name);
   }
   if (content.size() > max_bytes) {
     throw std::runtime_error(fmt::format("{} is longer than {} bytes", name, max_bytes));
   }
-  content.shrink_to_fit();
   return content;
 }
 
