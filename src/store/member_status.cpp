@@ -26,7 +26,15 @@ std::string encode_member_status(const MemberStatus& status) {
 
 std::optional<MemberStatus> decode_member_status(std::string_view text) {
   try {
-    const auto object = nlohmann::json::parse(text);
+    // Every number in a status is an integer, and converting an out-of-range float to one is undefined.
+    bool has_float = false;
+    const auto object = nlohmann::json::parse(text, [&](int /*depth*/, auto /*event*/, const auto& value) {
+      has_float = has_float || value.is_number_float();
+      return true;
+    });
+    if (has_float) {
+      return std::nullopt;
+    }
     auto status = object.get<MemberStatus>();
     if (object.contains("log")) {
       status.log = object.at("log").get<LogSummary>();
