@@ -1,6 +1,7 @@
 """Field cases: clients that could exhaust a node's memory, descriptors or log."""
 import base64
 import contextlib
+import ctypes
 import fcntl
 import hmac
 import json
@@ -24,6 +25,22 @@ CLOSED_STREAM_RETENTION_SECONDS = 5.5
 # A controller caches the record of each creator, up to 64 MiB at this size (docs/registry.md).
 CACHE_ENTRY_BYTES = 320
 MIB = 1 << 20
+PR_SET_THP_DISABLE = 41
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A cluster without transparent huge pages, with which RssAnon would change in steps of 2 MiB."""
+    def set_huge_pages_disabled(is_disabled):
+        arguments = map(ctypes.c_ulong, (is_disabled, 0, 0, 0))
+        assert ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, *arguments) == 0
+
+    # Child processes inherit the flag.
+    set_huge_pages_disabled(True)
+    try:
+        return start_cluster()
+    finally:
+        set_huge_pages_disabled(False)
 
 
 def read_process_status(node, field):
@@ -31,6 +48,7 @@ def read_process_status(node, field):
 
 
 def get_memory_bytes(node):
+    assert read_process_status(node, "THP_enabled") == 0
     return 1024 * read_process_status(node, "RssAnon")
 
 
@@ -168,7 +186,9 @@ def test_memory_descriptors_and_metric_series_level_off_while_streams_open_and_c
     for node in nodes:
         memory_growth, cache_growth, descriptor_growth, series_growth = (
             last - middle for middle, last in zip(samples[len(samples) // 2 - 1][node], samples[-1][node]))
-        assert memory_growth - cache_growth < 2 * MIB and descriptor_growth == 0 and series_growth == 0, node
+        # A controller also keeps the ends of the last 200,000 streams.
+        assert memory_growth - cache_growth < (2 * MIB if node.role == "controller" else MIB), node
+        assert descriptor_growth == 0 and series_growth == 0, node
     for relay in cluster.relays:
         wait_until(lambda: relay.get_metric("relay_streams") == 0)
         assert relay.get_metric("relay_client_connections") == 0
