@@ -114,7 +114,9 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
     throw std::runtime_error(
         fmt::format("{} ports from base port {} exceed port 65535", port_count, options.base_port));
   }
-  const auto reservation = options.base_port == 0 ? std::make_shared<PortReservation>(port_count) : nullptr;
+  const auto reservation = options.base_port == 0
+                               ? std::make_shared<PortReservation>(port_count, read_ephemeral_ports())
+                               : nullptr;
   ClusterPlan plan =
       PlanBuilder(options, reservation ? reservation->get_base_port() : options.base_port).get_plan();
   plan.port_reservation = reservation;

@@ -30,7 +30,7 @@ struct ClusterOptions {
   // Restricts a role to these indexes into `hosts`, which its nodes use in turn.
   std::map<Role, std::vector<std::size_t>> role_hosts;
   // Each host uses consecutive ports from base_port, and equal options give equal plans on all hosts.
-  // 0 reserves free ports of this machine, outside the ephemeral range.
+  // 0 reserves free ports of this machine, outside the ephemeral range if possible.
   std::uint16_t base_port = 0;
   bool enable_fault_injection = false;
 };

@@ -5,16 +5,18 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <sstream>
 #include <stdexcept>
 
+#include "base/read_file.h"
 #include "process/system_call.h"
 
 namespace privacy_relay {
 namespace {
 
-// Fixed ports are below this range, and Linux's default ephemeral ports are above it.
+// Fixed ports are below this range.
 constexpr std::uint32_t kFirstPort = 16'384;
-constexpr std::uint32_t kEndPort = 32'768;
+constexpr std::uint32_t kEndPort = 65'536;
 constexpr std::uint32_t kPortsPerBlock = 64;
 
 template <typename Address>
@@ -36,17 +38,27 @@ bool is_port_free(std::uint32_t port) {
 
 }  // namespace
 
-PortReservation::PortReservation(std::uint32_t port_count) {
+PortRange read_ephemeral_ports() {
+  PortRange range;
+  std::istringstream(read_file("/proc/sys/net/ipv4/ip_local_port_range", 64)) >> range.first >> range.last;
+  return range;
+}
+
+PortReservation::PortReservation(std::uint32_t port_count, PortRange ephemeral_ports) {
   const std::uint32_t block_count = (port_count + kPortsPerBlock - 1) / kPortsPerBlock;
-  for (std::uint32_t block = kFirstPort / kPortsPerBlock; block + block_count <= kEndPort / kPortsPerBlock;
-       ++block) {
-    if (reserve_blocks(block, block_count)) {
-      base_port_ = static_cast<std::uint16_t>(block * kPortsPerBlock);
-      return;
+  for (const bool allows_ephemeral_ports : {false, true}) {
+    for (std::uint32_t port = kFirstPort; port + port_count <= kEndPort; port += kPortsPerBlock) {
+      const bool has_ephemeral_port =
+          port <= ephemeral_ports.last && port + port_count > ephemeral_ports.first;
+      if (has_ephemeral_port == allows_ephemeral_ports &&
+          reserve_blocks(port / kPortsPerBlock, block_count)) {
+        base_port_ = static_cast<std::uint16_t>(port);
+        return;
+      }
     }
   }
   throw std::runtime_error(
-      fmt::format("no {} consecutive free ports between {} and {}", port_count, kFirstPort, kEndPort));
+      fmt::format("no {} consecutive free ports between {} and {}", port_count, kFirstPort, kEndPort - 1));
 }
 
 // A block's lock is an abstract Unix socket name: it has the same scope as the ports, the network

@@ -7,12 +7,22 @@
 
 namespace privacy_relay {
 
-// Consecutive free TCP ports below the ephemeral range. The ports are not kept bound, because nodes must
+// Both bounds are inclusive.
+struct PortRange {
+  std::uint32_t first = 0;
+  std::uint32_t last = 0;
+};
+
+// Returns the ports that the kernel assigns to outgoing connections.
+[[nodiscard]] PortRange read_ephemeral_ports();
+
+// Consecutive free TCP ports. The ports are not kept bound, because nodes must
 // bind them; other reservations on this machine avoid them for the lifetime of this object.
 class PortReservation {
  public:
-  // Throws std::runtime_error if there is no such range.
-  explicit PortReservation(std::uint32_t port_count);
+  // An outgoing connection can take one of `ephemeral_ports` before a node binds it, so they are used only if
+  // no other range is free. Throws std::runtime_error if no range is free.
+  PortReservation(std::uint32_t port_count, PortRange ephemeral_ports);
 
   [[nodiscard]] std::uint16_t get_base_port() const { return base_port_; }
 
