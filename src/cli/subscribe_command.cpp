@@ -65,6 +65,10 @@ class SubscribeJob : private SubscriptionHandler {
   }
 
  private:
+  void on_locate_retry(const wire::Error& cause) override {
+    fmt::print(stderr, "retrying after {}\n", format_error(cause));
+  }
+
   // The file is opened only now, so that a refused subscription does not truncate an earlier recording.
   void on_subscribed(StreamId stream, SequenceNumber first_sequence) override {
     if (flags_.output_path != "-") {
@@ -99,9 +103,13 @@ class SubscribeJob : private SubscriptionHandler {
   }
 
   void on_finished(const std::optional<wire::Error>& error) override {
-    if (error && error->code() == wire::UNKNOWN_STREAM && !is_subscribed_ &&
-        client_.loop.now() < wait_deadline_) {
-      options_.first_sequence = options_.first_sequence.value_or(SequenceNumber{});
+    if (error && (error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE) &&
+        !is_subscribed_ && client_.loop.now() < wait_deadline_) {
+      if (error->code() == wire::UNKNOWN_STREAM) {
+        options_.first_sequence = options_.first_sequence.value_or(SequenceNumber{});
+      } else {
+        on_locate_retry(*error);
+      }
       timer_->arm_at(client_.loop.now() + kWaitPollPeriod);
       return;
     }

@@ -129,8 +129,15 @@ void StreamCursor::request_location() {
 void StreamCursor::handle_location(const wire::PlacementResponse& response) {
   request_.reset();
   location_time_ = runtime_.now();
-  schedule_update();
   const bool is_first = placement_.stream_id() == 0;
+  // Streams continue without a leader, so a new subscription has the same timeout as a stalled one.
+  if (is_first && response.error().code() == wire::UNAVAILABLE &&
+      ++first_locate_timeout_count_ < kOutageTimeout / kLocateTimeout) {
+    request_location();
+    handler_.on_locate_retry(response.error());
+    return;
+  }
+  schedule_update();
   if (!is_first && response.placement().generation() <= placement_.generation()) {
     controllers_.rotate_controller();
   }

@@ -66,6 +66,7 @@ class StreamCursor : public Subscription {
   std::optional<TimePoint> stall_time_;  // Since when current_ is lost, silent or without its publisher.
   std::unique_ptr<PlacementRequest> request_;
   std::optional<TimePoint> refusal_time_;  // Of the first refused location during this stall.
+  int first_locate_timeout_count_ = 0;     // While the stream has not been located.
   TimePoint location_time_;                // Of the last response.
 };
 

@@ -31,6 +31,9 @@ struct SubscriptionOptions {
 class SubscriptionHandler {
  public:
   virtual ~SubscriptionHandler() = default;
+  // No leading controller has located the stream for 10 s. The subscription retries, and fails with
+  // UNAVAILABLE after 60 s in total.
+  virtual void on_locate_retry(const wire::Error& /*cause*/) {}
   // A relay has accepted the subscription. The first frame will have `first_sequence`.
   virtual void on_subscribed(StreamId /*stream*/, SequenceNumber /*first_sequence*/) {}
   // Sequence numbers are contiguous, also across relay failures.

@@ -16,6 +16,8 @@ constexpr std::size_t kRefreshPeriodCount = 16;
 constexpr Duration kIsolatedUpdateAge = 230ms;
 constexpr Duration kIsolatedWorkerSilence = 120ms;
 constexpr Duration kControllersOnlyUpdateAge = 750ms;
+// Relays' update ages differ by up to a report period of 100 ms, plus their differences in latency.
+constexpr Duration kImminentIsolationUpdateAge = kControllersOnlyUpdateAge - 250ms;
 
 // Connects the parts of dispatch to each other and to the relay.
 class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Delegate {
@@ -50,6 +52,10 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     const bool are_workers_silent = now - last_result_time_ > kIsolatedWorkerSilence;
     return health_.get_update_age(now) >
            (are_workers_silent ? kIsolatedUpdateAge : kControllersOnlyUpdateAge);
+  }
+
+  [[nodiscard]] bool is_isolation_imminent() const override {
+    return health_.get_update_age(runtime_.now()) > kImminentIsolationUpdateAge;
   }
 
  private:

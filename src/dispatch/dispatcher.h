@@ -48,6 +48,9 @@ class Dispatcher {
   // True if this relay appears to be cut off from the cluster, so its streams should move to their
   // standbys. After a partition it becomes true well before can_dispatch() becomes false.
   [[nodiscard]] virtual bool is_isolated() const = 0;
+  // True shortly before is_isolated(), and while that is true for lack of controllers. When a majority of the
+  // controllers fails, it is true on every relay before any of them becomes isolated.
+  [[nodiscard]] virtual bool is_isolation_imminent() const = 0;
 };
 
 // Registers itself with `links`. `verifiers` has one entry for each transform version in use.

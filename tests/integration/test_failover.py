@@ -149,3 +149,17 @@ def test_end_survives_the_loss_of_every_relay_and_a_restart_of_every_controller(
     output, error_output = subscriber.communicate(timeout=40)
     assert subscriber.returncode == 0, error_output
     assert 0 < count_verified_frames(inputs, split_frames(output)) < len(inputs)
+
+
+def test_new_subscription_starts_after_ten_seconds_without_a_leader(cluster):
+    publisher = start_admitted_publisher(cluster, 1)
+    for controller in cluster.controllers:
+        controller.kill()
+    subscriber = cluster.start_command("subscribe", "--creator", 1, "--format", "json", "--frames", 1,
+                                       "--wait", 40, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert subscriber.stderr.readline().startswith("retrying after UNAVAILABLE: no leading controller")
+    for controller in cluster.controllers:
+        controller.start()
+    output, error_output = subscriber.communicate(timeout=60)
+    assert (subscriber.returncode, len(output.splitlines())) == (0, 1), error_output
+    assert publisher.poll() is None

@@ -63,6 +63,7 @@ class FakeDispatcher : public Dispatcher {
   }
   [[nodiscard]] bool can_dispatch() const override { return true; }
   [[nodiscard]] bool is_isolated() const override { return state_.is_isolated; }
+  [[nodiscard]] bool is_isolation_imminent() const override { return state_.is_isolated; }
 
  private:
   Runtime& runtime_;

@@ -48,6 +48,14 @@ wire::Assignment create_assignment(std::uint64_t stream_id, std::uint64_t creato
   return assignment;
 }
 
+// True if `stream` is a second, unopened grant of the request that `ticket` answers. A client chooses its
+// request_id, so the rates must match too: the ticket takes over the capacity of `stream`.
+bool is_duplicate_grant(const StreamRecord& stream, const wire::TicketContent& ticket) {
+  return ticket.request_id() != 0 && stream.assignment.request_id() == ticket.request_id() &&
+         stream.epoch == 0 && stream.assignment.frames_per_second() == ticket.frames_per_second() &&
+         stream.assignment.bytes_per_second() == ticket.bytes_per_second();
+}
+
 }  // namespace
 
 std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request) {
@@ -142,8 +150,11 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     send_refusal(reply, make_outdated_error());
     return;
   }
-  const StreamRecord* other = table_.find_creator_stream(CreatorId{ticket.creator_id()});
-  if (reconciler_.get_ended_streams().is_replaced(id) || (other != nullptr && other->get_id() > id)) {
+  StreamRecord* other = table_.find_creator_stream(CreatorId{ticket.creator_id()});
+  // The ticket shows which of two grants the publisher has received.
+  const bool has_duplicate = other != nullptr && is_duplicate_grant(*other, ticket);
+  if (reconciler_.get_ended_streams().is_replaced(id) ||
+      (other != nullptr && other->get_id() > id && !has_duplicate)) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
     return;
   }
@@ -151,7 +162,7 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
   // earlier term would bypass admission at any later time.
   const bool may_be_unreported = get_admission_term(id) != victory_.term &&
                                  runtime_.now() - *rebuilt_at_ <= EndedStreams::kResumeDuration;
-  if (!may_be_unreported && !reconciler_.get_ended_streams().is_resumable(id)) {
+  if (!has_duplicate && !may_be_unreported && !reconciler_.get_ended_streams().is_resumable(id)) {
     send_refusal(reply, make_error(wire::UNKNOWN_STREAM,
                                    fmt::format("stream {} has ended or expired", ticket.stream_id())));
     return;
@@ -162,8 +173,13 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     send_refusal(reply, make_no_relay_error());
     return;
   }
+  if (has_duplicate) {
+    installer_.remove_stream(*other, wire::RELEASE_ENDED);
+  }
   victory_.previous_frames_per_second -= load.frames_per_second;
-  create_stream(create_assignment(ticket.stream_id(), ticket.creator_id(), load), pair, false, reply);
+  wire::Assignment assignment = create_assignment(ticket.stream_id(), ticket.creator_id(), load);
+  assignment.set_request_id(ticket.request_id());
+  create_stream(std::move(assignment), pair, false, reply);
 }
 
 wire::Assignment Leader::end_stream(const wire::Placement& reported_end) {

@@ -64,6 +64,7 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
   content.set_creator_id(assignment.placement().creator_id());
   content.set_frames_per_second(assignment.frames_per_second());
   content.set_bytes_per_second(assignment.bytes_per_second());
+  content.set_request_id(assignment.request_id());
   return content;
 }
 

@@ -282,6 +282,38 @@ TEST(Placement, UnusedSecondGrantOfARequestDoesNotReplaceTheStream) {
   EXPECT_FALSE(primary.releases.contains(placement.stream_id()));
 }
 
+TEST(Placement, ExpiredTicketTakesOverOnlyAnUnopenedGrantOfTheSameRequestAndRates) {
+  ControlPlane plane;
+  const wire::AdmitRequest request = plane.create_admit_request(1);
+  const wire::PlacementResponse first_grant = plane.send_admit_request(request);
+  const auto set_state = [&](const wire::Placement& placement, wire::StreamState state, std::uint32_t epoch) {
+    plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), state, epoch);
+    plane.network.run_for(100ms);
+  };
+  set_state(first_grant.placement(), wire::STREAM_ENDED, 0);
+
+  wire::AdmitRequest slower_request = request;
+  slower_request.set_frames_per_second(1);
+  wire::AdmitRequest smaller_request = request;
+  smaller_request.set_bytes_per_second(1);
+  for (const auto& other_request : {plane.create_admit_request(1), slower_request, smaller_request}) {
+    const wire::Placement placement = plane.send_admit_request(other_request).placement();
+    EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
+    set_state(placement, wire::STREAM_ENDED, 0);
+  }
+  const wire::Placement opened = plane.send_admit_request(request).placement();
+  set_state(opened, wire::STREAM_ACTIVE, 1);
+  EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
+  set_state(opened, wire::STREAM_ENDED, 1);
+
+  const std::uint64_t first_id = first_grant.placement().stream_id();
+  ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), first_id);
+  EXPECT_EQ(plane.send_resume_request(first_grant).placement().stream_id(), first_id);
+  // A late copy of the request does not replace the resumed stream.
+  EXPECT_EQ(plane.send_admit_request(request).placement().stream_id(), first_id);
+  EXPECT_EQ(plane.list_streams().size(), 1);
+}
+
 TEST(Placement, LateInventoryDoesNotRestoreAStreamThatHasEnded) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();

@@ -1,0 +1,149 @@
+// What publishers and subscribers see while controllers fail.
+#include <gmock/gmock.h>
+
+#include "simulation/tests/client_fixture.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+// The parameter is the seed, which also shifts the fault against the relays' health reports.
+class ControllerFaultTest : public ClientFixture, public testing::WithParamInterface<int> {
+ protected:
+  ControllerFaultTest() : ClientFixture(4, GetParam()) {}
+
+  void open_stream() {
+    start_publisher();
+    ASSERT_TRUE(network.run_until([&] { return publisher_events.is_open; }));
+  }
+
+  void prevent_leadership() {
+    cluster.get_store().faults.is_unavailable = true;
+    cluster.kill_node(find_leader());
+  }
+
+  [[nodiscard]] wire::Placement get_leader_placement() const {
+    const Controller* leader = cluster.find_leader();
+    const auto streams = leader != nullptr ? leader->list_streams({}, 1) : std::vector<StreamSummary>();
+    return streams.empty() ? wire::Placement{} : streams[0].assignment.placement();
+  }
+
+  SimulatedRuntime& get_relay_host(const wire::RelayEndpoint& relay) {
+    const auto index = static_cast<std::uint32_t>(get_node_index(relay.node_name()));
+    return *cluster.get_node({NodeKind::kRelay, index}).runtime;
+  }
+
+  // Makes two leaders grant the publisher's request, and returns the first grant. Its relays are isolated,
+  // and no response has reached the publisher.
+  wire::Placement obtain_two_grants() {
+    // A connection cannot be established through a one-way partition.
+    for (std::size_t index = 0; index < bench::kControllerCount; ++index) {
+      std::ignore = publisher_session.send_to_controller(index, MessageType::kLocateRequest,
+                                                         wire::LocateRequest{}, 1s, [](const auto&) {});
+    }
+    network.run_for(10ms);
+    for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {
+      network.partition_one_way(*controller.runtime, publisher_host);
+    }
+    start_publisher();
+    EXPECT_TRUE(network.run_until([&] { return get_leader_placement().stream_id() != 0; }));
+    network.run_for(10ms);
+    wire::Placement first_grant = get_leader_placement();
+    network.set_isolated(get_relay_host(first_grant.primary()), true);
+    network.set_isolated(get_relay_host(first_grant.standby()), true);
+    cluster.get_node(find_leader()).runtime->pause();
+    EXPECT_TRUE(
+        network.run_until([&] { return get_leader_placement().stream_id() > first_grant.stream_id(); }));
+    return first_grant;
+  }
+
+  // Delivers the response of the first leader, and expects that its grant carries a whole stream.
+  void expect_stream_with_grant(NodeId first_leader, const wire::Placement& grant) {
+    network.heal(*cluster.get_node(first_leader).runtime, publisher_host);
+    ASSERT_TRUE(network.run_until([&] { return publisher->get_placement().stream_id() != 0; }));
+    for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {
+      network.heal(*controller.runtime, publisher_host);
+    }
+    network.run_for(3s);
+    ASSERT_EQ(publisher_events.result, std::nullopt);
+    EXPECT_EQ(publisher->get_placement().stream_id(), grant.stream_id());
+    start_subscription();
+    network.run_for(1s);  // Its first request may go to the paused controller.
+    publish_frames(10);
+    finish_stream();
+    expect_every_frame();
+    EXPECT_EQ(subscriber_events.verified_count, 10);
+    EXPECT_EQ(get_leader_placement().stream_id(), 0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ControllerFaultTest, testing::Range(1, 7));
+
+TEST_P(ControllerFaultTest, GrantThatTheNextLeaderHasReleasedAsADuplicateCarriesTheStream) {
+  const NodeId first_leader = find_leader();
+  const wire::Placement grant = obtain_two_grants();
+  network.set_isolated(get_relay_host(grant.primary()), false);
+  network.set_isolated(get_relay_host(grant.standby()), false);
+  network.run_for(1s);
+  expect_stream_with_grant(first_leader, grant);
+}
+
+TEST_P(ControllerFaultTest, DuplicateGrantWhoseRelaysAreLostCarriesTheStream) {
+  const NodeId first_leader = find_leader();
+  const wire::Placement grant = obtain_two_grants();
+  get_relay_host(grant.primary()).kill();
+  get_relay_host(grant.standby()).kill();
+  expect_stream_with_grant(first_leader, grant);
+}
+
+TEST_P(ControllerFaultTest, LossOfTwoControllersMovesNoStream) {
+  // Relays that start at different times send their health reports at different times.
+  for (std::uint32_t index = 0; index < scenario.relay_count; ++index) {
+    cluster.restart_node({NodeKind::kRelay, index});
+    network.run_for(525ms);
+  }
+  open_stream();
+  start_subscription();
+  publish_frames(90);
+  network.run_for(GetParam() * 17ms);
+  const std::uint32_t remaining_index = (find_leader().index + GetParam() % 2) % bench::kControllerCount;
+  for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+    if (index != remaining_index) {
+      cluster.kill_node({NodeKind::kController, index});
+    }
+  }
+  publish_frames(40);
+  // Frames are verified until the health updates are 1.5 s old.
+  EXPECT_EQ(subscriber_events.verified_count, subscriber_events.frame_count);
+  publish_frames(150);
+  EXPECT_EQ(publisher_events.move_count, 0);
+}
+
+class LeaderlessSubscriptionTest : public ControllerFaultTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LeaderlessSubscriptionTest, testing::Values(1));
+
+TEST_P(LeaderlessSubscriptionTest, StartsWhenALeaderIsElected) {
+  open_stream();
+  prevent_leadership();
+  start_subscription();
+  network.run_for(45s);
+  EXPECT_EQ(subscriber_events.retry_count, 4);
+  cluster.get_store().faults.is_unavailable = false;
+  network.run_for(6s);
+  publish_frames(10);
+  finish_stream();
+  expect_every_frame();
+  EXPECT_EQ(subscriber_events.verified_count, 10);
+}
+
+TEST_P(LeaderlessSubscriptionTest, FailsAfterAMinute) {
+  prevent_leadership();
+  start_subscription();
+  network.run_for(59s);
+  EXPECT_EQ(subscriber_events.result, std::nullopt);
+  network.run_for(2s);
+  EXPECT_THAT(subscriber_events.result, testing::Optional(testing::HasSubstr("no leading controller")));
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
