@@ -156,7 +156,8 @@ def test_new_subscription_starts_after_ten_seconds_without_a_leader(cluster):
     for controller in cluster.controllers:
         controller.kill()
     subscriber = cluster.start_command("subscribe", "--creator", 1, "--format", "json", "--frames", 1,
-                                       "--wait", 40, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+                                       "--wait", 40, text=True, stdout=subprocess.PIPE,
+                                       stderr=subprocess.PIPE)
     assert subscriber.stderr.readline().startswith("retrying after UNAVAILABLE: no leading controller")
     for controller in cluster.controllers:
         controller.start()
