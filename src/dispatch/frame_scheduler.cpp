@@ -86,6 +86,9 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   }
   PendingFrame& frame = *active_frames_.emplace_back(free_frames_.back());
   free_frames_.pop_back();
+  if (!free_frames_.empty()) {
+    prefetch_object(*free_frames_.back());
+  }
   frame.stream = &stream;
   frame.sequence = sequence;
   frame.input = std::move(input);

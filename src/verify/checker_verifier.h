@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+
+#include "base/prefetch.h"
 #include "verify/transform_verifier.h"
 
 namespace privacy_relay {
@@ -22,6 +25,9 @@ class CheckerVerifier final : public TransformVerifier {
     if (claimed != verification.binding) {
       return reject_result(source);
     }
+    // The input has left the CPU cache. It loads while the output's checksum is computed.
+    prefetch_bytes(
+        verification.payload.view().first(std::min(verification.payload.size(), kMaxPrefetchBytes)));
     if (!has_valid_format(verification.payload, output)) {
       return reject_result(source);
     }
@@ -31,6 +37,10 @@ class CheckerVerifier final : public TransformVerifier {
     }
     return {.frame = accept_output(verification.binding, output)};
   }
+
+ private:
+  // Prefetching all of a large frame would evict its first bytes before they are read.
+  static constexpr std::size_t kMaxPrefetchBytes = std::size_t{16} << 10U;
 };
 
 }  // namespace privacy_relay
