@@ -32,6 +32,14 @@ template <typename Enum>
 // Creator and stream IDs with this bit set belong to canaries; the APIs reject them.
 inline constexpr std::uint64_t kCanaryIdBit = std::uint64_t{1} << 63U;
 
+[[nodiscard]] constexpr bool is_canary_id(CreatorId creator) {
+  return to_integer(creator) >= kCanaryIdBit;
+}
+
+[[nodiscard]] constexpr bool is_canary_id(StreamId stream) {
+  return to_integer(stream) >= kCanaryIdBit;
+}
+
 // CLOCK_BOOTTIME of one host, or the simulated clock. Read it with Runtime::now().
 struct BootClock {
   using duration = std::chrono::nanoseconds;

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/pool_parameters.h"
+
 namespace privacy_relay {
 namespace {
 
-// Three assigned relays send 4.5 canaries/s in total.
-constexpr Duration kHealthyPeriod = 666ms;
 constexpr Duration kAwaitingPassesPeriod = 100ms;
 constexpr Duration kRefusalRetryDelay = 30ms;
 constexpr std::uint32_t kImmediateRetryCount = 3;
@@ -18,8 +18,6 @@ constexpr std::uint32_t kMaxBackoffSteps = 8;
 constexpr Duration kCanaryBudget = 100ms;
 constexpr Duration kCanaryTimeout = kFrameDeadline;
 constexpr Duration kSetupTimeout = 1s;
-// Twice the period of run_maintenance().
-constexpr Duration kMaxMaintenanceAge = 20ms;
 
 constexpr Duration kLongSuspectDelay = 400ms;
 constexpr Duration kSuspicionHalfLife = 2s;
@@ -32,14 +30,17 @@ prometheus::Counter& add_outcome_counter(const Metrics& metrics, const std::stri
 
 }  // namespace
 
-CanaryProber::CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health, const Metrics& metrics)
+CanaryProber::CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health,
+                           const StallDetector& stall_detector, const Metrics& metrics)
     : runtime_(runtime),
       pool_(pool),
       health_(health),
+      stall_detector_(stall_detector),
       passed_counter_(add_outcome_counter(metrics, "passed")),
       wrong_counter_(add_outcome_counter(metrics, "wrong")),
       timeout_counter_(add_outcome_counter(metrics, "timeout")),
-      refused_counter_(add_outcome_counter(metrics, "refused")) {}
+      refused_counter_(add_outcome_counter(metrics, "refused")),
+      late_counter_(add_outcome_counter(metrics, "late")) {}
 
 CanaryProber::~CanaryProber() {
   for (const auto& [incarnation, probe] : probes_) {
@@ -104,12 +105,8 @@ void CanaryProber::suspect_worker(WorkerLink& link) {
   request_probe(link);
 }
 
-void CanaryProber::run_maintenance(Duration stall) {
+void CanaryProber::run_maintenance(const Stall& stall) {
   const TimePoint now = runtime_.now();
-  maintenance_time_ = now;
-  if (stall > Duration::zero()) {
-    stall_end_time_ = now;
-  }
   for (auto entry = probes_.begin(); entry != probes_.end();) {
     Probe& probe = entry->second;
     WorkerLink& link = *probe.link;
@@ -122,7 +119,8 @@ void CanaryProber::run_maintenance(Duration stall) {
       continue;
     }
     if (probe.timeout_time) {
-      *probe.timeout_time += stall;
+      // A handshake needs this relay's CPU time, whatever other workers have answered.
+      *probe.timeout_time += probe.canary ? stall.timeout_extension : stall.duration;
     }
     if (link.is_suspect && !link.is_long_suspect && now - probe.block_time > kLongSuspectDelay) {
       link.is_long_suspect = true;
@@ -190,10 +188,16 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     link.load.record_service(now, latency - wait, pool_.get_averages());
     const bool is_slot_reassigned = header.queued_count + header.queued_burst_count > 0;
     // The leader would take this relay's own delay for a slow pool, and shed streams on every relay.
-    const bool is_relay_delayed =
-        probe.send_time <= stall_end_time_ || now - maintenance_time_ > kMaxMaintenanceAge;
-    finish_canary(probe, wire::CANARY_PASSED, is_relay_delayed ? Duration::zero() : latency - wait,
-                  header.busy_slot_count + (is_slot_reassigned ? 1 : 0));
+    const bool is_relay_delayed = stall_detector_.has_stalled_since(probe.send_time, now);
+    if (is_relay_delayed && latency > kCanaryTimeout) {
+      // The stall may hide a slow worker, whose pass would cancel the other relays' timeouts.
+      late_counter_.Increment();
+      probe.canary.reset();
+      probe.timeout_time.reset();
+    } else {
+      finish_canary(probe, wire::CANARY_PASSED, is_relay_delayed ? Duration::zero() : latency - wait,
+                    header.busy_slot_count + (is_slot_reassigned ? 1 : 0));
+    }
   } else if (header.status == ResultStatus::kOk || header.status == ResultStatus::kInvalidInput) {
     finish_canary(probe, wire::CANARY_WRONG);
   } else {
@@ -241,7 +245,7 @@ void CanaryProber::finish_canary(Probe& probe, wire::EvidenceKind outcome, Durat
     probe.next_start_time = now;
   } else {
     // The jitter keeps the assigned relays from probing in phase.
-    const Duration period = link.status.is_awaiting_passes ? kAwaitingPassesPeriod : kHealthyPeriod;
+    const Duration period = link.status.is_awaiting_passes ? kAwaitingPassesPeriod : kHealthyCanaryPeriod;
     const auto percent = static_cast<Duration::rep>(80 + runtime_.generate_random() % 40);
     probe.next_start_time = probe.send_time + period * percent / 100;
   }

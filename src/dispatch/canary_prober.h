@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/metrics.h"
-#include "dispatch/worker_pool.h"
+#include "dispatch/stall_detector.h"
 
 namespace privacy_relay {
 
@@ -12,7 +12,8 @@ namespace privacy_relay {
 // time to each, over the connection and face path of real frames.
 class CanaryProber {
  public:
-  CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health, const Metrics& metrics);
+  CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health, const StallDetector& stall_detector,
+               const Metrics& metrics);
   CanaryProber(const CanaryProber&) = delete;
   CanaryProber& operator=(const CanaryProber&) = delete;
   ~CanaryProber();
@@ -24,8 +25,7 @@ class CanaryProber {
   // Blocks real frames to `link` until it passes canaries: more of them after each recent suspicion.
   void suspect_worker(WorkerLink& link);
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output);
-  // `stall` is the time for which this process did not run; it is not held against any worker.
-  void run_maintenance(Duration stall);
+  void run_maintenance(const Stall& stall);
 
  private:
   struct Probe {
@@ -53,15 +53,15 @@ class CanaryProber {
   Runtime& runtime_;
   WorkerPool& pool_;
   HealthView& health_;
+  const StallDetector& stall_detector_;
   std::map<TransformVersion, FacePointer> faces_;
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
-  TimePoint maintenance_time_;
-  TimePoint stall_end_time_ = TimePoint::min();
   prometheus::Counter& passed_counter_;
   prometheus::Counter& wrong_counter_;
   prometheus::Counter& timeout_counter_;
   prometheus::Counter& refused_counter_;
+  prometheus::Counter& late_counter_;
 };
 
 }  // namespace privacy_relay

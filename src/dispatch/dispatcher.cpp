@@ -27,7 +27,8 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
       : runtime_(runtime),
         pool_(runtime, std::move(verifiers), *this),
         health_(runtime, links, *this),
-        prober_(runtime, pool_, health_, metrics),
+        stall_detector_(pool_, kMaintenancePeriod),
+        prober_(runtime, pool_, health_, stall_detector_, metrics),
         scheduler_(runtime, pool_, health_, prober_, metrics),
         maintenance_timer_(runtime, kMaintenancePeriod, [this] { run_maintenance(); }),
         maintenance_time_(runtime.now()),
@@ -36,7 +37,9 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
         healthy_gauge_(metrics.add_gauge("healthy_workers", "Workers that the controllers report healthy.")),
         update_age_gauge_(
             metrics.add_gauge("health_update_age_seconds",
-                              "Age of the worker health that a majority of controllers confirmed.")) {}
+                              "Age of the worker health that a majority of controllers confirmed.")) {
+    stall_detector_.record_timer_start(maintenance_time_);
+  }
 
   std::unique_ptr<Route> open_route(StreamId stream, CreatorId creator, double frames_per_second,
                                     OutcomeSink& sink) override {
@@ -101,11 +104,12 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     const TimePoint now = runtime_.now();
     const Duration elapsed = now - std::exchange(maintenance_time_, now);
     const std::size_t stream_count = refresh_order_.size();
-    const bool has_stalled = elapsed > 2 * kMaintenancePeriod;
-    if (has_stalled) {
+    const Stall stall = stall_detector_.measure_stall(now);
+    stall_detector_.record_timer_start(now);
+    if (stall.duration > Duration::zero()) {
       scheduler_.get_results().record_stall();
     }
-    prober_.run_maintenance(has_stalled ? elapsed : Duration::zero());
+    prober_.run_maintenance(stall);
     pool_.run_maintenance(elapsed, stream_count);
     scheduler_.run_maintenance(elapsed, stream_count);
     for (std::size_t count = 0; count * kRefreshPeriodCount < stream_count; ++count) {
@@ -145,6 +149,7 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
 
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output) override {
     last_result_time_ = runtime_.now();
+    link.record_result(last_result_time_);
     if (CanaryProber::is_canary_attempt(header.attempt_id)) {
       prober_.on_result(link, header, output);
     } else {
@@ -172,6 +177,7 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
   Runtime& runtime_;
   WorkerPool pool_;
   HealthView health_;
+  StallDetector stall_detector_;  // Of maintenance_timer_.
   CanaryProber prober_;
   FrameScheduler scheduler_;
   std::list<AffinitySet*> refresh_order_;

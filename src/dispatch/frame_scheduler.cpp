@@ -9,10 +9,6 @@ using State = SentAttempt::State;
 
 // One scan of the frames in flight replaces several timer operations for each frame.
 constexpr Duration kTickPeriod = 2ms;
-// A tick that is this much later than usual means that this process did not run, which is not held against
-// any worker. The usual lag is that of a busy loop's batches, during which the workers do run.
-constexpr Duration kMaxTickLag = 5ms;
-constexpr Duration kMaxUsualTickLag = 8ms;
 constexpr std::size_t kScanPrefetchDistance = 8;
 // Attempts of one frame, apart from refused ones.
 constexpr std::uint32_t kMaxExecutedCount = 4;
@@ -70,7 +66,8 @@ FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, HealthView& h
       health_(health),
       prober_(prober),
       counters_(metrics),
-      tick_timer_(runtime.create_timer([this] { on_tick(); })) {}
+      tick_timer_(runtime.create_timer([this] { on_tick(); })),
+      stall_detector_(pool, kTickPeriod) {}
 
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
                                   TimePoint deadline) {
@@ -81,8 +78,7 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
     free_frames_.back()->index = index;
   }
   if (active_frames_.empty()) {
-    tick_time_ = now + kTickPeriod;
-    tick_timer_->arm_at(tick_time_);
+    schedule_tick(now);
   }
   PendingFrame& frame = *active_frames_.emplace_back(free_frames_.back());
   free_frames_.pop_back();
@@ -115,11 +111,14 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
   budget_.record_elapsed_time(elapsed);
 }
 
+void FrameScheduler::schedule_tick(TimePoint now) {
+  tick_timer_->arm_at(now + kTickPeriod);
+  stall_detector_.record_timer_start(now);
+}
+
 void FrameScheduler::on_tick() {
   const TimePoint now = runtime_.now();
-  const Duration lag = now - tick_time_;
-  const Duration stall = lag > usual_tick_lag_ + kMaxTickLag ? lag : Duration::zero();
-  usual_tick_lag_ += (std::min(lag, kMaxUsualTickLag) - usual_tick_lag_) / 16;
+  const Stall stall = stall_detector_.measure_stall(now);
   const Duration pool_wait = pool_wait_.get_wait();
   // Shorter waits are ordinary, and the hedge delay already includes them.
   const bool has_pool_backlog = pool_wait > timing_.get_median_latency() / 2;
@@ -131,10 +130,10 @@ void FrameScheduler::on_tick() {
       __builtin_prefetch(&active_frames_[index + kScanPrefetchDistance]->attempts);
     }
     PendingFrame& frame = *active_frames_[index];
-    if (stall > Duration::zero()) {
+    if (stall.duration > Duration::zero()) {
       for (SentAttempt& attempt : frame.attempts) {
-        attempt.overdue_time += stall;
-        attempt.hedge_time += std::min(stall, timing_.get_median_latency());
+        attempt.overdue_time += stall.timeout_extension;
+        attempt.hedge_time += std::min(stall.duration, timing_.get_median_latency());
       }
     }
     if (now >= frame.next_check_time) {
@@ -153,8 +152,7 @@ void FrameScheduler::on_tick() {
   }
   active_frames_.resize(kept_count);
   if (kept_count > 0) {
-    tick_time_ = now + kTickPeriod;
-    tick_timer_->arm_at(tick_time_);
+    schedule_tick(now);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "dispatch/hedge_policy.h"
 #include "dispatch/pending_frame.h"
 #include "dispatch/result_accumulator.h"
+#include "dispatch/stall_detector.h"
 #include "dispatch/worker_selection.h"
 
 namespace privacy_relay {
@@ -38,6 +39,7 @@ class FrameScheduler {
     prometheus::Counter& budget_denials;
   };
 
+  void schedule_tick(TimePoint now);
   void on_tick();
   void expire_attempts(PendingFrame& frame, TimePoint now);
   // Starts the attempts that `frame` needs and may have, or fails it.
@@ -65,8 +67,7 @@ class FrameScheduler {
   std::vector<PendingFrame*> free_frames_;
   std::vector<PendingFrame*> active_frames_;  // In order of submission.
   std::unique_ptr<Timer> tick_timer_;
-  TimePoint tick_time_;
-  Duration usual_tick_lag_{};
+  StallDetector stall_detector_;
 };
 
 }  // namespace privacy_relay

@@ -41,6 +41,7 @@ void WorkerLink::disconnect() {
   connection_.reset();
   is_ready_ = false;
   is_draining = false;
+  first_unanswered_time_ = TimePoint::max();
   for (auto& [creator, hold] : faces_) {
     hold.state = FaceHold::State::kAbsent;
   }
@@ -100,6 +101,7 @@ void WorkerLink::send_attempt(std::uint64_t attempt_id, const Verification& veri
       .remaining_microseconds = to_wire_microseconds(remaining),
       .flags = flags | (verification.face->reference.empty() ? kDispatchNoReference : 0)};
   last_attempt_time_ = runtime_.now();
+  first_unanswered_time_ = std::min(first_unanswered_time_, last_attempt_time_);
   send_header(*connection_, MessageType::kDispatch, header, verification.payload);
 }
 

@@ -53,6 +53,15 @@ class WorkerLink : ConnectionHandler {
   // Whether a recent attempt is still queued for a write that has room for another.
   [[nodiscard]] bool can_share_write(TimePoint now) const;
 
+  // `now` is the time at which any result, even a refusal, was read.
+  void record_result(TimePoint now) {
+    last_result_time_ = now;
+    first_unanswered_time_ = TimePoint::max();
+  }
+  [[nodiscard]] bool has_answered_since(TimePoint time) const { return last_result_time_ >= time; }
+  // True if the worker has sent no result since an attempt that was sent before `time`.
+  [[nodiscard]] bool is_silent_since(TimePoint time) const { return first_unanswered_time_ < time; }
+
   // The reference stays valid until the matching release_face().
   [[nodiscard]] FaceHold& acquire_face(CreatorId creator);
   void release_face(CreatorId creator);
@@ -102,6 +111,8 @@ class WorkerLink : ConnectionHandler {
 
   bool is_ready_ = false;
   TimePoint last_attempt_time_;
+  TimePoint last_result_time_ = TimePoint::min();
+  TimePoint first_unanswered_time_ = TimePoint::max();  // Of the first attempt after last_result_time_.
   double slot_count_;
   ResultSource source_;
   Verifier& verifier_;

@@ -158,6 +158,19 @@ bool WorkerPool::try_acquire_load_token() {
   return true;
 }
 
+bool WorkerPool::have_most_workers_answered_since(TimePoint time) const {
+  std::size_t answered_count = 0;
+  std::size_t silent_count = 0;
+  for (const auto& [incarnation, link] : links_) {
+    if (link->has_answered_since(time)) {
+      ++answered_count;
+    } else if (link->is_silent_since(time) && link->status.is_healthy && !link->is_suspect) {
+      ++silent_count;
+    }
+  }
+  return answered_count > 0 && answered_count >= silent_count;
+}
+
 void WorkerPool::run_maintenance(Duration elapsed, std::size_t stream_count) {
   // By Little's law this rate keeps `concurrency` loads running, without depending on their responses.
   const double concurrency =

@@ -8,10 +8,9 @@
 #include <vector>
 
 #include "dispatch/worker_link.h"
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay {
-
-inline constexpr std::size_t kAffinitySetSize = 6;
 
 // A relay's links to all known workers. It connects to a worker only while something uses it, paces
 // handshakes and face loads, and ranks workers for each creator.
@@ -44,6 +43,9 @@ class WorkerPool {
   [[nodiscard]] Duration get_cold_load_latency() const { return from_seconds(cold_load_seconds_); }
   // Returns false if background face loads have used up their share of the pool.
   [[nodiscard]] bool try_acquire_load_token();
+
+  // Whether at least half of the trusted workers that had an attempt to answer at `time` have answered.
+  [[nodiscard]] bool have_most_workers_answered_since(TimePoint time) const;
 
   void run_maintenance(Duration elapsed, std::size_t stream_count);
   void fill_worker_counts(wire::HealthReport& report) const;

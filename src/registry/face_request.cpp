@@ -13,7 +13,7 @@ std::optional<std::string> find_reference_error(std::string_view reference) {
 }
 
 std::optional<std::string> find_write_error(const FaceWrite& write) {
-  if (to_integer(write.creator) >= kCanaryIdBit) {
+  if (is_canary_id(write.creator)) {
     return fmt::format("creator ID {} is not below 2^63", to_integer(write.creator));
   }
   if (write.request_id.size() > kMaxRequestIdBytes) {

@@ -116,7 +116,7 @@ std::optional<CreatorId> parse_creator_id(std::string_view text) {
   std::uint64_t value = 0;
   const char* end = text.data() + text.size();
   const auto result = std::from_chars(text.data(), end, value);
-  if (result.ec != std::errc{} || result.ptr != end || value >= kCanaryIdBit) {
+  if (result.ec != std::errc{} || result.ptr != end || is_canary_id(CreatorId{value})) {
     return std::nullopt;
   }
   return CreatorId{value};

@@ -188,7 +188,7 @@ void RelayServer::close_session(SessionId session) {
 }
 
 void RelayServer::count_attempt(const Attempt& attempt) {
-  if ((to_integer(attempt.header.binding.stream) & kCanaryIdBit) != 0) {
+  if (is_canary_id(attempt.header.binding.stream)) {
     ++statistics_.canary_count;
     return;
   }

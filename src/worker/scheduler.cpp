@@ -52,7 +52,7 @@ CachedFacePointer Scheduler::load_face(SessionId session, const FaceKey& key, By
 
 void Scheduler::submit_attempt(Attempt attempt) {
   // A refusal is no evidence, so it would keep a stalled worker out of quarantine.
-  if ((to_integer(attempt.header.creator) & kCanaryIdBit) != 0 && is_stalled(attempt.arrival_time)) {
+  if (is_canary_id(attempt.header.creator) && is_stalled(attempt.arrival_time)) {
     return;
   }
   if (!queue_.has_room_for(attempt) || !can_finish_in_time(attempt)) {
@@ -260,7 +260,7 @@ void Scheduler::finish_face_load(Job& job) {
   std::string().swap(face.reference);
   --running_load_count_;
   metrics_.face_loads.Increment();
-  totals_.reference_load_count += (to_integer(face.key.creator) & kCanaryIdBit) == 0 ? 1 : 0;
+  totals_.reference_load_count += is_canary_id(face.key.creator) ? 0 : 1;
   for (const SessionId session : std::exchange(face.waiting_sessions, {})) {
     sink_.send_face_loaded(session, face.key);
   }

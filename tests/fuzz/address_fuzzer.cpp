@@ -10,8 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace privacy_relay;
   const std::string_view text = to_string_view({data, size});
   const std::optional<CreatorId> creator = parse_creator_id(text);
-  if (creator &&
-      ((to_integer(*creator) & kCanaryIdBit) != 0 || !text.ends_with(std::to_string(to_integer(*creator))))) {
+  if (creator && (is_canary_id(*creator) || !text.ends_with(std::to_string(to_integer(*creator))))) {
     std::abort();
   }
   HostPort address;

@@ -57,7 +57,7 @@ void ClusterProbe::observe_message(const SimulatedRuntime& sender, const Simulat
 
 void ClusterProbe::observe_dispatch(WorkerRecord& worker, const Message& message) {
   const auto header = parse_header<DispatchHeader>(message).value_or(DispatchHeader{});
-  const bool is_canary = (to_integer(header.binding.stream) & kCanaryIdBit) != 0;
+  const bool is_canary = is_canary_id(header.binding.stream);
   (is_canary ? canary_count_ : real_frame_count_) += is_measuring() ? 1 : 0;
   if (is_canary) {
     return;

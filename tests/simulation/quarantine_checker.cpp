@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMaxQuarantineDelay = 2s;
 
 bool is_canary(const DispatchHeader& header) {
-  return (to_integer(header.binding.stream) & kCanaryIdBit) != 0;
+  return is_canary_id(header.binding.stream);
 }
 
 }  // namespace

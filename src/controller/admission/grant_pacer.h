@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/types.h"
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay {
 
@@ -29,7 +30,7 @@ class GrantPacer {
     const double load_share = std::max(kSpareShare * (1 - pool.admitted_load / pool.capacity), kMinLoadShare);
     next_start_time_ =
         start_time + from_seconds(std::max(frames_per_second / pool.capacity * kSecondsPerPool,
-                                           kLoadsPerStream / (load_share * pool.face_loads_per_second)));
+                                           kAffinitySetSize / (load_share * pool.face_loads_per_second)));
     if (start_time <= now && grants_.empty()) {
       return false;
     }
@@ -58,7 +59,6 @@ class GrantPacer {
   // Their face loads take at most this share of the spare capacity.
   static constexpr double kSpareShare = 0.5;
   static constexpr double kMinLoadShare = 0.1;
-  static constexpr double kLoadsPerStream = 6;
   static constexpr Duration kBurstDuration = 100ms;
 
   struct Grant {

@@ -222,7 +222,7 @@ Leader::Reply PlacementService::create_reply(const char* request_name, std::uint
 
 std::optional<wire::Error> PlacementService::find_access_error(const std::string& token, Action action,
                                                                std::uint64_t creator_id) const {
-  if ((creator_id & kCanaryIdBit) != 0) {
+  if (is_canary_id(CreatorId{creator_id})) {
     return make_error(wire::MALFORMED, fmt::format("creator_id is {}; it must be below 2^63", creator_id));
   }
   if (const std::optional<std::string> denial =

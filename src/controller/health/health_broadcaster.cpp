@@ -3,11 +3,11 @@
 #include <utility>
 
 #include "base/mix_bits.h"
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr std::size_t kProberCount = 3;
 // The first verdict after a quiet period is sent at once; later ones share a batch.
 constexpr Duration kMinFlushInterval = 10ms;
 // A batch is one message to every relay, so this bounds the message rate while many verdicts change.

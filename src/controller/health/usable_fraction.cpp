@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/pool_parameters.h"
+
 namespace privacy_relay {
 namespace {
 
 // The utilization for which the thresholds of admission and shedding are chosen.
 constexpr double kReferenceUtilization = 0.867;
 constexpr double kMinFraction = 0.3;
-constexpr double kCanariesPerSecond = 4.5;
+constexpr double kCanariesPerSecond = kProberCount / to_seconds(kHealthyCanaryPeriod);
 // The distance from the median to p99, in distances to p75, for log-normal times whose p99 is 2 to 3 medians.
 // A measured p99 would be that of the few slow workers, which dispatch avoids.
 constexpr int kTailDistance = 5;

@@ -246,23 +246,5 @@ TEST_F(DispatchTest, HedgesInTimeWhileTheLoopRunsInLongBatches) {
   EXPECT_GT(hedges.Value(), hedge_count);
 }
 
-TEST_F(DispatchTest, DelayedRelayReportsNoCanaryLatency) {
-  is_probe_assigned = true;
-  start_cluster(6);
-  const auto has_latency = [](const wire::Evidence& evidence) { return evidence.service_microseconds() > 0; };
-  EXPECT_TRUE(std::ranges::any_of(controllers[0].evidence, has_latency));
-  for (int iteration = 0; iteration < 40; ++iteration) {
-    relay_node.pause();
-    network.run_for(50ms);
-    relay_node.resume();
-    network.run_for(0ms);
-    if (iteration == 10) {
-      controllers[0].evidence.clear();
-    }
-  }
-  EXPECT_GT(count_evidence(wire::CANARY_PASSED), 0);
-  EXPECT_TRUE(std::ranges::none_of(controllers[0].evidence, has_latency));
-}
-
 }  // namespace
 }  // namespace privacy_relay

@@ -50,7 +50,7 @@ class ResultSourceTest : public DispatchTest {
         const Hash128 hash = compute_hash(output.view());
         output = Buffer::copy_from({reinterpret_cast<const std::uint8_t*>(&hash), sizeof(hash)});
       }
-      const bool is_canary = (to_integer(header.creator) & kCanaryIdBit) != 0;
+      const bool is_canary = is_canary_id(header.creator);
       send_header(is_canary ? connection : *peers_[responder_index].get_connections().back().connection,
                   MessageType::kResult, ResultHeader{header.attempt_id, header.binding}, output);
     }
