@@ -32,8 +32,9 @@ class CoalescingPolicy {
 
  private:
   static constexpr double kLowUtilization = 0.55;
-  static constexpr double kHighUtilization = 0.85;
-  static constexpr Duration kMaxExtension = 6500us;
+  static constexpr double kHighUtilization = 0.75;
+  // Longer batches outgrow the CPU cache, and add delay for little gain. See journal/batch-length.md.
+  static constexpr Duration kMaxExtension = 3ms;
   static constexpr double kGain = 0.25;
 
   Duration base_interval_;

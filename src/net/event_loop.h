@@ -44,7 +44,7 @@ class EventLoop : public Runtime {
   // Fault injection: while set, no bytes move between this loop and other nodes, as if packets were
   // dropped. Peers with Role::kClient or Role::kAdmin are unaffected.
   void set_partitioned(bool is_partitioned);
-  // A busy loop starts an iteration at most once per `interval`, or up to 6.5 ms less often near saturation,
+  // A busy loop starts an iteration at most once per `interval`, or up to 3 ms less often near saturation,
   // so that more messages share each system call. Every message and timer may wait that long. Zero, the
   // default, disables it: only a loop with thousands of messages per second gains from it.
   void set_coalescing_interval(Duration interval);

@@ -18,9 +18,9 @@ TEST(CoalescingPolicy, ExtendsTheIntervalOnlyNearSaturation) {
     return policy.get_interval();
   };
   EXPECT_EQ(run_with_utilization(50), 1ms);
-  EXPECT_GT(run_with_utilization(70), 1ms);
-  EXPECT_LT(policy.get_interval(), 3ms);
-  EXPECT_EQ(run_with_utilization(100), 7500us);
+  EXPECT_GT(run_with_utilization(65), 1ms);
+  EXPECT_LT(policy.get_interval(), 2ms);
+  EXPECT_EQ(run_with_utilization(100), 4ms);
   EXPECT_EQ(run_with_utilization(10), 1ms);
 }
 
