@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kReadinessPeriod = 20ms;
 constexpr Duration kLoadReportPeriod = 250ms;
 constexpr Duration kDrainTimeout = 5s;
+// Relays reconnect to a returning controller within 750 ms of each other (journal/failover.md).
+constexpr Duration kRecoveryDuration = 1s;
 
 Message create_hello(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend) {
   wire::RelayHello hello;
@@ -113,9 +115,20 @@ class Relay::Server : private ControllerLinks::Observer {
     return is_stopping_ || !draining_controllers_.empty() ? wire::REDIRECT_GRACEFUL : wire::REDIRECT_NONE;
   }
 
+  // Relays notice the loss or return of a majority of controllers at different times. Streams that followed
+  // those differences would gather on the last relays to notice the loss, and the first to recover.
   void update_readiness() {
     const wire::Redirect redirect = select_redirect();
+    const TimePoint now = context_.runtime.now();
+    has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
+    if (has_been_ready_ && redirect == wire::REDIRECT_IMMEDIATE) {
+      recovery_end_time_ = now + kRecoveryDuration;
+    }
+    context_.is_readiness_unstable = now < recovery_end_time_ || dispatcher_->is_isolation_imminent();
     if (std::exchange(context_.redirect, redirect) == redirect) {
+      if (load_.is_readiness_unstable() != context_.is_readiness_unstable) {
+        report_load();
+      }
       return;
     }
     spdlog::info("relay {} is {}", options_.endpoint.address(),
@@ -149,6 +162,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
   void report_load() {
     load_.set_is_ready(is_ready());
+    load_.set_is_readiness_unstable(context_.is_readiness_unstable);
     load_.set_subscriber_count(context_.receiver_count);
     overload_guard_.fill_load(load_);
     links_.broadcast(MessageType::kRelayLoad, load_);
@@ -170,6 +184,8 @@ class Relay::Server : private ControllerLinks::Observer {
 
   wire::RelayLoad load_;
   std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
+  bool has_been_ready_ = false;
+  TimePoint recovery_end_time_ = TimePoint::min();
   bool is_stopping_ = false;
   std::function<void()> on_drained_;
   TimePoint drain_deadline_;

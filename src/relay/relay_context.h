@@ -21,7 +21,8 @@ struct RelayContext {
 
   // REDIRECT_NONE if and only if the relay is ready.
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
-  StreamId shed_from_stream{};  // 0 sheds none.
+  bool is_readiness_unstable = false;  // See wire::RelayLoad.
+  StreamId shed_from_stream{};         // 0 sheds none.
   double reserved_egress_bytes_per_second = 0;
   std::uint32_t receiver_count = 0;
   std::uint32_t subscription_count = 0;  // Receivers and watches.

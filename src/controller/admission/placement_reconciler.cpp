@@ -14,6 +14,12 @@ bool is_available(const RelayAllocation* relay) {
   return relay != nullptr && relay->is_available();
 }
 
+// A relay that still reports may be unavailable only because a majority of the controllers is or was down.
+bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacement) {
+  const bool is_live = relay != nullptr && relay->node != nullptr && relay->node->is_live;
+  return replacement != nullptr && (replacement->is_stable() || !is_live);
+}
+
 bool is_separated(RelayPair pair) {
   return pair.standby != nullptr && pair.standby->domain_index != pair.primary->domain_index;
 }
@@ -131,7 +137,8 @@ void PlacementReconciler::resume_stream(StreamRecord& stream) {
     // The repeated assignment restarts the primary's timeout for an absent publisher.
     stream.on_primary.sent_generation = 0;
     repair_stream(stream);
-  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load()); pair.primary != nullptr) {
+  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load());
+             can_replace(stream.relays.primary, pair.primary)) {
     installer_.place_stream(stream, pair);
   }
 }
@@ -226,6 +233,8 @@ void PlacementReconciler::adopt_placement(StreamRecord& stream, const wire::Plac
 void PlacementReconciler::detect_availability_changes() {
   bool has_new_relay = false;
   for (auto& [address, relay] : allocations_.get_all()) {
+    const bool was_stable = std::exchange(relay.was_stable, relay.is_stable());
+    has_new_relay = has_new_relay || (relay.was_stable && !was_stable);
     if (std::exchange(relay.was_available, relay.is_available()) == relay.is_available()) {
       continue;
     }
@@ -249,7 +258,8 @@ void PlacementReconciler::repair_stream(StreamRecord& stream) {
     // A failed primary stays in the placement: only the publisher can move a stream, and it may be
     // moving to the standby now. An unavailable standby stays while there is no better one.
     const RelayPair candidate{pair.primary, allocations_.select_standby(*pair.primary, stream.get_load())};
-    if (candidate.standby != nullptr && (!is_available(pair.standby) || is_separated(candidate))) {
+    if (can_replace(pair.standby, candidate.standby) &&
+        (!is_available(pair.standby) || is_separated(candidate))) {
       standby_replacement_counter_.Increment();
       pair = candidate;
     }

@@ -38,6 +38,7 @@ struct RelayAllocation {
   RelayMember* node = nullptr;  // Null while disconnected.
   bool has_inventory = false;
   bool was_available = false;
+  bool was_stable = false;
 
   absl::btree_set<StreamId> streams;  // As primary or standby.
   StreamLoad primary_load;
@@ -49,6 +50,7 @@ struct RelayAllocation {
 
   [[nodiscard]] bool is_synchronized() const { return node != nullptr && has_inventory; }
   [[nodiscard]] bool is_available() const { return is_synchronized() && node->can_take_streams(); }
+  [[nodiscard]] bool is_stable() const { return is_available() && !node->load.is_readiness_unstable(); }
   // These two require a connection.
   [[nodiscard]] bool has_idle_time() const { return node->load.loop_utilization() < kBusyLoopUtilization; }
   // The share of this relay's frame or byte capacity that `load` takes. After an overload, the frame

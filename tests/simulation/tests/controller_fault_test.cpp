@@ -95,7 +95,7 @@ TEST_P(ControllerFaultTest, DuplicateGrantWhoseRelaysAreLostCarriesTheStream) {
   expect_stream_with_grant(first_leader, grant);
 }
 
-TEST_P(ControllerFaultTest, LossOfTwoControllersMovesNoStream) {
+TEST_P(ControllerFaultTest, LossAndReturnOfTwoControllersMoveNoStream) {
   // Relays that start at different times send their health reports at different times.
   for (std::uint32_t index = 0; index < scenario.relay_count; ++index) {
     cluster.restart_node({NodeKind::kRelay, index});
@@ -105,6 +105,7 @@ TEST_P(ControllerFaultTest, LossOfTwoControllersMovesNoStream) {
   start_subscription();
   publish_frames(90);
   network.run_for(GetParam() * 17ms);
+  const wire::Placement placement = publisher->get_placement();
   const std::uint32_t remaining_index = (find_leader().index + GetParam() % 2) % bench::kControllerCount;
   for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
     if (index != remaining_index) {
@@ -114,8 +115,18 @@ TEST_P(ControllerFaultTest, LossOfTwoControllersMovesNoStream) {
   publish_frames(40);
   // Frames are verified until the health updates are 1.5 s old.
   EXPECT_EQ(subscriber_events.verified_count, subscriber_events.frame_count);
-  publish_frames(150);
+  publish_frames(60);
+  for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+    if (index != remaining_index) {
+      cluster.restart_node({NodeKind::kController, index});
+    }
+  }
+  publish_frames(30);
+  const std::size_t verified_count = subscriber_events.verified_count;
+  publish_frames(90);
+  EXPECT_EQ(subscriber_events.verified_count - verified_count, 90);
   EXPECT_EQ(publisher_events.move_count, 0);
+  EXPECT_EQ(publisher->get_placement().primary().address(), placement.primary().address());
 }
 
 class LeaderlessSubscriptionTest : public ControllerFaultTest {};

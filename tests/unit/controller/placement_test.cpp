@@ -111,6 +111,33 @@ TEST(Placement, ResumeGetsANewPairWhenBothRelaysAreLostAndThePoolIsOverfull) {
   }
 }
 
+TEST(Placement, RelayWithUnstableReadinessReplacesOnlyALostRelay) {
+  ControlPlane plane;
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  const auto set_unstable = [&](bool is_unstable) {
+    for (const auto& relay : plane.relays) {
+      relay->is_readiness_unstable = is_unstable;
+    }
+    plane.network.run_for(300ms);
+  };
+  const auto get_placement = [&] { return plane.list_streams().at(0).assignment.placement(); };
+  set_unstable(true);
+  plane.get_relay(grant.placement().primary()).is_ready = false;
+  plane.get_relay(grant.placement().standby()).is_ready = false;
+  plane.network.run_for(300ms);
+  EXPECT_EQ(plane.send_resume_request(grant).error().code(), wire::UNAVAILABLE);
+  EXPECT_EQ(get_placement().generation(), grant.placement().generation());
+
+  set_unstable(false);
+  const wire::RelayEndpoint standby = get_placement().standby();
+  EXPECT_NE(standby.address(), grant.placement().standby().address());
+
+  set_unstable(true);
+  plane.get_relay(standby).runtime.kill();
+  plane.network.run_for(300ms);
+  EXPECT_NE(get_placement().standby().address(), standby.address());
+}
+
 TEST(Placement, SubscriberWaitsForTheResumeOfAStreamThatANewLeaderDoesNotKnow) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();

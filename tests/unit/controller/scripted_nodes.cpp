@@ -189,6 +189,7 @@ void ScriptedRelay::send_report() {
   load.set_is_ready(is_ready);
   load.set_frames_per_second_limit(frames_per_second_limit);
   load.set_is_limit_provisional(is_limit_provisional);
+  load.set_is_readiness_unstable(is_readiness_unstable);
   load.set_is_saturated(is_saturated);
   load.set_loop_utilization(loop_utilization);
   links_.broadcast(MessageType::kRelayLoad, load);

@@ -53,6 +53,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   SimulatedRuntime& runtime;
   CanaryFunction run_canary;
   bool is_ready = true;
+  bool is_readiness_unstable = false;
   double frames_per_second_limit = 0;
   bool is_limit_provisional = false;
   bool is_saturated = false;
