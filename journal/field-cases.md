@@ -53,3 +53,20 @@ Growth falls from 212 bytes per stream to 2 for a follower and 0.3 for the leade
 
 Both structures stop growing at 200,000 entries, and the leader is then flat. A follower still gains 3 to 7 bytes per
 stream. In 0.1.0 that growth slowed later in the run, which suggests heap fragmentation; it was not traced.
+
+## A limit as small as the measurement's resolution
+
+The same test failed in CI: a relay grew by exactly 2,097,152 bytes, against a limit of less than 2 MiB. The relay's heap had
+moved to transparent huge pages, so `RssAnon` changed only in steps of 2 MiB. With 4 KiB pages, eight relays grew by 70 to 200 KB
+between streams 500 and 1,500, and two by 20 and 74 KB between streams 21,000 and 30,000. So there was no leak, and the test failed
+whenever the top of the heap was within that distance of a page boundary.
+
+A higher limit would have hidden real leaks. The test now disables huge pages for its cluster, and lowers the limit for relays and
+workers to 1 MiB. An independent check injected a leak for each opened stream:
+
+| Bytes leaked for each stream | Old test | New test |
+| --- | --- | --- |
+| 1,000 in a relay | Passes | Passes |
+| 2,200 in a relay | Passes | Fails |
+| 4,400 in a relay | Fails | Fails |
+| 2,000 in a controller | Fails | Fails |

@@ -67,3 +67,25 @@ them, on machine A, one run of each scenario. None violated an invariant; one re
 - In two starved runs a faulty worker still received a frame after 4.6 and 8.2 s. A relay whose iterations take over 20 ms
   extends every canary's timeout, so a slow worker never fails one. That reading is from the code; the runs have no trace.
   Comparing a canary with the other workers' canaries, instead of with the clock, might fix it, and was not tried.
+
+## Short episodes with little steal
+
+The failure with only 26 core-seconds of steal suggested a defect of the product. I ran `amplification` 18 times on the same
+source, and sampled every 0.2 s each CPU's steal, each relay and load thread's run time and run-queue delay, TCP counters and
+page faults. A thread pinned to each CPU logged wake-ups that were over 15 ms late.
+
+| Runs | Blank per million | Steal in the run, core-seconds | Steal during the episode |
+| --- | --- | --- | --- |
+| 14 | 0 | 0.3 to 9.1 | |
+| 4 | 494, 911, 1,047 and 1,087 | 2.7 to 4.0 | 1.6 to 2.5 core-seconds within 0.4 to 0.7 s |
+
+- **A run's total hides the cause.** Each episode began in the sample in which steal rose from about zero to 3 to 6 cores, and
+  ended with it. The run with the most steal passed, since its steal was spread out.
+- I had expected one virtual CPU to be descheduled for a second. None was: the longest late wake-up was 17 ms, and no CPU had more
+  than 80 ms of steal in a sample. All CPUs were delayed a little, so idle time halved and the busiest threads saturated.
+- Page faults and retransmissions rose too, as effects. One episode's first sample had only 524 faults, and there was no TCP
+  timeout and no compaction stall.
+- The load threads are the busiest, at 73%, so I tried 10 instead of 6. As a repeatable disturbance, a high-priority thread took a third
+  of every CPU for 0.4 s every 5 s. Six alternating runs each: 0 blanks in every run with 6 threads; 0 in four, 0.5 and 10.9 with
+  10 threads, which also cost 5% more CPU time. The default stays. That disturbance is evidently milder than steal, because the guest's
+  scheduler can see it and move threads.
