@@ -1,13 +1,26 @@
 """Compares the audit log with what subscribers received. Only a complete record has the audit log."""
+import functools
 import re
 
-from history import BLACK_HASHES, has_overlap
-from record_format import get_written_identity
+from history import BLACK_HASHES, exclude_intervals, has_overlap
+from override_checks import get_forced_effect_time
+from record_format import (create_black_frame, create_input_frame, get_dimensions, get_written_identity,
+                           hash_frame)
 
 # Records wait up to 100 ms for the writer thread, and a killed relay loses them.
 UNWRITTEN_SECONDS = 0.25
 # A record gets its time next to the write to the socket, not atomically with it.
 TIME_TOLERANCE_SECONDS = 0.1
+# The deadline is 140 ms, and egress has 10 ms. The ratio allows for stalls of the host.
+MAX_RELAY_DELAY_SECONDS = 0.15
+MAX_LATE_RATIO = 0.001
+# Every input is valid and within its declared rates.
+PUBLISHER_BLACK_REASONS = ("invalid_input", "rate_limited")
+
+
+@functools.cache
+def hash_black_frame(dimensions):
+    return hash_frame(create_black_frame(*dimensions))
 
 
 def check_face_version(checker, stream, record, visible):
@@ -31,6 +44,50 @@ def count_unretained_frames(stream):
     return int(match[1]) if match else 0
 
 
+def is_forced_after_emission(history, stream, sequence, output_time):
+    """force-black also applies to retained output, whose audit record says `verified`."""
+    return any(record.time < get_forced_effect_time(history, fault["applied_time"])
+               for fault in history.faults["creator"]
+               if stream.creator in fault["nodes"] and fault["time"] < output_time
+               for record in stream.audit_records.get(sequence, ()) if record.reason is None)
+
+
+def check_inputs(checker, stream):
+    """With `witness`, the input hash covers secret decoys, so it cannot be recomputed."""
+    history = checker.history
+    for sequence, input_time in enumerate(stream.input_times):
+        for record in stream.audit_records.get(sequence, ()):
+            name = f"frame {sequence} of stream {stream.index}"
+            if record.reason in PUBLISHER_BLACK_REASONS:
+                checker.report_violation("black reason", input_time, f"{name} is black as {record.reason}")
+            if not record.reason and history.verifier == "checker" and record.input_hash != hash_frame(
+                    create_input_frame(stream.creator, stream.index, sequence, history.is_extended)):
+                checker.report_violation("P1 binding", input_time, f"{name} has another input hash: {record}")
+
+
+def check_black_dimensions(checker, stream):
+    """Only a frame that the relay did not retain has unknown dimensions."""
+    sequences = [sequence for sequence, (_, output_hash, _) in enumerate(stream.outputs)
+                 if output_hash in BLACK_HASHES and output_hash !=
+                 hash_black_frame(get_dimensions(stream.index, sequence, checker.history.is_extended))]
+    has_summary = stream.exits.get("subscriber", {}).get("code") == 0
+    if has_summary and len(sequences) > count_unretained_frames(stream):
+        checker.report_violation("black dimensions", stream.outputs[sequences[0]][0],
+                                 f"black frames {sequences} of stream {stream.index} have other dimensions")
+
+
+def check_deadline(checker):
+    """Unlike `P2 delay`, it also applies while any number of workers is slow."""
+    records = [record for frame in exclude_intervals(checker.frames,
+                                                     checker.history.list_outage_intervals("relay"))
+               for record in frame.audit_records]
+    late_records = [record for record in records if record.delay > MAX_RELAY_DELAY_SECONDS]
+    checker.counts.update({"P2 deadline: records": len(records), "P2 deadline: late": len(late_records)})
+    if len(late_records) > MAX_LATE_RATIO * len(records):
+        checker.report_violation("P2 deadline", late_records[0].time, f"{len(late_records)} of "
+                                 f"{len(records)} frames left their relay late, first {late_records[0]}")
+
+
 def check_stream(checker, stream, kill_intervals, relay_intervals):
     unretained_count = count_unretained_frames(stream)
     for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
@@ -41,6 +98,9 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
                    if record.hash == (None if is_black else output_hash)]
         if not records:
             if has_overlap(kill_intervals, input_time, output_time):
+                continue
+            if is_black and is_forced_after_emission(checker.history, stream, sequence, output_time):
+                checker.counts["audit: retained frames forced to black"] += 1
                 continue
             if is_black and unretained_count > 0:
                 unretained_count -= 1
@@ -70,3 +130,6 @@ def run_checks(checker):
                       for fault in history.faults["relay"] if fault["fault"] == "kill"]
     for stream in history.admitted_streams if history.events["end"] else ():
         check_stream(checker, stream, kill_intervals, history.list_outage_intervals("relay"))
+        check_inputs(checker, stream)
+        check_black_dimensions(checker, stream)
+    check_deadline(checker)

@@ -9,14 +9,15 @@ import sys
 from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 
+import admission_checks
 import audit_checks
 import failure_checks
 import override_checks
 import shared_registry_checks
 from history import BLACK_HASHES, History, exclude_intervals, has_overlap
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
-                           WORKER_SLOT_COUNT, create_identity, create_input_frame, create_reference_face,
-                           get_service_ms, get_written_identity, hash_frame, read_events, stand_in)
+                           create_identity, create_input_frame, create_reference_face, get_written_identity,
+                           hash_frame, read_events, stand_in)
 
 MAX_P99_DELAY_SECONDS = 0.15
 MAX_QUARANTINE_SECONDS = 2
@@ -79,7 +80,8 @@ class Checker:
         self.check_admitted_load()
         self.check_unaffected_frames()
         self.check_liveness()
-        for module in (audit_checks, failure_checks, override_checks, shared_registry_checks):
+        for module in (admission_checks, audit_checks, failure_checks, override_checks,
+                       shared_registry_checks):
             module.run_checks(self)
 
     def report_violation(self, check, time, message):
@@ -148,9 +150,9 @@ class Checker:
                                   f"stream {stream.index} has {input_count=} and {output_count=}")
 
     def check_delay(self):
-        """Faults of relays, controllers and the store are no exemption."""
+        """Faults of relays, controllers and the store are no exemption, but a relay's CPU shortage is."""
         intervals = self.history.list_fault_intervals("worker", self.history.worker_count // 10 + 1)
-        if frames := exclude_intervals(self.frames, intervals):
+        if frames := exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals()):
             delay = get_p99_delay(frames)
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
             if delay >= MAX_P99_DELAY_SECONDS:
@@ -221,8 +223,6 @@ class Checker:
     def check_admitted_load(self):
         """Capacity is from the workers' settings and the fault log, not from the controllers."""
         history = self.history
-        creators = {stream.creator for stream in history.streams.values() if not stream.is_surge}
-        worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
         self.counts["P5 refusals for capacity"] = sum(
             "NO_CAPACITY" in stream.admission["log"]
             for stream in history.streams.values() if stream.admission)
@@ -233,7 +233,7 @@ class Checker:
             faulty_count = sum(node_count for start_time, end_time, node_count in capacity_losses
                                if time < end_time and
                                start_time + 1 + MAX_QUARANTINE_SECONDS < stream.request_time)
-            limit = ADMISSION_UTILIZATION * worker_capacity * (history.worker_count - faulty_count)
+            limit = ADMISSION_UTILIZATION * history.worker_capacity * (history.worker_count - faulty_count)
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
             if load > limit:

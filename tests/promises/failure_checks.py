@@ -3,7 +3,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from history import exclude_intervals, has_overlap, select_interval
+from history import SHORTAGE_FAULTS, exclude_intervals, has_overlap, select_interval
 from override_checks import list_capacity_losses
 
 SUDDEN_FAULTS = ("kill", "pause", "partition")
@@ -13,6 +13,7 @@ LEASE_SECONDS = 5
 # One second to meet a canary, and the two that P3 allows.
 DETECTION_SECONDS = 3
 SHED_BUCKET_SECONDS = 0.25
+MAX_QUARANTINE_SECONDS = 2
 
 
 def check_relay_faults(checker):
@@ -25,6 +26,8 @@ def check_relay_faults(checker):
         if len(fault["nodes"]) > 1 or has_overlap(other_outages, start_time, end_time):
             continue
         frames = select_interval(checker.unforced_frames, start_time, end_time)
+        if fault["fault"] in SHORTAGE_FAULTS:
+            continue
         if fault["fault"] not in SUDDEN_FAULTS:
             drain_frames += frames
             continue
@@ -43,6 +46,35 @@ def check_relay_faults(checker):
         if black_counts[name] > MAX_BLACK_FRAMES_PER_MOVE[name] * moved_count:
             checker.report_violation(f"relay {name}", history.start_time,
                                      f"{black_counts[name]} black frames on {moved_count} moved streams")
+
+
+def check_relay_shortages(checker):
+    """A stream is exempt if it has a record on that relay, or starts meanwhile and may be placed there."""
+    history = checker.history
+    other_outages = history.list_outage_intervals("controller", "worker")
+    other_frames = []
+    for fault, next_fault in itertools.pairwise([*history.faults["relay"], {"time": math.inf}]):
+        if fault["fault"] not in SHORTAGE_FAULTS or len(fault["nodes"]) > 1:
+            continue
+        start_time, end_time = fault["time"] - 0.5, min(fault["end_time"] + 2, next_fault["time"] - 0.5)
+        exempt_streams = {stream.index for stream in history.admitted_streams
+                          if stream.admission["time"] > start_time or
+                          any(record.relay in fault["nodes"]
+                              for record in stream.list_audit_records(start_time, end_time))}
+        other_frames += [frame for frame in select_interval(checker.unforced_frames, start_time, end_time)
+                         if frame.stream.index not in exempt_streams]
+    checker.check_black_ratio("relay shortage, other streams", exclude_intervals(other_frames, other_outages))
+
+
+def check_false_quarantines(checker):
+    """No other node's fault, and no overload, may quarantine a worker."""
+    history = checker.history
+    for event in history.events["quarantine"]:
+        checker.counts["false quarantine: quarantines examined"] += 1
+        if event["worker"] not in history.list_recovering_workers(event["start_time"], event["time"],
+                                                                  MAX_QUARANTINE_SECONDS):
+            checker.report_violation("false quarantine", event["time"], f"{event['node']} quarantined "
+                                     f"{event['worker']} for {event['cause']}, but it had no fault")
 
 
 def check_kept_streams(checker):
@@ -90,6 +122,23 @@ def check_controller_majority(checker):
                                      f"frames are not black although {fault['nodes']} had failed")
 
 
+def check_futile_moves(checker):
+    """Without a majority of controllers, no relay can process frames, so a move gains nothing."""
+    history = checker.history
+    relay_outages = history.list_outage_intervals("relay")
+    for fault in list_majority_losses(history, "controller"):
+        if has_overlap(relay_outages, fault["time"], fault["undo_time"]):
+            continue
+        checker.counts["futile moves: faults"] += 1
+        moved_streams = [stream.index for stream in history.admitted_streams if not stream.disruption and
+                         len({record.relay for record in
+                              stream.list_audit_records(fault["applied_time"], fault["undo_time"])
+                              if record.time < fault["undo_time"]}) > 1]
+        if moved_streams:
+            checker.report_violation("futile moves", fault["time"], f"streams {moved_streams} moved while "
+                                     f"{fault['nodes']} had failed")
+
+
 def check_write_times(checker):
     history = checker.history
     quorum_losses = list_majority_losses(history, "store")
@@ -111,10 +160,13 @@ def check_write_times(checker):
 def run_checks(checker):
     check_controller_majority(checker)
     check_write_times(checker)
+    check_false_quarantines(checker)
     for event in checker.history.events["status"]:
         if alarm := event["status"]["registry"]["alarm"]:
             checker.report_violation("registry alarm", event["time"], f"{event['node']}: {alarm}")
     if checker.history.events["end"]:
         check_relay_faults(checker)
+        check_relay_shortages(checker)
+        check_futile_moves(checker)
         check_kept_streams(checker)
         check_shed_order(checker)

@@ -14,6 +14,8 @@ FAULT_TYPES = {"worker": PROCESS_FAULTS + WORKER_MODES, "relay": PROCESS_FAULTS,
 # These are the names of `privacy-relay admin` commands.
 OVERRIDES = {"worker": ["quarantine-worker", "drain-worker"], "relay": ["drain-relay"]}
 EXTENDED_FAULT_TYPES = {**OVERRIDES, "controller": [], "store": ["old_disk", "old_majority"]}
+# Only timeouts reveal these faults, so their detection depends on the relays' CPU time.
+SHORTAGE_FAULT_TYPES = {"worker": ["slow", "stall"] * 6}
 DISK_FAULT_NODE_COUNTS = {"empty_disk": 1, "old_disk": 1, "old_majority": 3}
 # Each fault draws its number of nodes from this list.
 NODE_COUNTS = {"worker": [1] * 16 + [2, 3, 6, 12], "relay": [1] * 6 + [2],
@@ -101,8 +103,10 @@ def run_forced_black(run, generator, creators):
 def run_faults(run, generator, role):
     """A fault ends when its nodes are ready again, so at most one store member lacks its data."""
     candidates = [node for node in run.cluster.nodes if node.role == role]
+    fault_types = (FAULT_TYPES[role] + EXTENDED_FAULT_TYPES[role] * run.is_extended +
+                   SHORTAGE_FAULT_TYPES.get(role, []) * (run.shortage_core is not None))
     while not run.are_faults_finished.wait(generator.uniform(2, MAX_GAP_SECONDS[role]) * run.time_scale):
-        fault = generator.choice(FAULT_TYPES[role] + EXTENDED_FAULT_TYPES[role] * run.is_extended)
+        fault = generator.choice(fault_types)
         node_count = generator.choice(NODE_COUNTS[role])
         node_count = DISK_FAULT_NODE_COUNTS.get(fault, node_count)
         nodes = generator.sample(candidates, min(node_count, len(candidates)))

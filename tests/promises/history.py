@@ -4,7 +4,8 @@ import math
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
-from record_format import BASE_DIMENSIONS, MIXED_DIMENSIONS, create_black_frame, hash_frame
+from record_format import (BASE_DIMENSIONS, MIXED_DIMENSIONS, PROBE_CREATOR, WORKER_SLOT_COUNT,
+                           create_black_frame, get_service_ms, hash_frame)
 
 # A black frame of unknown dimensions has one tile.
 BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
@@ -12,9 +13,11 @@ BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
 # For each role, the number of faulty nodes that may cost frames, and the seconds that recovery may take.
 # The longest quarantine is 16 s, and readmission takes 2 s of passed canaries.
 OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 18)}
+SHORTAGE_FAULTS = ("starve", "throttle")
 
-# `reason` is None for a verified frame, and the later fields are None for a black one.
-AuditRecord = namedtuple("AuditRecord", "sequence time relay reason worker face_version hash")
+# `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
+AuditRecord = namedtuple("AuditRecord",
+                         "sequence time relay reason worker face_version hash delay input_hash")
 
 
 @dataclass
@@ -87,6 +90,9 @@ class History:
         self.admitted_streams = [stream for stream in self.streams.values() if stream.is_admitted]
         self.is_extended = self.events["start"][0]["is_extended"]
         self.verifier = self.events["start"][0]["verifier"]
+        creators = {stream.creator for stream in self.streams.values() if not stream.is_surge}
+        # Frames per second of one worker, from its settings.
+        self.worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
         self.attach_audit_records()
 
     def attach_audit_records(self):
@@ -149,6 +155,15 @@ class History:
         """The periods in which faults of `roles` may cost frames."""
         return [interval for role in roles
                 for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1])]
+
+    def list_shortage_intervals(self):
+        return [(fault["time"] - 0.5, fault["end_time"] + OUTAGES["relay"][1])
+                for fault in self.faults["relay"] if fault["fault"] in SHORTAGE_FAULTS]
+
+    def list_recovering_workers(self, start_time, end_time, recovery_seconds=OUTAGES["worker"][1]):
+        """Those with a fault in the interval, or up to `recovery_seconds` before it."""
+        return {node for fault in self.faults["worker"] for node in fault["nodes"]
+                if fault["time"] < end_time and start_time < fault["end_time"] + recovery_seconds}
 
     def list_writes(self, creator):
         return self.writes.get(creator) or list(self.shared_writes.get(creator, {}).values())

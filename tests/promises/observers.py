@@ -24,6 +24,25 @@ def run_monitor(run, controller):
             run.write_event("status", node=controller.name, status=status)
 
 
+def run_quarantine_monitor(run, controller):
+    """The controller decided a `quarantine` between that event's `start_time` and `time`."""
+    token = run.cluster.issue_token("admin")
+    previous_counts, previous_time = {}, get_time()
+    while not run.is_finished.wait(0.5):
+        request_time = get_time()
+        try:
+            workers = controller.send_request("GET", "/v1/workers", token=token, timeout=1).json()["workers"]
+        except (*REQUEST_ERRORS, KeyError):
+            continue
+        for worker in workers:
+            # A restarted controller counts from 0.
+            if worker["quarantine_count"] not in (0, previous_counts.get(worker["name"])):
+                run.write_event("quarantine", node=controller.name, start_time=previous_time,
+                                worker=worker["name"], cause=worker["quarantine_cause"])
+            previous_counts[worker["name"]] = worker["quarantine_count"]
+        previous_time = request_time
+
+
 def run_canary_monitor(run, relay):
     """A `wrong_canary` event follows the failure by up to one period."""
     previous_count = 0
@@ -49,7 +68,8 @@ def record_audit_log(run, creator):
                    [None, record["worker"], int(record["face_version"]),
                     record["output_hash"][:HASH_DIGIT_COUNT]])
         records[int(record["stream_id"])].append(
-            [record["sequence"], round(emission_time, 4), record["relay"].split(".")[0], *outcome])
+            [record["sequence"], round(emission_time, 4), record["relay"].split(".")[0], *outcome,
+             record["delay_us"] / 1e6, record.get("input_hash", "")[:HASH_DIGIT_COUNT]])
     for stream_id, stream_records in records.items():
         run.write_event("audit", stream_id=stream_id, records=stream_records)
 

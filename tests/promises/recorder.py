@@ -13,6 +13,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
+import cpu_shortage
 import faults
 import observers
 from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
@@ -55,6 +56,7 @@ class Run:
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
         self.audit_directory = options.audit_directory
+        self.shortage_core = options.shortage_core
         self.shared_write_indexes = itertools.count(1)
         self.write_counts = {}
         self.are_faults_finished = threading.Event()
@@ -98,17 +100,22 @@ def record_clients_and_faults(run, seed, duration, stream_count):
                                 create_generator(creator), creator) for creator in creators]
     threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
                                  exclusive_creators[index::8]) for index in range(8)]
-    threads += [run.start_thread(observers.run_monitor, node) for node in run.cluster.controllers]
+    threads += [run.start_thread(run_monitor, node) for node in run.cluster.controllers
+                for run_monitor in (observers.run_monitor, observers.run_quarantine_monitor)]
     fault_threads = [run.start_thread(run_surges, create_generator("surges"), surge_creators)]
     if run.is_extended:
         threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
                     for index in range(3)]
         threads += [run.start_thread(observers.run_canary_monitor, node) for node in run.cluster.relays]
         fault_threads.append(run.start_thread(faults.run_forced_black, create_generator("forced"), creators))
+    roles = list(faults.FAULT_TYPES)
+    if run.shortage_core is not None:
+        roles.remove("relay")
+        fault_threads.append(run.start_thread(cpu_shortage.run_shortages, create_generator("shortages")))
     # A restarted node is killed when its thread exits, and an executor keeps its threads until shutdown.
     with ThreadPoolExecutor(len(faults.FAULT_TYPES)) as executor:
         futures = [executor.submit(run.call_function, faults.run_faults, create_generator(role), role)
-                   for role in faults.FAULT_TYPES]
+                   for role in roles]
         time.sleep(duration)
         run.are_faults_finished.set()
         wait(futures)
@@ -163,7 +170,9 @@ def record_run(arguments):
     print(f"seed {options.seed}", flush=True)
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[-options.client_core_count:])
-    cluster = create_cluster(options, cores[:len(cores) - options.client_core_count])
+    node_cores = cores[:len(cores) - options.client_core_count]
+    options.shortage_core = node_cores.pop() if options.has_cpu_shortage else None
+    cluster = create_cluster(options, node_cores)
     writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
@@ -193,6 +202,8 @@ def parse_arguments(arguments):
                         help="cores that no node uses; also starts host_monitor.py")
     parser.add_argument("--base-port", type=int, help="if the ephemeral port range includes 16384")
     parser.add_argument("--extended", dest="is_extended", action="store_true", help="see README.md")
+    parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
+                        help="relays lack CPU time instead of failing; needs root and a core")
     parser.add_argument("--verifier", choices=("checker", "witness"), default="checker")
     options = parser.parse_args(arguments)
     options.audit_directory = options.directory.resolve() / "audit"

@@ -42,6 +42,11 @@ def record_outputs(run, stream, subscriber):
             record_output(run, stream, header + tiles)
 
 
+def read_subscription_line(subscriber):
+    """A subscriber that waits for a leading controller reports that every 10 s."""
+    return next((line for line in subscriber.stderr if not line.startswith(b"retrying after")), b"")
+
+
 def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
     if disruption == "kill_publisher":
         publisher.kill()
@@ -79,7 +84,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     reader = threading.Thread(target=record_outputs, args=(run, stream, subscriber))
     reader.start()
     subscribed_line = []
-    line_reader = threading.Thread(target=lambda: subscribed_line.append(subscriber.stderr.readline()))
+    line_reader = threading.Thread(target=lambda: subscribed_line.append(read_subscription_line(subscriber)))
     line_reader.start()
     disruption_thread = None
     start_time = get_time()

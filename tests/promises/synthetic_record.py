@@ -28,14 +28,15 @@ def create_stream_events(stream, creator, time, reference_face=None, is_surge=Fa
               create_event("exit", time + 3, stream=stream, client="subscriber", code=0, log="")]
     records = []
     for sequence in range(FRAME_COUNT):
-        output = stand_in.transform_frame(create_input_frame(creator, stream, sequence), reference_face)
+        input_frame = create_input_frame(creator, stream, sequence)
+        output = stand_in.transform_frame(input_frame, reference_face)
         outcome = [None, "worker-1", face_version, hash_frame(output)]
         if reason := black_reasons.get(sequence):
             output, outcome = create_black_frame(*BASE_DIMENSIONS), [reason, None, None, None]
         input_time = time + sequence / 10
         events += [create_event("input", input_time, stream=stream),
                    create_event("output", input_time + 0.03, stream=stream, **describe_output(output))]
-        records.append([sequence, input_time + 0.02, relay, *outcome])
+        records.append([sequence, input_time + 0.02, relay, *outcome, 0.015, hash_frame(input_frame)])
     return [*events, create_event("audit", 1000, stream_id=stream, records=records)]
 
 
@@ -52,6 +53,11 @@ def create_fault_events(role, fault, nodes, start_time, end_time, probability=1)
             create_event("fault_end", end_time, role=role)]
 
 
+def create_status_event(time, node="controller-0", term=1, stream_count=0, alarm=""):
+    return create_event("status", time, node=node,
+                        status={"term": term, "stream_count": stream_count, "registry": {"alarm": alarm}})
+
+
 def create_end_event(time):
     return create_event("end", time, exited_nodes=[], files_with_faces=[])
 
@@ -62,3 +68,8 @@ def select_events(events, kind, stream=None):
 
 def list_failed_checks(events):
     return set(Checker(sorted(events, key=lambda event: event["time"])).violations)
+
+
+def has_failed(check, *event_lists):
+    events = [create_start_event(), create_event("faults_finished", 50), create_end_event(2000)]
+    return check in list_failed_checks(sum(event_lists, events))

@@ -3,7 +3,8 @@ import base64
 
 import pytest
 
-from record_format import PROBE_CREATOR, create_input_frame, create_reference_face, stand_in
+from record_format import (PROBE_CREATOR, create_black_frame, create_input_frame, create_reference_face,
+                           stand_in)
 from synthetic_record import (BLACK_HASH, create_end_event, create_event, create_fault_events,
                               create_start_event, create_stream_events, create_write_events, describe_output,
                               list_failed_checks, select_events)
@@ -95,7 +96,7 @@ def test_repeated_output_fails(events):
 
 
 def test_admission_above_the_limit_fails(events):
-    assert list_failed_checks(events + create_stream_events(4, 101, 6, is_surge=True)) == {"P5 load"}
+    assert list_failed_checks(events + create_stream_events(4, 101, 42, is_surge=True)) == {"P5 load"}
 
 
 def test_black_stream_after_the_faults_fails(events):
@@ -109,6 +110,10 @@ def test_black_stream_after_the_faults_fails(events):
     ("audit time", 1, 4.5),  # A time before the input.
     ("audit time", 1, 6.5),  # A time after the output.
     ("audit", 6, BLACK_HASH),
+    ("P2 deadline", 7, 0.16),
+    ("P1 binding", 8, BLACK_HASH),
+    ("black reason", 3, "rate_limited"),
+    ("black reason", 3, "invalid_input"),
     ("P4 versions", 5, 1),  # Older than the acknowledged version.
     ("P4 versions", 5, 3),  # A deletion, although the face is visible.
 ])
@@ -122,6 +127,24 @@ def test_black_output_needs_an_audit_record_unless_it_was_not_retained(events, l
     select_events(events, "output", 1)[5]["hash"] = BLACK_HASH
     select_events(events, "exit", 1)[0]["log"] = log
     assert ("audit" in list_failed_checks(events)) == ("not_retained" not in log)
+
+
+@pytest.mark.parametrize("dimensions, log, is_violation",
+                         [((4, 4), "", False), ((8, 2), "", True), ((1, 1), '{"not_retained": 1}', False)])
+def test_black_output_has_the_dimensions_of_its_input(events, dimensions, log, is_violation):
+    select_events(events, "output", 1)[5].update(describe_output(create_black_frame(*dimensions)))
+    select_events(events, "exit", 1)[0]["log"] = log
+    assert ("black dimensions" in list_failed_checks(events)) == is_violation
+
+
+@pytest.mark.parametrize("creator, start_time, is_violation",
+                         [(1, 5.525, False), (2, 5.525, True), (1, 5.54, True), (1, 4, True)])
+def test_verified_frame_may_be_black_only_if_it_was_forced_while_retained(events, creator, start_time,
+                                                                          is_violation):
+    """The frame is emitted at 5.52 s and received at 5.53 s."""
+    select_events(events, "output", 1)[5]["hash"] = BLACK_HASH
+    events += create_fault_events("creator", "force-black", [creator], start_time, 9)
+    assert ("audit" in list_failed_checks(events)) == is_violation
 
 
 def test_audit_record_may_be_missing_only_before_a_relay_is_killed(events):

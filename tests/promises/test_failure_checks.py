@@ -1,16 +1,10 @@
 """Each check of a failure's cost or of an override accepts one small record and fails on a similar one."""
 import pytest
 
-from synthetic_record import (FRAME_COUNT, create_end_event, create_event, create_fault_events,
-                              create_start_event, create_stream_events, create_write_events,
-                              list_failed_checks)
+from synthetic_record import (FRAME_COUNT, create_event, create_fault_events, create_status_event,
+                              create_stream_events, create_write_events, has_failed, select_events)
 
 ALL_FRAMES = range(FRAME_COUNT)
-
-
-def has_failed(check, *event_lists):
-    events = [create_start_event(), create_event("faults_finished", 50), create_end_event(2000)]
-    return check in list_failed_checks(sum(event_lists, events))
 
 
 def create_stream(stream=1, black_sequences=(), reason="deadline", relay="relay-0"):
@@ -33,6 +27,31 @@ def test_relay_fault_may_not_affect_streams_on_other_relays():
     assert has_failed("relay fault, other streams", faults, create_stream(1, [7], relay="relay-1"))
 
 
+@pytest.mark.parametrize("fault", ["starve", "throttle"])
+def test_relay_shortage_may_not_affect_streams_on_other_relays(fault):
+    faults = create_fault_events("relay", fault, ["relay-0"], 10.6, 11)
+    assert not has_failed("relay shortage, other streams", faults, create_stream(1, [7]))
+    assert has_failed("relay shortage, other streams", faults, create_stream(1, [7], relay="relay-1"))
+
+
+@pytest.mark.parametrize("fault, end_time, is_violation",
+                         [("starve", 11, False), ("starve", 9, True), ("pause", 11, True)])
+def test_only_a_current_shortage_exempts_from_the_delay_limit(fault, end_time, is_violation):
+    events = create_stream()
+    select_events(events, "output", 1)[-1]["time"] += 0.2
+    faults = create_fault_events("relay", fault, ["relay-0"], 5, end_time)
+    assert has_failed("P2 delay", faults, events) == is_violation
+
+
+@pytest.mark.parametrize("worker, time, is_violation",
+                         [("worker-0", 6, False), ("worker-1", 6, True), ("worker-0", 13, True)])
+def test_only_a_worker_with_a_fault_may_be_quarantined(worker, time, is_violation):
+    event = create_event("quarantine", time, start_time=time - 0.5, node="controller-0", worker=worker,
+                         cause="canary_timeouts")
+    faults = create_fault_events("worker", "slow", ["worker-0"], 5, 10)
+    assert has_failed("false quarantine", faults, [event]) == is_violation
+
+
 def test_capacity_loss_may_cost_only_shed_frames():
     faults = create_fault_events("worker", "kill", ["worker-2", "worker-3"], 5, 20)
     assert not has_failed("capacity loss, kept streams", faults, create_stream(1, [7], "shed"))
@@ -50,6 +69,14 @@ def test_frames_must_be_black_without_a_majority_of_controllers():
     assert has_failed("controller majority", faults, create_stream(1, range(11, FRAME_COUNT)))
 
 
+def test_streams_stay_on_their_relays_without_a_majority_of_controllers():
+    faults = create_fault_events("controller", "pause", ["controller-0", "controller-1"], 9, 20)
+    events = create_stream()
+    assert not has_failed("futile moves", faults, events)
+    select_events(events, "audit")[0]["records"][-1][2] = "relay-1"
+    assert has_failed("futile moves", faults, events)
+
+
 def test_write_needs_a_store_quorum():
     faults = create_fault_events("store", "kill", ["store-0", "store-1"], 5, 10)
     assert not has_failed("store quorum", faults, create_write_events(6, 1, duration=5))
@@ -64,8 +91,7 @@ def test_write_may_wait_only_one_lease_for_a_relay():
 
 @pytest.mark.parametrize("alarm", ["", "the store lacks revision 7"])
 def test_registry_alarm_fails(alarm):
-    status = create_event("status", 1, node="controller-0", status={"registry": {"alarm": alarm}})
-    assert has_failed("registry alarm", [status]) == bool(alarm)
+    assert has_failed("registry alarm", [create_status_event(1, alarm=alarm)]) == bool(alarm)
 
 
 def test_forced_stream_must_be_black_after_one_second():

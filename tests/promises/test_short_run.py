@@ -7,7 +7,9 @@ from recorder import record_run
 SPEED_CHECKS = {"P2 delay", "P3 intermittent", "P5 existing streams", "tolerated faults", "relay kill",
                 "relay pause", "relay partition", "relay drain", "relay fault, other streams",
                 "capacity loss, kept streams", "shed order", "write delay", "audit time", "force-black",
-                "quarantine-worker", "drain-worker", "drain-relay"}
+                "quarantine-worker", "drain-worker", "drain-relay", "P2 deadline", "P5 refusals",
+                "P5 accounting", "admission error", "false quarantine", "black reason",
+                "futile moves"}
 
 
 def test_promises_hold_under_random_faults(tmp_path):

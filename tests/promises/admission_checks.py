@@ -1,0 +1,103 @@
+"""Checks the answers to admission requests. `P5 load` alone would accept a leader that refuses everything."""
+import math
+
+from history import has_overlap
+from record_format import DECLARED_FRAME_RATE
+
+# docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
+MIN_REFUSAL_UTILIZATION = 2 / 3
+RELEASE_SECONDS = 1
+# The capacity of a publisher that has disappeared is free after 10 s.
+ABANDONED_RELEASE_SECONDS = 10 + RELEASE_SECONDS
+# An election takes up to 2 s, and the new leader reserves its predecessor's load for 5 s.
+LEADER_CHANGE_SECONDS = 7
+STATUS_TIMEOUT_SECONDS = 1
+
+
+def get_release_time(stream):
+    """The time after which the leader must not count `stream`."""
+    if not stream.admission:
+        return math.inf
+    if "NO_CAPACITY" in stream.admission["log"]:
+        return stream.admission["time"]
+    if not stream.is_admitted:
+        return stream.admission["time"] + ABANDONED_RELEASE_SECONDS
+    exit_time = max((event["time"] for event in stream.exits.values()), default=math.inf)
+    return exit_time + (ABANDONED_RELEASE_SECONDS if stream.disruption else RELEASE_SECONDS)
+
+
+def count_possible_streams(reservations, start_time, end_time):
+    return sum(request_time < end_time and start_time < release_time
+               for request_time, release_time in reservations)
+
+
+def check_refusals(checker, reservations, leader_changes):
+    history = checker.history
+    outages = leader_changes + history.list_outage_intervals("relay")
+    unavailable_intervals = (outages + history.list_outage_intervals("worker") +
+                             history.list_fault_intervals("store", 2, 0, LEADER_CHANGE_SECONDS))
+    for stream in history.streams.values():
+        if not stream.admission or stream.is_admitted:
+            continue
+        log, interval = stream.admission["log"], (stream.request_time, stream.admission["time"])
+        if "NO_CAPACITY" not in log:
+            checker.counts["admission errors"] += 1
+            if "UNAVAILABLE" not in log or not has_overlap(unavailable_intervals, *interval):
+                checker.report_violation("admission error", interval[1], f"stream {stream.index}: {log!r}")
+        elif not has_overlap(outages, *interval):
+            checker.counts["P5 refusals: examined"] += 1
+            healthy_count = history.worker_count - len(history.list_recovering_workers(*interval))
+            limit = MIN_REFUSAL_UTILIZATION * history.worker_capacity * healthy_count
+            if (load := DECLARED_FRAME_RATE * count_possible_streams(reservations, *interval)) < limit:
+                checker.report_violation("P5 refusals", interval[1], f"stream {stream.index} was refused at "
+                                         f"{load=} frames/s with {healthy_count} healthy workers: {log!r}")
+
+
+def check_stream_counts(checker, reservations, leader_changes):
+    history = checker.history
+    for event in history.events["status"]:
+        start_time, end_time = event["time"] - STATUS_TIMEOUT_SECONDS, event["time"]
+        if has_overlap(leader_changes, start_time, end_time):
+            continue
+        checker.counts["P5 accounting: statuses"] += 1
+        min_count = sum(stream.admission["time"] < start_time and end_time < stream.end_time
+                        for stream in history.admitted_streams if not stream.disruption)
+        max_count = count_possible_streams(reservations, start_time, end_time)
+        if not min_count <= (count := event["status"]["stream_count"]) <= max_count:
+            checker.report_violation("P5 accounting", end_time, f"{event['node']} counts {count} streams, "
+                                     f"expected {min_count} to {max_count}")
+
+
+def check_stream_ids(checker):
+    """A stream that is requested after another one's admission has a larger ID. Shedding depends on it."""
+    streams = sorted(checker.history.admitted_streams, key=lambda stream: stream.stream_id)
+    for previous, stream in zip(streams, streams[1:]):
+        if previous.stream_id == stream.stream_id:
+            checker.report_violation("stream IDs", stream.request_time,
+                                     f"streams {previous.index} and {stream.index} have the same ID")
+    latest_request_time = -math.inf
+    for stream in streams:
+        if stream.admission["time"] < latest_request_time:
+            checker.report_violation("stream IDs", latest_request_time, f"stream {stream.index} has a larger "
+                                     "ID than a stream that was requested after its admission")
+        latest_request_time = max(latest_request_time, stream.request_time)
+
+
+def check_leaders(checker):
+    leaders = {}
+    for event in checker.history.events["status"]:
+        term = event["status"]["term"]
+        if leaders.setdefault(term, event["node"]) != event["node"]:
+            checker.report_violation("one leader", event["time"],
+                                     f"{leaders[term]} and {event['node']} both lead term {term}")
+    checker.counts["one leader: terms"] = len(leaders)
+
+
+def run_checks(checker):
+    history = checker.history
+    reservations = [(stream.request_time, get_release_time(stream)) for stream in history.streams.values()]
+    leader_changes = history.list_fault_intervals("controller", 1, 0, LEADER_CHANGE_SECONDS)
+    check_refusals(checker, reservations, leader_changes)
+    check_stream_counts(checker, reservations, leader_changes)
+    check_stream_ids(checker)
+    check_leaders(checker)
