@@ -28,8 +28,12 @@ class Controller::Implementation {
                    .face_key = options.face_key},
                   metrics),
         stream_ends_(runtime, get_peer_addresses(config.get_controller_addresses(), options.index), metrics),
-        placement_service_(runtime, leader_, registry_, stream_ends_, authorizer, options.ticket_key,
+        stream_end_backup_(runtime, store,
+                           {.is_leader = [this] { return leader_ != nullptr; },
+                            .on_restored = [this](const auto& end) { placement_service_.record_end(end); }},
                            metrics),
+        placement_service_(runtime, leader_, registry_, stream_ends_, stream_end_backup_, authorizer,
+                           options.ticket_key, metrics),
         election_(runtime, store, options.index, create_election_callbacks()),
         context_{
             runtime,
@@ -114,6 +118,7 @@ class Controller::Implementation {
   Registry registry_;
   std::unique_ptr<Leader> leader_;
   StreamEndLog stream_ends_;
+  StreamEndBackup stream_end_backup_;
   PlacementService placement_service_;
   Election election_;
   SessionContext context_;

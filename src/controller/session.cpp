@@ -108,6 +108,12 @@ bool Session::handle_relay_message(const Message& message) {
         if (context_.leader) {
           context_.leader->handle_inventory(*relay_, inventory);
         }
+        // A relay of release 0.1.0 has no recent_ends.
+        for (const wire::StreamStatus& status : inventory.streams()) {
+          if (status.assignment().placement().has_end_sequence()) {
+            context_.placement_service.record_new_end(get_stream_end(status.assignment().placement()));
+          }
+        }
       });
     case MessageType::kStreamStatus:
       return handle_proto<wire::StreamStatus>(message, [this](const auto& status) {
@@ -151,7 +157,7 @@ void Session::confirm_end(const wire::Placement& placement) {
     return;
   }
   const wire::StreamEnd end = get_stream_end(placement);
-  context_.placement_service.record_end(end);
+  context_.placement_service.record_new_end(end);
   send_proto(MessageType::kStreamEnd, end);
 }
 

@@ -164,3 +164,14 @@ def test_new_subscription_starts_after_ten_seconds_without_a_leader(cluster):
     output, error_output = subscriber.communicate(timeout=60)
     assert (subscriber.returncode, len(output.splitlines())) == (0, 1), error_output
     assert publisher.poll() is None
+
+
+def test_stream_end_survives_a_restart_of_all_controllers_and_relays(cluster):
+    leader = cluster.find_leader()
+    cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 3)
+    wait_until(lambda: leader.get_metric("stream_end_backup_writes_total") > 0)
+    for node in cluster.controllers + cluster.relays:
+        node.kill()
+    for controller in cluster.controllers:
+        controller.start()
+    wait_until(lambda: all(node.get_metric("recorded_stream_ends") == 1 for node in cluster.controllers))

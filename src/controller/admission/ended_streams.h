@@ -2,31 +2,31 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 
 #include "base/types.h"
 #include "protocol/common.pb.h"
 
 namespace privacy_relay {
 
-// What the leader remembers of streams that have recently ended.
+// What the leader remembers of streams that have recently ended. Their frame counts are in StreamEndLog.
 class EndedStreams {
  public:
   // `is_resumable` means that a timeout ended the stream while its publisher may have been on another relay.
   void add_stream(TimePoint now, const wire::Placement& placement, bool is_resumable) {
     const StreamId id{placement.stream_id()};
     Record& record = records_[id];
-    const wire::Placement& ended = placement.has_end_sequence() ? placement : record.placement;
-    const auto end_sequence = ended.has_end_sequence() ? std::optional(ended.end_sequence()) : std::nullopt;
     if (placement.generation() >= record.placement.generation()) {
       record = {placement, now, is_resumable, record.is_replaced};
+      record.placement.clear_end_sequence();
       end_times_.emplace_back(now, id);
     }
-    if (end_sequence) {
-      record.placement.set_end_sequence(*end_sequence);
-      record.is_resumable = false;
-    }
     expire_streams(now);
+  }
+
+  void forbid_resume(StreamId stream) {
+    if (const auto entry = records_.find(stream); entry != records_.end()) {
+      entry->second.is_resumable = false;
+    }
   }
 
   // A replaced stream stays ended even if its replacement ends first.
@@ -48,15 +48,12 @@ class EndedStreams {
   }
 
   // A subscriber that lost both of its relays needs the last placement to fetch the last frames.
-  // Returns null if the stream is unknown, has left its relays without a known end, or belongs to another
-  // creator.
+  // Returns null if the stream is unknown, has left its relays, or belongs to another creator.
   [[nodiscard]] const wire::Placement* find_placement(TimePoint now, StreamId stream,
                                                       CreatorId creator) const {
     const auto entry = records_.find(stream);
-    const bool is_found =
-        entry != records_.end() &&
-        (now - entry->second.ended_at <= kLocateDuration || entry->second.placement.has_end_sequence()) &&
-        CreatorId{entry->second.placement.creator_id()} == creator;
+    const bool is_found = entry != records_.end() && now - entry->second.ended_at <= kLocateDuration &&
+                          CreatorId{entry->second.placement.creator_id()} == creator;
     return is_found ? &entry->second.placement : nullptr;
   }
 

@@ -35,10 +35,8 @@ class Leader {
   // The requests must be valid and authorized.
   void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const Reply& reply);
-  [[nodiscard]] bool has_stream(StreamId id) const { return table_.get_streams().contains(id); }
-  // Records a report of the end, for subscribers that have lost the stream's relays.
-  // `reported_end` has a stream_id, a creator_id and an end_sequence. Returns the last assignment.
-  wire::Assignment end_stream(const wire::Placement& reported_end);
+  // Releases a stream whose frame count has become known, if it is still admitted.
+  void end_stream(StreamId id);
   // `reported_end` is null unless this controller has that report for `followed_stream`, from any term.
   void locate_stream(CreatorId creator, StreamId followed_stream, const wire::Placement* reported_end,
                      const Reply& reply);

@@ -182,31 +182,32 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
   create_stream(std::move(assignment), pair, false, reply);
 }
 
-wire::Assignment Leader::end_stream(const wire::Placement& reported_end) {
-  wire::Assignment assignment = create_assignment(reported_end.stream_id(), reported_end.creator_id(), {});
-  if (StreamRecord* stream = table_.find_stream(StreamId{reported_end.stream_id()})) {
-    assignment = stream->assignment;
+void Leader::end_stream(StreamId id) {
+  if (StreamRecord* stream = table_.find_stream(id)) {
+    reconciler_.get_ended_streams().add_stream(runtime_.now(), stream->assignment.placement(), false);
     installer_.remove_stream(*stream, wire::RELEASE_ENDED);
   }
-  assignment.mutable_placement()->set_end_sequence(reported_end.end_sequence());
-  reconciler_.get_ended_streams().add_stream(runtime_.now(), assignment.placement(), false);
-  return assignment;
+  reconciler_.get_ended_streams().forbid_resume(id);
 }
 
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wire::Placement* reported_end,
                            const Reply& reply) {
-  const EndedStreams& ended_streams = reconciler_.get_ended_streams();
-  const wire::Placement* ended = ended_streams.find_placement(runtime_.now(), followed_stream, creator);
-  if (rebuilt_at_ && reported_end != nullptr && (ended == nullptr || !ended->has_end_sequence())) {
-    end_stream(*reported_end);
-    ended = ended_streams.find_placement(runtime_.now(), followed_stream, creator);
-  }
-  StreamRecord* stream = table_.find_creator_stream(creator);
   if (!rebuilt_at_) {
     send_refusal(reply, make_rebuilding_error());
-  } else if (ended != nullptr && (stream == nullptr || ended->has_end_sequence())) {
+    return;
+  }
+  if (reported_end != nullptr) {
+    end_stream(followed_stream);  // An inventory may have listed it after the report.
+  }
+  const wire::Placement* ended =
+      reconciler_.get_ended_streams().find_placement(runtime_.now(), followed_stream, creator);
+  StreamRecord* stream = table_.find_creator_stream(creator);
+  if (reported_end != nullptr || (ended != nullptr && stream == nullptr)) {
     wire::Assignment assignment;
-    *assignment.mutable_placement() = *ended;
+    *assignment.mutable_placement() = ended != nullptr ? *ended : *reported_end;
+    if (reported_end != nullptr) {
+      assignment.mutable_placement()->set_end_sequence(reported_end->end_sequence());
+    }
     reply(&assignment, nullptr);
   } else if (stream == nullptr ? may_be_outdated(followed_stream) : !health_.has_contact()) {
     send_refusal(reply, make_outdated_error());

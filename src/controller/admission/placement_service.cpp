@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "controller/admission/ticket.h"
+#include "protocol/stream_end.h"
 
 namespace privacy_relay {
 namespace {
@@ -80,12 +81,13 @@ wire::Placement create_ended_placement(std::uint64_t stream_id, std::uint64_t cr
 }  // namespace
 
 PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
-                                   Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
-                                   std::string ticket_key, Metrics metrics)
+                                   Registry& registry, StreamEndLog& ends, StreamEndBackup& backup,
+                                   const Authorizer& authorizer, std::string ticket_key, Metrics metrics)
     : runtime_(runtime),
       leader_(leader),
       registry_(registry),
       ends_(ends),
+      backup_(backup),
       authorizer_(authorizer),
       ticket_key_(std::move(ticket_key)),
       metrics_(std::move(metrics)) {
@@ -132,14 +134,12 @@ void PlacementService::handle_request(const wire::ResumeRequest& request, Respon
       ticket ? find_access_error(request.token(), Action::kPublish, ticket->creator_id())
              : make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid");
   if (ticket && request.has_end_sequence() && (!error || error->code() == wire::NOT_LEADER)) {
-    wire::StreamEnd end;
-    end.set_stream_id(ticket->stream_id());
-    end.set_creator_id(ticket->creator_id());
-    end.set_end_sequence(request.end_sequence());
-    ends_.add_end(end);
+    wire::Assignment assignment;
+    *assignment.mutable_placement() =
+        create_ended_placement(ticket->stream_id(), ticket->creator_id(), request.end_sequence());
+    record_new_end(get_stream_end(assignment.placement()));
     if (leader_) {
-      const wire::Assignment assignment =
-          leader_->end_stream(create_ended_placement(end.stream_id(), end.creator_id(), end.end_sequence()));
+      leader_->end_stream(StreamId{ticket->stream_id()});  // Also if the end was already known.
       reply(&assignment, nullptr);
       return;
     }
@@ -194,9 +194,14 @@ void PlacementService::handle_request(const wire::LocateRequest& request, Respon
 }
 
 void PlacementService::record_end(const wire::StreamEnd& end) {
-  if (ends_.add_end(end) && leader_ && leader_->has_stream(StreamId{end.stream_id()})) {
-    leader_->end_stream(create_ended_placement(end.stream_id(), end.creator_id(), end.end_sequence()));
+  if (ends_.add_end(end) && leader_) {
+    leader_->end_stream(StreamId{end.stream_id()});
   }
+}
+
+void PlacementService::record_new_end(const wire::StreamEnd& end) {
+  backup_.add_end(end);
+  record_end(end);
 }
 
 Leader::Reply PlacementService::create_reply(const char* request_name, std::uint64_t request_id,

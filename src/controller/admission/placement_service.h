@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/admission/leader.h"
+#include "controller/admission/stream_end_backup.h"
 #include "controller/admission/stream_end_log.h"
 #include "protocol/authorizer.h"
 #include "registry/registry.h"
@@ -19,13 +20,16 @@ class PlacementService {
 
   // `leader` is null while this controller does not lead.
   PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader, Registry& registry,
-                   StreamEndLog& ends, const Authorizer& authorizer, std::string ticket_key, Metrics metrics);
+                   StreamEndLog& ends, StreamEndBackup& backup, const Authorizer& authorizer,
+                   std::string ticket_key, Metrics metrics);
 
   void handle_request(const wire::AdmitRequest& request, Respond respond);
   void handle_request(const wire::ResumeRequest& request, Respond respond);
   void handle_request(const wire::LocateRequest& request, Respond respond);
-  // Takes an end from a publisher, a relay or another controller.
+  // Takes an end of any age, from a relay, another controller or the store.
   void record_end(const wire::StreamEnd& end);
+  // Takes the report of a stream that has just ended, and also adds it to the backup.
+  void record_new_end(const wire::StreamEnd& end);
 
  private:
   void resume_stream(const wire::TicketContent& ticket, const Leader::Reply& reply);
@@ -38,6 +42,7 @@ class PlacementService {
   const std::unique_ptr<Leader>& leader_;
   Registry& registry_;
   StreamEndLog& ends_;
+  StreamEndBackup& backup_;
   const Authorizer& authorizer_;
   std::string ticket_key_;
   Metrics metrics_;

@@ -74,6 +74,18 @@ TEST_F(StreamEndTest, SurvivesARestartOfAllControllersAtOnce) {
   expect_every_frame();
 }
 
+TEST_F(StreamEndTest, SurvivesARestartOfAllControllersAndRelaysAtOnce) {
+  finish_stream();
+  network.run_for(100ms);
+  for (std::uint32_t index = 0; index < scenario.relay_count; ++index) {
+    cluster.restart_node({NodeKind::kRelay, index});
+  }
+  for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+    cluster.restart_node({NodeKind::kController, index});
+  }
+  expect_every_frame();
+}
+
 TEST_F(StreamEndTest, IsKnownToALeaderThatMissedIt) {
   const NodeId leader = find_leader();
   cluster.kill_node(leader);

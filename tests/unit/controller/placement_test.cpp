@@ -270,6 +270,26 @@ TEST(Placement, NextLeaderKnowsTheEndThatItReceivedAsAFollower) {
   EXPECT_FALSE(locate_stream(grant.placement().creator_id() + 1).has_placement());
 }
 
+TEST(Placement, NextLeaderLearnsAnEndFromAnInventoryAlone) {
+  ControlPlane plane;
+  const wire::Placement placement = plane.admit_streams(1).at(0).placement();
+  plane.kill_controller(plane.wait_for_leader());
+  wire::StreamStatus& status = plane.get_relay(placement.primary()).streams.at(placement.stream_id());
+  status.set_state(wire::STREAM_ENDED);
+  status.mutable_assignment()->mutable_placement()->set_end_sequence(42);
+  plane.wait_for_leader();
+  plane.network.run_for(1s);
+  wire::LocateRequest request;
+  request.set_creator_id(placement.creator_id());
+  request.set_stream_id(placement.stream_id());
+  const wire::Placement located =
+      plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request})
+          .at(0)
+          .placement();
+  EXPECT_EQ(located.end_sequence(), 42);
+  EXPECT_EQ(located.primary().address(), placement.primary().address());
+}
+
 TEST(Placement, IsolatedLeaderDoesNotDenyItsSuccessorsStreams) {
   ControlPlane plane;
   const std::size_t old_leader = plane.wait_for_leader();
