@@ -159,4 +159,50 @@ again, while the relay dropped it without a timeout. The leader now adopts no in
 Another seed dropped a live stream with `STREAM_REPLACED`. The client had sent its request to two leaders, and used the
 grant of the old one, whose partition ended just then. The new leader's unused grant had the higher ID, so it won. Two
 streams with one `request_id` are now duplicates, of which the opened one stays. If the leader sees the older grant before
-its publisher has opened it, it cannot tell, and that publisher still fails before its first frame.
+its publisher has opened it, it cannot tell, and releases the older one. That publisher then failed before its first frame.
+
+| Option | Outcome |
+| --- | --- |
+| The publisher requests admission again | Not built: the stream ID would change after `on_admitted()`, each client library would need it, and a truly replaced publisher would take the creator's stream back. |
+| The leader leaves both grants on their relays until one is opened | Not built: a standby has no timeout, so the unused grant would need an owner. It does not help if the used grant's relays are lost. |
+| The ticket carries the `request_id` | Chosen. The publisher already sends a `ResumeRequest` when its relays refuse it, and the ticket shows which grant it has. No client changes. |
+
+The ticket takes over the duplicate's capacity without admission, so their rates must be equal: a client chooses its
+`request_id`. A resumed stream now also keeps that ID, so a late copy of the request cannot replace it. Both tests in
+`controller_fault_test.cpp` failed on six of six seeds before. One case remains, from reading the code: a subscriber that
+locates the unused grant in that interval stalls, and fails with `UNAVAILABLE` after 60 s.
+
+## A subscription without a leader
+
+In a stress run, 3 of 1,355 new subscriptions failed after 10 s without a leader, while their streams ran. A stalled
+subscription waits 60 s, and so does a new one in Python. The C++ library now does too. A wrong address or CA would then be
+reported only after a minute, so `subscribe` prints the cause every 10 s. Admission keeps its 10 s: no frame exists yet.
+
+Followers could answer if every relay reported every placement to them. That triples the status traffic and adds an inventory
+for each follower, for a case that needs the loss of both the leader and the store's quorum, or repeated elections. Not built.
+
+## Moves that follow the controllers
+
+A relay redirects its publishers 750 ms after its last health update from a majority. When two controllers fail, relays reach
+that point up to 100 ms apart, and the promise check saw 46 streams move to relays that were about to do the same.
+
+Simulator: the cluster and load of `relay_crash.toml` (10 relays, 2,000 streams) for 20 s, with two controllers killed at 12 s
+and restarted 4 s later. Seeds 1 / 2 / 3; every row but the first includes the second. Moves include the rebalancing that follows.
+
+| Change | Moves | Standby replacements | Blank per million |
+| --- | --- | --- | --- |
+| None | 5,490 / 5,649 / 5,569 | 2,628 / 2,562 / 2,427 | 262,506 / 266,229 / 264,389 |
+| `Pong` is not ready from an update age of 500 ms | 1,478 / 2,450 / 1,786 | 1,398 / 2,735 / 1,836 | 209,914 / 218,150 / 216,493 |
+| Nor for 1 s after an isolation | 1,171 / 1,349 / 1,217 | 1,346 / 1,865 / 1,579 | 210,151 / 223,999 / 218,165 |
+| Instead, the leader replaces no live relay for 1 s after none was ready | 1,466 / 1,682 / 1,527 | 898 / 806 / 951 | 215,344 / 216,100 / 214,526 |
+| Both | 1,235 / 1,194 / 1,168 | 898 / 806 / 951 | 215,365 / 216,549 / 214,625 |
+| The third row, and the leader also learns of both intervals (chosen) | 0 / 0 / 0 | 0 / 0 / 0 | 217,535 / 210,118 / 216,824 |
+
+The second row looked complete, because no stream moved during the outage. I blamed the remaining moves on the recovery, and
+built the next three rows on that guess. Most came from the outage itself. A publisher whose probe fails asks the leader,
+which assigned a new pair on the last relays that were still ready. The publisher could only follow after the recovery.
+`RelayLoad.is_readiness_unstable` now gives publishers and the leader the same signal. Moving to the first relay that recovers
+gains no frames that these seeds can show.
+
+A relay without any worker result for 120 ms redirects after 230 ms, before the others are unstable, so the streams of a nearly
+idle relay can still move. Covering that needs a threshold of 130 ms, which normal update ages come too close to.

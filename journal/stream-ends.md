@@ -39,8 +39,32 @@ each end was three TLS handshakes, three token checks and three ticket checks on
   application waits that long whenever no majority is reachable, and `CrashBlanksNothingAndNeedsNoController`
   requires a stream to finish within 10 s without controllers.
 
+## A restart of everything
+
+The end was still lost if all controllers and the stream's relays restarted together, since every copy was in memory.
+
+| Option | Outcome |
+| --- | --- |
+| `is_end_recorded` waits for the store | Not built: it alone closes the interval, but every publisher would take 8 s to finish during a store outage. |
+| A file on each controller or relay | Not built: these roles have no data directory to provision. |
+| A store key for each end, or a ring of batches | Not built: it needs deletion or a cursor that survives elections, to keep ends that no subscriber waits for. |
+| One key with the last 2,000 ends, rewritten in the background | Chosen. Release 0.1.0 ignores the key, and no request waits for it. |
+
+2,000 ends are 46 KB, and cover the 60 s that a stalled subscriber waits at the target load; at ten times that load, 6 s. The
+leader writes within 50 ms, and at most twice a second. The end is still lost if the restart comes before that write, or if
+there was no leader or no store since the end.
+
+The backup has its own list instead of taking the tail of the log. After a restart, the log fills in the order in which peers
+and relays replay old ends, which would evict the newest from the store.
+
+## One copy in the leader
+
+The leader also kept each frame count in its record of the last placement, with rules for merging the two. That record now has
+only the placement, and `LocateRequest` adds the count from the log. The one source that had bypassed the log was the
+inventory of a relay of the first release, which now goes there too.
+
 ## Evidence
 
-`tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in seven
-situations. The first six were run on the first release, where all fail. `test_failover.py` repeats the rolling restart on a real
+`tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in nine
+situations. Six were run on the first release, where all fail, and the restart of everything fails without the backup. `test_failover.py` repeats the rolling restart on a real
 cluster.
