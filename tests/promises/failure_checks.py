@@ -122,6 +122,13 @@ def check_controller_majority(checker):
                                      f"frames are not black although {fault['nodes']} had failed")
 
 
+def has_futile_move(stream, fault):
+    """docs/guarantees.md exempts a relay that dispatches almost nothing, which a verified frame rules out."""
+    records = [record for record in stream.list_audit_records(fault["applied_time"], fault["undo_time"])
+               if record.time < fault["undo_time"]]
+    return len({record.relay for record in records}) > 1 and any(record.reason is None for record in records)
+
+
 def check_futile_moves(checker):
     """Without a majority of controllers, no relay can process frames, so a move gains nothing."""
     history = checker.history
@@ -130,11 +137,8 @@ def check_futile_moves(checker):
         if has_overlap(relay_outages, fault["time"], fault["undo_time"]):
             continue
         checker.counts["futile moves: faults"] += 1
-        moved_streams = [stream.index for stream in history.admitted_streams if not stream.disruption and
-                         len({record.relay for record in
-                              stream.list_audit_records(fault["applied_time"], fault["undo_time"])
-                              if record.time < fault["undo_time"]}) > 1]
-        if moved_streams:
+        if moved_streams := [stream.index for stream in history.admitted_streams
+                             if not stream.disruption and has_futile_move(stream, fault)]:
             checker.report_violation("futile moves", fault["time"], f"streams {moved_streams} moved while "
                                      f"{fault['nodes']} had failed")
 

@@ -69,12 +69,14 @@ def test_frames_must_be_black_without_a_majority_of_controllers():
     assert has_failed("controller majority", faults, create_stream(1, range(11, FRAME_COUNT)))
 
 
-def test_streams_stay_on_their_relays_without_a_majority_of_controllers():
+@pytest.mark.parametrize("black_sequences, is_violation",
+                         [(range(5, FRAME_COUNT), True), (ALL_FRAMES, False)])
+def test_dispatched_stream_stays_on_its_relay_without_controllers(black_sequences, is_violation):
     faults = create_fault_events("controller", "pause", ["controller-0", "controller-1"], 9, 20)
-    events = create_stream()
+    events = create_stream(1, black_sequences)
     assert not has_failed("futile moves", faults, events)
     select_events(events, "audit")[0]["records"][-1][2] = "relay-1"
-    assert has_failed("futile moves", faults, events)
+    assert has_failed("futile moves", faults, events) == is_violation
 
 
 def test_write_needs_a_store_quorum():
