@@ -70,6 +70,7 @@ def test_no_stranger_is_in_egress_logs_responses_or_files_after_sigkill(start_cl
         responses.append(str(error.value).encode())
     stream.publish_until_verified(frame)
     for node in cluster.nodes:
+        stream.publish_frames([frame])  # The relay disconnects a publisher that is silent for 10 s.
         for path in ("/", "/healthz", "/readyz", "/metrics", "/debug/stats", "/v1/status", "/v1/workers",
                      "/v1/relays", "/v1/streams", "/v1/overrides"):
             responses.append(node.send_request("GET", path, token=token, role="admin").body)

@@ -5,6 +5,7 @@ import random
 import signal
 import struct
 import subprocess
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -153,4 +154,12 @@ def test_audit_log_matches_the_output_across_relay_threads_and_a_drain(start_clu
     assert len({record["relay"] for record in records}) == 2
     for output, record in zip(outputs, records):
         assert output.items() <= record.items() or output["reason"] == "not_retained"
-    assert query_audit_log("--time", records[10]["time"], "--window-ms", 1) == [records[10]]
+
+    # Frames that waited for a delayed one are emitted together, so a window may hold several records.
+    # Printed times are truncated to microseconds, so one that equals the window's end is after it.
+    times = [datetime.fromisoformat(record["time"]) for record in records]
+    for window_ms in (1, 50):
+        window = timedelta(milliseconds=window_ms)
+        expected = [record for record, time in zip(records, times) if -window <= time - times[10] < window]
+        assert len(expected) < len(records)
+        assert query_audit_log("--time", records[10]["time"], "--window-ms", window_ms) == expected
