@@ -204,5 +204,10 @@ which assigned a new pair on the last relays that were still ready. The publishe
 `RelayLoad.is_readiness_unstable` now gives publishers and the leader the same signal. Moving to the first relay that recovers
 gains no frames that these seeds can show.
 
+It has a cost in a double fault. If a relay is still partitioned when the controllers return, its streams wait 1 s longer for
+a stable relay. `stream_ends.toml` has that case: over seeds 1 to 10 its mean rose from 68,800 blanks per million to 74,200, and
+was 69,100 with the second row alone. I accepted that, because the simulator charges nothing for over a thousand moves to a few
+relays, which reserve capacity for only one failure domain.
+
 A relay without any worker result for 120 ms redirects after 230 ms, before the others are unstable, so the streams of a nearly
 idle relay can still move. Covering that needs a threshold of 130 ms, which normal update ages come too close to.

@@ -117,3 +117,11 @@ without sockets and TLS, the restart of 3,000 workers costs a controller 210 / 2
 verdicts 95 / 161 ms, against 70 / 92 ms when nothing happens (two runs of `tests/unit/controller/scale_test.cpp`).
 Reselecting every worker's probers whenever a relay came or went took 17 ms at that size and 68 ms at twice the size;
 now only the affected workers are reselected.
+
+## A backlog behind the hello
+
+The promise check saw one false quarantine in 167. A relay restarted while a controller was partitioned, so its hello and 6 s of
+reports arrived together. A backlog was recognized by the gap before it, and a new connection has none, so an old wrong canary
+counted. A relay that connects within 10 s after the controller heard from no node now starts with the backlog interval. Doing
+that for every connection would delay the first healthy workers of each start by 400 ms. A partition of that one connection
+alone is still not recognized.

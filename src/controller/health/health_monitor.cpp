@@ -16,6 +16,8 @@ constexpr Duration kContactTimeout = 1s;
 constexpr Duration kHealthExpiry = 1500ms;
 // The time allowed for reading the reports that were queued while a relay or this controller was stalled.
 constexpr Duration kBacklogDuration = 400ms;
+// TCP's retransmission backoff can delay a connection's backlog by seconds after a partition has ended.
+constexpr Duration kMaxBacklogDelay = 10s;
 constexpr std::uint32_t kMinSuspectWorkerCount = 3;
 
 std::uint64_t hash_text(const std::string& text) {
@@ -50,7 +52,9 @@ RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& hello)
   relay.source = EvidenceSource{hash_text(hello.endpoint().node_name())};
   relay.last_report_at = clock_.now();
   relay.last_report_real_time = runtime_.now();
-  relay.backlog_end_real_time = runtime_.now();
+  // The hello itself may have been queued during an outage of this controller, with old reports behind it.
+  const bool may_have_backlog = runtime_.now() < clock_.get_outage_end_time() + kMaxBacklogDelay;
+  relay.backlog_end_real_time = runtime_.now() + (may_have_backlog ? kBacklogDuration : 0ms);
   auditor_.evaluate_relays(clock_.now());
   broadcaster_.send_snapshot(relay);
   broadcaster_.schedule_reassignment(relay);

@@ -274,6 +274,29 @@ TEST(WorkerHealth, PausedControllerRemovesNoHealthyWorker) {
   EXPECT_FALSE(plane.network.run_until(is_any_worker_removed, 3s));
 }
 
+TEST(WorkerHealth, BacklogOnANewConnectionQuarantinesNoRecoveredWorker) {
+  ControlPlane plane;
+  const std::size_t follower_index = (plane.wait_for_leader() + 1) % ControlPlane::kControllerCount;
+  SimulatedRuntime& follower_host = *plane.controller_hosts[follower_index];
+  // The restarted relay completes its handshake, but its hello and reports wait for the follower.
+  plane.network.set_send_interceptor(
+      [&](const auto& /*sender*/, const auto& receiver, const Message& message) {
+        if (&receiver == &follower_host && message.type == MessageType::kRelayHello) {
+          follower_host.pause();
+        }
+        return true;
+      });
+  plane.relays[0]->runtime.kill();
+  plane.start_relay(0);
+  plane.network.run_for(1s);
+  plane.relays[0]->report_evidence(*plane.workers[0], wire::CANARY_WRONG);
+  plane.network.run_for(5s);
+  ASSERT_EQ(plane.count_dispatching_relays(0), 4);
+  follower_host.resume();
+  EXPECT_FALSE(plane.network.run_until([&] { return plane.count_dispatching_relays(0) < 4; }, 3s));
+  EXPECT_EQ(plane.controllers[follower_index]->list_workers().at(0).quarantine_count, 0);
+}
+
 TEST(WorkerHealth, WrongCanaryDuringAPauseOfEveryControllerStopsTraffic) {
   ControlPlane plane;
   std::for_each(plane.controller_hosts.begin(), plane.controller_hosts.end(),
