@@ -83,3 +83,11 @@ the overload at 150 streams per second: the relay still shed in 3 of 4 runs.
 
 The start of a shortage costs every stream of the relay 0.2 to 1.3 s. Most of it is the wait that tells a shortage from a
 stall, and then results that the relay must read although their frames are already black.
+
+## Omitted payloads counted as invalid input
+
+A run of `cold_restarts` with a third of the machine stolen had 8 `invalid_input` frames, although the generator sends none. The
+relay accepted empty payloads only until the first whole frame after shedding ended. A publisher that lags by more than the gap
+between two periods of shedding sends whole frames and then empty ones again. A unit test reproduces that sequence; I did not trace
+the run itself. The frames are black either way, but the reason blamed the client. An empty payload is now `shed` on every stream
+that the relay has ever shed.

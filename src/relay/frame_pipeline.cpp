@@ -87,8 +87,7 @@ std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& sl
   if (slot.deadline <= slot.arrival_time) {
     return BlackReason::kExpired;
   }
-  may_omit_payloads_ = is_shed_for_cpu_ || (may_omit_payloads_ && input.empty());
-  if (may_omit_payloads_) {
+  if (is_shed_for_cpu_ || (may_omit_payloads_ && input.empty())) {
     return BlackReason::kShed;
   }
   if (!rate_limiter_.has_tokens(slot.arrival_time)) {

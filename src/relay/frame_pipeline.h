@@ -66,7 +66,7 @@ class FramePipeline : private OutcomeSink {
   RateLimiter rate_limiter_;
   bool is_forced_black_ = false;
   bool is_shed_for_cpu_ = false;
-  // From the start of shedding until a payload arrives after its end, which takes a round trip.
+  // Never cleared: a publisher may obey omit_payloads after shedding has ended, even between whole frames.
   bool may_omit_payloads_ = false;
   OutputWindow window_;
   SequenceNumber announced_end_{};

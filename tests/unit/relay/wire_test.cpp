@@ -183,6 +183,41 @@ TEST_F(WireTest, FrameWithoutALeaseIsBlackBeforeReadinessChanges) {
   EXPECT_EQ(collect_reasons(), (Reasons{kVerified, BlackReason::kNoLease, kVerified}));
 }
 
+// A publisher that lags by more than the time between two periods of shedding sends this sequence.
+TEST_F(WireTest, OmittedPayloadAfterAWholeFrameIsStillShed) {
+  relay.backend.get_service_time = [](SequenceNumber) { return 60ms; };
+  const TestPublisher older_publisher(cluster, 2);
+  cluster.network.run_for(300ms);
+  placement = admit_stream();
+  const TestSubscriber new_subscriber(cluster, {CreatorId{1}, SequenceNumber{}, placement});
+  RecordingConnection& new_publisher = open_stream(1);
+  std::uint64_t sequence = 0;
+  const auto send_next_frame = [&](bool has_payload) {
+    send_header(*new_publisher.connection, MessageType::kInputFrame,
+                InputFrameHeader{SequenceNumber{sequence}, 0, {}},
+                has_payload ? create_test_input(sequence) : Buffer{});
+    ++sequence;
+  };
+  const auto omits_payloads = [&] {
+    return new_publisher.get_protos<wire::PublishUpdate>(MessageType::kPublishUpdate).back().omit_payloads();
+  };
+  for (int count = 0; count < 20 && !omits_payloads(); ++count) {
+    send_next_frame(true);
+    relay.runtime.pause();
+    cluster.network.run_for(55ms);
+    relay.runtime.resume();
+    cluster.network.run_for(0ns);
+  }
+  ASSERT_TRUE(omits_payloads());
+  ASSERT_TRUE(cluster.network.run_until([&] { return !omits_payloads(); }));
+
+  send_next_frame(true);
+  send_next_frame(false);
+  cluster.network.run_for(400ms);
+  EXPECT_EQ(new_subscriber.frames.at(sequence - 2).black_reason, kVerified);
+  EXPECT_EQ(new_subscriber.frames.at(sequence - 1).black_reason, BlackReason::kShed);
+}
+
 TEST_F(WireTest, OnlyTheHighestTermSheds) {
   announce_leader(6, placement.stream_id());
   send_frames(0, 0);
