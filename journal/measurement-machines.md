@@ -66,7 +66,7 @@ them, on machine A, one run of each scenario. None violated an invariant; one re
   115 to 346 ms with it.
 - In two starved runs a faulty worker still received a frame after 4.6 and 8.2 s. A relay whose iterations take over 20 ms
   extends every canary's timeout, so a slow worker never fails one. That reading is from the code; the runs have no trace.
-  Comparing a canary with the other workers' canaries, instead of with the clock, might fix it, and was not tried.
+  [relay-stalls.md](relay-stalls.md) has the reproduction and the fix.
 
 ## Short episodes with little steal
 
