@@ -33,6 +33,38 @@ Four had a face change between the first attempt and its hedge. The hedge needs 
 face, which makes the first attempt obsolete, although its result then arrives in time. Keeping two verifications for one
 frame would save 0.6 ppm, and I did not want that in the code that P1 depends on.
 
+## A second look at slow services
+
+A real cluster still gave 2.3, 11.7 and 7.0 ppm. In the simulator, 64 seeds of `slow_service.toml` have 93 blanks: 76 in the
+first 0.5 s of the fault, 11 after a face change, and 6 others. Most of the 76 had a first attempt on a slow worker and
+three more from 75 ms on, on healthy workers, that all missed. The first hedge cannot be earlier: hedges already use 4.4% of
+the 5% that the budget gains.
+
+One run has about one blank, so I screened ideas on a copy with seven short faults of 12 slow workers each. The standard error
+is about 1.5 ppm with 12 or 16 seeds, and 1 with 32.
+
+| Variant | Seeds | Blank ppm | Dispatches per frame |
+| --- | --- | --- | --- |
+| Unchanged: the first hedge at z = 1.9, later ones 8 ms apart | 32 | 15.2 | 1.050 |
+| z = 2.1, later hedges 2 ms apart | 12 | 12.8 | 1.047 |
+| z = 2.2, 2 ms apart, five attempts | 12 | 14.4 | 1.052 |
+| z = 2.0, later hedges share only the time beyond the first hedge's delay | 32 | 8.6 | 1.052 |
+| Hedge at the median if another attempt on the same worker is overdue | 12 | 10.5 | 1.059 |
+| Double the cost of a worker that has been silent for 1.2 or 0.8 service times | 12 | 13.8, 11.5 | 1.050 |
+| For hedges, a cost that grows with the square of that silence | 16 | 14.4 | 1.050 |
+| Ten combinations of these | 12 to 32 | 7.8 to 16.5 | 1.043 to 1.058 |
+
+**The best row did not survive a check on other workloads.** On `slow_service.toml` itself it gave 2.8 ppm against 2.9 (32
+seeds). With a median of 30 ms and a p99 of 90 it gave 479 ppm against 6.6 (8 seeds), at 1.059 dispatches per frame, which is
+about where the budget runs out. `long_tail.toml` went from 1.032 to 1.041. The cost for silence left 80 blanks at the start of
+the fault in 64 seeds, against 72 and 76 without it. Hedging a worker's other attempts needs 0.9% more dispatches, which the budget
+does not have. None of these is in the product.
+
+**The face changes have a simple fix**, outside the code that P1 depends on. A hedge with the new face discarded an attempt that
+was almost certain to finish. Now the frame waits for that attempt if a replacement would have less than its normal time. The 11
+blanks became 0 and the total 73 (2.7 ppm instead of 3.4), with the same dispatches. Seeds above the limit fell from 5 of 64 to 0,
+partly by chance: the blanks at the start of the fault remain, so a run can still exceed it.
+
 ## A backlog in the whole pool
 
 The promise check's recorder once stalled all of its publishers together by accident. A backlog of 30 ms then cost 46

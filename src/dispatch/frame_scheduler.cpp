@@ -221,6 +221,9 @@ bool FrameScheduler::try_start_attempt(PendingFrame& frame, TimePoint now) {
       (frame.deadline - now < timing_.get_median_latency() && frame.deadline - now < kFrameDeadline / 2)) {
     return false;
   }
+  if (should_keep_previous_face(frame, now)) {
+    return false;
+  }
   const bool is_first_attempt = frame.attempts.size() < pool_.get_quorum_size();
   if (!is_first_attempt && !budget_.has_token(frame.is_burst || stream.is_input_suspect)) {
     counters_.budget_denials.Increment();
@@ -239,6 +242,14 @@ bool FrameScheduler::try_start_attempt(PendingFrame& frame, TimePoint now) {
   }
   send_attempt(frame, selection, is_first_attempt, now);
   return true;
+}
+
+// An attempt with a changed face makes the earlier ones obsolete. A late one is more likely to finish than a
+// replacement that has less than the normal time.
+bool FrameScheduler::should_keep_previous_face(const PendingFrame& frame, TimePoint now) const {
+  return frame.verifier != nullptr && frame.verification.face != frame.stream->workers.get_face() &&
+         frame.deadline - now < timing_.get_overdue_delay() + pool_.get_cold_load_latency() &&
+         frame.count_attempts(is_awaited) >= frame.verifier->get_demand(frame.verification).result_count;
 }
 
 // A Verification names one face version and one transform version. It is replaced, and its attempts

@@ -45,6 +45,7 @@ class FrameScheduler {
   // Starts the attempts that `frame` needs and may have, or fails it.
   void advance_frame(PendingFrame& frame, TimePoint now);
   [[nodiscard]] bool try_start_attempt(PendingFrame& frame, TimePoint now);
+  [[nodiscard]] bool should_keep_previous_face(const PendingFrame& frame, TimePoint now) const;
   [[nodiscard]] WorkerChoice select_and_prepare(PendingFrame& frame, TimePoint now);
   void send_attempt(PendingFrame& frame, const WorkerChoice& selection, bool is_first_attempt, TimePoint now);
   void handle_output(PendingFrame& frame, SentAttempt& attempt, WorkerLink& link, const ResultHeader& header,

@@ -189,6 +189,31 @@ TEST_F(DispatchTest, FrameWaitsForTheNewFace) {
   EXPECT_EQ(last_face_version, FaceVersion{2});
 }
 
+TEST_F(DispatchTest, FaceChangeReplacesALateAttemptOnlyIfAnotherCanFinish) {
+  start_cluster(6);
+  const auto set_worker_delays = [&](Duration delay) {
+    for (const TestWorker& worker : workers) {
+      worker.worker->set_fault({.mode = FaultMode::kSlow, .delay = delay});
+    }
+  };
+  // The first attempt takes 120 ms, and each later one `usual_delay`.
+  const auto change_face_during_late_attempt = [&](Duration usual_delay, FaceVersion version) {
+    set_worker_delays(usual_delay);
+    stream_frames(1024);
+    set_worker_delays(120ms);
+    submit_frame();
+    network.run_for(10ms);
+    set_worker_delays(usual_delay);
+    route->set_face(std::make_shared<Face>(Face{CreatorId{1}, version, std::string(16, 'c')}));
+    stream_frames(0);
+  };
+  change_face_during_late_attempt(13ms, FaceVersion{2});
+  EXPECT_EQ(last_face_version, FaceVersion{2});
+  change_face_during_late_attempt(60ms, FaceVersion{3});
+  EXPECT_EQ(last_face_version, FaceVersion{2});
+  EXPECT_THAT(black_reasons, IsEmpty());
+}
+
 TEST_F(DispatchTest, DestroyedRouteReportsNoOutcomeAndReleasesConnections) {
   start_cluster(6);
   submit_frame();
