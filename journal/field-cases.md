@@ -52,7 +52,21 @@ Growth falls from 212 bytes per stream to 2 for a follower and 0.3 for the leade
 | 445,000 | 57.8 | 63.8 |
 
 Both structures stop growing at 200,000 entries, and the leader is then flat. A follower still gains 3 to 7 bytes per
-stream. In 0.1.0 that growth slowed later in the run, which suggests heap fragmentation; it was not traced.
+stream.
+
+That is heap fragmentation, not a leak. A run of 975,000 streams at about 320 a second (commit `17f1ab6`) also sampled
+`mallinfo2()` through a preloaded library. One follower, in MB; the other differs by at most 0.2:
+
+| Streams | Resident | Allocated | Free in the heap | Resident growth per stream |
+| --- | --- | --- | --- | --- |
+| 200,000 | 56.1 | 54.6 | 0.4 | |
+| 400,000 | 57.7 | 54.5 | 2.1 | 7.6 bytes |
+| 600,000 | 58.3 | 54.3 | 2.8 | 3.1 bytes |
+| 800,000 | 58.8 | 54.2 | 3.5 | 2.7 bytes |
+| 975,000 | 59.0 | 54.1 | 3.8 | 1.0 bytes |
+
+Allocated memory falls slightly, while the number of free chunks grows from 149 to 41,000 at a declining rate. The leader stays at
+64.6 MB from 500,000 streams on. Nothing was changed.
 
 ## A limit as small as the measurement's resolution
 
