@@ -50,6 +50,8 @@ class WorkerLink : ConnectionHandler {
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // True if the worker has stopped reading, so that further messages would only fill the send queue.
   [[nodiscard]] bool is_congested() const;
+  // True if a result has been read in part, so that others may be waiting behind it.
+  [[nodiscard]] bool has_partial_result() const { return connection_ && connection_->has_partial_input(); }
   // Whether a recent attempt is still queued for a write that has room for another.
   [[nodiscard]] bool can_share_write(TimePoint now) const;
 

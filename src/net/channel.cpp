@@ -38,6 +38,10 @@ class Channel::Handle final : public Connection {
     channel_.schedule_service();
   }
 
+  [[nodiscard]] bool has_partial_input() const override {
+    return !channel_.unread_.empty() || channel_.reader_.has_partial_message();
+  }
+
   void limit_retransmission(Duration timeout) override { channel_.limit_retransmission(timeout); }
   void set_delivery_deadline(TimePoint deadline) override { channel_.set_delivery_deadline(deadline); }
 

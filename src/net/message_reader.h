@@ -18,6 +18,7 @@ class MessageReader {
   // call take_message(); after kInvalid it may only call get_error().
   [[nodiscard]] Status consume(Buffer& input);
   [[nodiscard]] Message take_message();
+  [[nodiscard]] bool has_partial_message() const { return is_reading_body_ || offset_ > 0; }
   [[nodiscard]] wire::Error get_error() const;
 
  private:
