@@ -1,8 +1,9 @@
 """Checks the answers to admission requests. `P5 load` alone would accept a leader that refuses everything."""
 import math
+import re
 
 from history import has_overlap
-from record_format import DECLARED_FRAME_RATE
+from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
 MIN_REFUSAL_UTILIZATION = 2 / 3
@@ -29,6 +30,24 @@ def get_release_time(stream):
 def count_possible_streams(reservations, start_time, end_time):
     return sum(request_time < end_time and start_time < release_time
                for request_time, release_time in reservations)
+
+
+def is_probe_refused_by_live_load(history):
+    """True if live streams explain all the load in the refusal, and another stream was admitted instead.
+
+    The pool of a short run may have no room beyond its regular streams. `P5 refusals` checks the limit.
+    """
+    streams = history.streams.values()
+    probe = next((stream for stream in streams if stream.creator == PROBE_CREATOR and stream.admission), None)
+    match = probe and re.search(r"the worker pool is full: (\d+) frames/s", probe.admission["log"])
+    if not match:
+        return False
+    live_creators = {stream.creator for stream in history.admitted_streams
+                     if stream.request_time < probe.admission["time"]
+                     and probe.request_time < get_release_time(stream)}
+    end_time = history.events["faults_finished"][0]["time"]
+    return (int(match[1]) <= DECLARED_FRAME_RATE * len(live_creators) and
+            any(stream.request_time > end_time for stream in history.admitted_streams))
 
 
 def check_refusals(checker, reservations, leader_changes):

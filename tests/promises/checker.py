@@ -280,7 +280,8 @@ class Checker:
             conditions = {
                 f"exited nodes: {end['exited_nodes']}": not end["exited_nodes"],
                 "a stream is entirely black": all(frame.stream.index in live_streams for frame in frames),
-                "no new stream was admitted": any(frame.stream.creator == PROBE_CREATOR for frame in frames),
+                "no new stream was admitted": (any(frame.stream.creator == PROBE_CREATOR for frame in frames)
+                                               or admission_checks.is_probe_refused_by_live_load(history)),
                 "no write was acknowledged": any(write["time"] > time and write.get("status") == 200
                                                  for writes in history.writes.values() for write in writes),
                 "a creator has no final read": all(creator in read_creators

@@ -36,7 +36,7 @@ SHARED_CREATORS = (1, 2, 3)
 
 
 def get_service_ms(stream_count):
-    """The median service time at which 12 workers admit about 1.5 times `stream_count`."""
+    """The median service time at which 12 workers admit about 1.5 times 24 streams, or 1.1 times 12."""
     return 480 // stream_count
 
 

@@ -68,6 +68,17 @@ def test_modified_event_fails(events, check, kind, stream, index, fields):
     assert check in list_failed_checks(events)
 
 
+@pytest.mark.parametrize("admitted_load, request_time, is_violation",
+                         [(26, 36.5, False), (52, 36.5, True), (26, 19, True)])
+def test_probe_may_be_refused_only_for_the_load_of_live_streams(events, admitted_load, request_time,
+                                                                is_violation):
+    """Stream 2 is the only live one, and the last fault ends at second 20."""
+    select_events(events, "request", 2)[0]["time"] = request_time
+    select_events(events, "admission", 3)[0].update(
+        is_admitted=False, log=f"NO_CAPACITY: the worker pool is full: {admitted_load} frames/s are admitted")
+    assert ("liveness" in list_failed_checks(events)) == is_violation
+
+
 def test_reordered_outputs_fail(events):
     first, second = select_events(events, "output", 1)[3:5]
     first["hash"], second["hash"] = second["hash"], first["hash"]
