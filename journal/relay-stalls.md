@@ -44,19 +44,19 @@ quarantine the whole pool on a host that keeps stalling.
 ## Result
 
 Simulator, median and worst of 5 seeds, in seconds. The middle columns are the variants `late_canaries_pass` and
-`no_counted_stall` of `bench/ablation/variants.toml`. The last three columns also had the rejected hedge schedule of
+`no_counted_stall` of `bench/ablation/variants.toml`. They were built with the rejected hedge schedule of
 [late-attempts.md](late-attempts.md#a-second-look-at-slow-services), which hardly differs at this service time.
 
-| Case | Blank frames | Before | Stalls count, late answers pass | Only: late answers are no pass | Both |
+| Case | Blank frames | Before | Stalls count, late answers pass | Only: late answers are no pass | Final |
 | --- | --- | --- | --- | --- | --- |
 | `relays_30_2` | 0.05% | 6.6, 7.3 | 0.2, 0.2 | 0.8, 0.8 | 0.2, 0.2 |
-| `relays_60_2` | 5% | 8.0, 8.0 | 0.7, 0.7 | 7.7, 8.0 | 0.7, 0.7 |
-| `relays_200_200` | 41% | 1.1, 2.4 | 1.1, 1.8 | 1.1, 2.4 | 1.1, 1.8 |
-| `relays_100_5` | 45% | 7.9, 8.0 | 3.0, 6.6 | 7.9, 8.0 | 2.2, 3.1 |
-| `relays_150_10` | 64% | 7.9, 8.0 | 7.9, 8.0 | 7.9, 8.0 | 2.4, 7.2 |
-| `host_30_2` | 34% | 7.8, 7.9 | 0.7, 1.1 | 2.6, 4.1 | 0.7, 1.1 |
-| `host_60_2` | 61% | 2.8, 7.7 | 0.8, 1.4 | 2.5, 7.6 | 0.8, 1.3 |
-| `host_100_5` | 70% | 7.9, 8.0 | 2.1, 7.9 | 7.9, 8.0 | 1.1, 4.3 |
+| `relays_60_2` | 5% | 8.0, 8.0 | 0.7, 0.7 | 7.7, 8.0 | 0.5, 1.0 |
+| `relays_200_200` | 41% | 1.1, 2.4 | 1.1, 1.8 | 1.1, 2.4 | 0.9, 1.6 |
+| `relays_100_5` | 45% | 7.9, 8.0 | 3.0, 6.6 | 7.9, 8.0 | 2.1, 2.6 |
+| `relays_150_10` | 64% | 7.9, 8.0 | 7.9, 8.0 | 7.9, 8.0 | 2.5, 6.7 |
+| `host_30_2` | 34% | 7.8, 7.9 | 0.7, 1.1 | 2.6, 4.1 | 0.7, 0.8 |
+| `host_60_2` | 61% | 2.8, 7.7 | 0.8, 1.4 | 2.5, 7.6 | 0.8, 1.1 |
+| `host_100_5` | 70% | 7.9, 8.0 | 2.1, 7.9 | 7.9, 8.0 | 1.5, 6.5 |
 
 The variant in which only late answers change still counts the timer's own period, which the old code did not. None of the 105 runs without a
 slow worker had a quarantine.
@@ -74,6 +74,12 @@ A real cluster on 8 cores, with SIGSTOP and SIGCONT, three runs each:
 The first series had more blanks after the change (7.1% against 5.8% in `relays_60_15_slow`), and I suspected that attempts now
 became overdue too early. It was the machine: alternating runs gave 5.2, 5.8 and 21% with the old rule for attempts, and 5.1, 6.2
 and 6.2% with the new one, which also stops the traffic sooner (0.5 to 0.7 s against 0.8 to 1.1).
+
+**My first version quarantined healthy workers**, which no simulation could show. `test_relay_overload.py` starves a relay that
+carries 0.5 MB frames, and failed 16 of 50 runs, against 0 of 50 before. A relay reads at most 256 KiB from a connection in one
+iteration, so a canary's answer waited behind large results while other workers seemed to answer promptly. A stall now does not
+count against a worker whose result is partly read, and the test then passed 72 of 72 runs, and 60 of 60 with that rule for attempts too. I should have run the cluster tests that
+starve a relay before I committed; my own cases had small frames.
 
 **What remains.** With stalls of 100 ms or more, three stalls are about as long as the slow answer, which is then late and no
 evidence. A relay also has no evidence if most of its workers are slow, or if it sends too little to have several requests

@@ -119,10 +119,8 @@ void CanaryProber::run_maintenance(const Stall& stall) {
       continue;
     }
     if (probe.timeout_time) {
-      // A handshake needs this relay's CPU time, whatever other workers have answered. So do large results,
-      // which take several iterations each and may precede the canary's.
-      const bool is_waiting_for_worker = probe.canary && !link.has_partial_result();
-      *probe.timeout_time += is_waiting_for_worker ? stall.timeout_extension : stall.duration;
+      // A handshake needs this relay's CPU time, whatever other workers have answered.
+      *probe.timeout_time += probe.canary ? stall.get_timeout_extension(link) : stall.duration;
     }
     if (link.is_suspect && !link.is_long_suspect && now - probe.block_time > kLongSuspectDelay) {
       link.is_long_suspect = true;

@@ -132,7 +132,9 @@ void FrameScheduler::on_tick() {
     PendingFrame& frame = *active_frames_[index];
     if (stall.duration > Duration::zero()) {
       for (SentAttempt& attempt : frame.attempts) {
-        attempt.overdue_time += stall.timeout_extension;
+        if (attempt.is_held_by_link()) {
+          attempt.overdue_time += stall.get_timeout_extension(*attempt.link);
+        }
         attempt.hedge_time += std::min(stall.duration, timing_.get_median_latency());
       }
     }

@@ -8,10 +8,17 @@
 
 namespace privacy_relay {
 
-// Both values are zero if the timer's lag was ordinary.
+// Both durations are zero if the timer's lag was ordinary.
 struct Stall {
+  // The time by which this stall postpones the timeouts of requests on `link`. A partly read result waits for
+  // this relay, which reads a bounded amount in each iteration, and so do the answers behind it.
+  [[nodiscard]] Duration get_timeout_extension(const WorkerLink& link) const {
+    return counted_duration > Duration::zero() && !link.has_partial_result() ? duration - counted_duration
+                                                                             : duration;
+  }
+
   Duration duration{};
-  Duration timeout_extension{};  // The part of `duration` that does not count against a worker.
+  Duration counted_duration{};  // The part of `duration` that counts against a silent worker.
 };
 
 class StallDetector {
@@ -31,7 +38,7 @@ class StallDetector {
     }
     stall_end_time_ = now;
     const bool have_workers_run = pool_.have_most_workers_answered_since(start_time_);
-    return {lag, have_workers_run ? lag - std::min(lag, kMaxCountedStall) : lag};
+    return {lag, have_workers_run ? std::min(lag, kMaxCountedStall) : Duration::zero()};
   }
 
   // Includes a stall that the timer has not measured yet.

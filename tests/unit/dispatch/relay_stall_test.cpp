@@ -91,6 +91,22 @@ TEST_F(RelayStallTest, StallDoesNotCountWhileNoWorkerAnswers) {
   EXPECT_GT(count_evidence(wire::CANARY_TIMEOUT), 0);
 }
 
+TEST_F(RelayStallTest, StallDoesNotCountWhileAResultIsPartlyRead) {
+  is_probe_assigned = true;
+  start_cluster(kWorkerCount);
+  stream_frames(100);
+  relay_node.set_partial_input(true);
+  // Each answer of this worker takes the relay five iterations to read.
+  workers[0].worker->set_fault({.mode = FaultMode::kSlow, .delay = 280ms});
+  run_with_pauses(3s, 60ms);
+  EXPECT_EQ(count_evidence(wire::FRAME_TIMEOUT), 0);
+  EXPECT_EQ(count_evidence(wire::CANARY_TIMEOUT), 0);
+
+  relay_node.set_partial_input(false);
+  run_with_pauses(2s, 60ms);
+  EXPECT_GT(count_worker_evidence(0, wire::CANARY_TIMEOUT), 0);
+}
+
 TEST_F(RelayStallTest, AnswerThatAPauseHidesIsNotAPass) {
   is_probe_assigned = true;
   start_cluster(1);
