@@ -160,7 +160,6 @@ def create_cluster(options, node_cores):
         audit_directory = '{options.audit_directory}'"""
     cluster = PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
                             failure_domains=4, settings=settings)
-    cluster.up_arguments += ["--base-port", options.base_port] if options.base_port else []
     return cluster
 
 
@@ -200,7 +199,6 @@ def parse_arguments(arguments):
     parser.add_argument("--stream-count", type=int, default=24, help="a surge requests as many again")
     parser.add_argument("--client-core-count", type=int, default=0,
                         help="cores that no node uses; also starts host_monitor.py")
-    parser.add_argument("--base-port", type=int, help="if the ephemeral port range includes 16384")
     parser.add_argument("--extended", dest="is_extended", action="store_true", help="see README.md")
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
