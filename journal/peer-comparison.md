@@ -66,16 +66,25 @@ discards all rounds at that count, so a ratio never includes a load that the rel
 | --- | --- | --- | --- | --- | --- | --- |
 | `make bench-peers`, 22 other cores busy | 3.6.5 | 600 | 48 | 82 | 1.71 | 1.71 |
 | | 3.0.22 | 400 | 63 | 89 | 1.42 | 1.57 |
-| `make bench-peers`, final code, idle guest | 3.6.5 | 600 | 41 | 56 | **1.39** | 1.75 |
-| | 3.0.22 | 400 | 62 | 73 | **1.17** | 1.63 |
-| The script with even phases, final code, 8 cores | 3.0.22 | 400 | 57 | 72 | 1.27 | 1.63 |
+| `make bench-peers`, after the second round, idle guest | 3.6.5 | 600 | 41 | 56 | 1.39 | 1.75 |
+| | 3.0.22 | 400 | 62 | 73 | 1.17 | 1.63 |
+| The script with even phases, after the second round, 8 cores | 3.0.22 | 400 | 57 | 72 | 1.27 | 1.63 |
 | The same, one round only | 3.6.5 | 600 | 40 | 62 | 1.55 | 1.83 |
+| The whole script after [batch-length.md](batch-length.md), 8 cores | 3.6.5 | 500 | 47 | 60 | **1.28** | 1.72 |
+| | 3.0.22 | 400 | 60 | 91 | **1.53** | 1.68 |
 
-The relay became a quarter cheaper in this round and the like-for-like ratio barely moved, because the corrected harness
+The relay became a quarter cheaper in the second round and the like-for-like ratio barely moved, because the corrected harness
 made the proxies cheaper by about as much. I had expected a quiet machine to help the relay more than the proxies. It was
 the reverse. With OpenSSL 3.6.5, 700 streams met the limits in two of five runs.
 
 The first two runs had a flaw: a ramp of exactly 300 frame periods starts 600 streams in two phases, so frames arrive in
 bursts. It showed as a p50 of 5.6 ms at half load with no service time, against 1.6 ms with even phases. At full load it
-made no difference (41, 41 and 42 µs against 44, 40 and 41). The last run ended after one round, when a worker's port was
+made no difference (41, 41 and 42 µs against 44, 40 and 41). The run of 1.55 ended after one round, when a worker's port was
 taken by an outgoing connection on a host whose ephemeral ports overlap those that the cluster picks.
+The cluster had assumed Linux's default range; it now reads the host's.
+
+The last comparison is the published one. It ran once, and I had decided to publish it whatever it gave. With OpenSSL 3.6.5 the relay
+passed one round at 700 streams (38 µs against 64, which would be 1.68), and failed the second with 70,940 blanks per million. It then
+failed at 600 with 128,646, so the ratio is that of 500 streams, where a frame costs more. The host withheld 93 core-seconds in those 20
+minutes. The 1.53 with OpenSSL 3.0 is no gain of ours: the relay cost about as much as before, and the proxies more. A trial of the
+script on the busy machine, with one round of 2 s at 400 streams, gave 1.25 and 1.13.
