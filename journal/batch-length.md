@@ -7,7 +7,7 @@ nothing else. Both share their hosts with other guests.
 ## Problem
 
 The ratio against the best proxy was 1.39, and 2.0 would need 28 µs per frame. I looked for a structural gain of several
-microseconds and found none. Two prefetches save 1.1 µs together, and shorter batches lower the delay near saturation.
+microseconds and found none. Two prefetches save about 0.5 µs each, and shorter batches lower the delay near saturation.
 
 A profile at 600 streams and 46 µs per frame, busy machine, before the changes:
 
@@ -124,3 +124,17 @@ whole runs alone would not justify the change; the paired cost, the median delay
 | A busy process shares its core for 10 s | 305,907, 288,678, 245,856 | 276,900, 309,181, 111,530 |
 
 No frame was wrong or missing. Nothing here touches acknowledgments or the clients' timeouts, so I did not measure failover again.
+
+## All together
+
+The published comparison ([peer-comparison.md](peer-comparison.md)) stopped at 500 streams, below the last round's 600, so I checked
+for a regression: 16 runs each at 650 streams on the quiet machine, in the order ABBA.
+
+| Source | µs per frame | p99 delay, ms | Runs within the limits |
+| --- | --- | --- | --- |
+| Before this round | 38 to 45, median 40.8 | 33 to 65, median 36.8 | 15 of 16 |
+| Final | 37 to 46, median 40.4 | 31 to 44, median 33.0 | 16 of 16 |
+
+No run had a blank or wrong frame. **The shorter batches give back most of what the prefetches save, so this round's gain is 4 ms of
+delay, not frames per core.** The comparison's two failures at 700 and 600 streams did not recur. I attribute them to the host, but
+did not trace them.
