@@ -5,6 +5,85 @@ shares neither: it records what real clients send and receive under random fault
 
 ## Result
 
+Commit `b9f8531`, two runs of 30 minutes with new random seeds, each on its own 8-core AMD EPYC virtual machine, with 0.5% and
+2.1% of steal time. **Both fail.** Neither was repeated, and no check was changed afterwards.
+
+| | Default | `--extended --verifier witness` |
+| --- | --- | --- |
+| Seed | 1357886862 | 1162287251 |
+| Faults of nodes | 435 | 417, and 99 times force-black |
+| Outputs; black ones | 1,138,601; 65,898 | 1,098,836; 75,037 |
+| P1: wrong frames | 0 | **1**, which also fails `P4 versions` |
+| P2 order: missing or reordered; client errors | 0; 0 | 0; 0 |
+| P2 delay, p99 with both clients | 139.6 ms | 102.6 ms |
+| P2 deadline: late at the relay | 0 of 867,915 | 0 of 774,490 |
+| P3: latest frame after a failed canary | 100 ms, 173 workers | 135 ms, 121 workers; 12 intermittent ones pass |
+| False quarantines, counted on each controller | **22 of 937**, in one episode | 0 of 646 |
+| P4: acknowledged writes; lost | 31,907; 0 | 31,090, and 3,373 competing ones; 0 |
+| P5: refusals; admissions above the limit; refusals below it | 1,267; 0; 0 of 508 | 1,335; 0; 0 of 669 |
+| P5: wrong stream counts | **4 of 1,845**, in two episodes | 0 of 1,806 |
+| P5: black on existing streams in surges | 0 of 79,849 | 0 of 104,407 |
+| Black under tolerated faults | 0 of 455,625 | 0 of 451,983 |
+| Black for each moved stream: kill, pause, partition | 0, 1.8, 2.9 | 0, 1.9, 2.2 |
+| Black in relay drains; on other streams in relay faults | 0 of 13,494; 0 of 39,042 | 0 of 45,802; 0 of 34,373 |
+| Moves without a majority of controllers | 0 in 10 faults | 0 in 15 faults |
+| The probe stream after the faults | Admitted | Admitted |
+
+The two checks that fail in the default run are new; it passes all those that `0f5b17e` passed. Each failure was then reproduced
+on the same binary, without random faults.
+
+| Failure | Cause | Reproduction |
+| --- | --- | --- |
+| `witness` showed a stranger, 0.2 s after all 12 workers began to use a wrong reference | The creator had deleted their face, so no decoy had to stay visible. Two workers both used another creator's face, and that person was in the frame. The manual said that decoys reject a wrong reference. A random reference for such a creator should close this; it was not tried | A creator without a face, whose frames show a second, live creator; `wrong_reference` on all workers. 5, 0 and 1 frames leak |
+| Two controllers quarantined the whole pool for 1.1 s, which blanked every stream | Controllers infer the age of evidence from gaps in its arrival. Reports from the start of their own partition opened the 400 ms backlog interval. Two relays' 5 s of timeouts came 430 ms later: after that interval, but before the 750 ms that open a new one | Partition two controllers, and two relays 0.45 s later; heal in that order after 4 s. A gap of 0.5 s gives 7, 8 and 6 quarantines; 0.2 s and 1 s give none |
+| The leader counted 4 ended streams for 10 s, and later 1 | A resumed relay reports as active the streams that moved and ended during its pause. The leader adopts any active stream, even one whose end it knows | Pause a relay until 5 s after its streams have ended. 3 of 12 streams return for 10 s, in 3 of 3 trials |
+
+## Checks that were missing
+
+We compared the documents with the checker again. Each new check has a test with a record that fails it.
+
+| The checker would have accepted | New check | Failed on a real cluster |
+| --- | --- | --- |
+| A leader that refuses every surge, or never frees capacity | P5 refusals, P5 accounting | Accounting, above |
+| A publisher that fails before its first frame, with any error | admission error | No |
+| Quarantines of healthy workers | false quarantine | Above. Also on `a1389c2`, where reports waited behind a delayed hello: 5 of 5 trials before `20215fe`, 0 of 5 after |
+| Late results while several workers are slow, which `P2 delay` exempts | P2 deadline | No |
+| A wrong input hash, size of a black frame, or blame on the publisher | P1 binding, black dimensions, black reason | No |
+| Repeated or decreasing stream IDs; two leaders of one term | stream IDs, one leader | No |
+| Moves while no relay can work | futile moves | 22 streams in 2 of 3 faults on `17f1ab6` |
+| Anything on a relay that lacks CPU time | `--cpu-shortage` | P3, below |
+
+### Relays that lack CPU time
+
+The first version of `--cpu-shortage` passed on `9301e32`, which had a known slow quarantine: too few slow workers met a shortage
+of all relays. The mode now draws more slow and stalled workers. To check the fix, we kept all four relays short for 18 s in each
+of 12 settings, while one worker at a time was slow or stalled for 5.5 s. The table counts faults with a frame over 2 s after a canary.
+
+| Relays run for | `9301e32`, shared | `6bfe53b`, shared | `11628ab` | Black on `11628ab` |
+| --- | --- | --- | --- | --- |
+| 9 of 30 ms, 6 of 60 ms, 36 of 120 ms | 5 of 9 | 0 | 0 | 0.1 to 0.3% |
+| 30 of 60 ms, 84 of 120 ms, 175 of 250 ms | 0 of 9 | 0 | 0 | 0.1 to 0.4% |
+| 25 or 75 of 250 ms, 150 of 500 ms | 7 of 9 | 2 | **3** | 57 to 93% |
+| 10%, 3.4% or 1.4% of one core, each | 3 of 9 | 0 | 0 | 0, 0 and 79% |
+
+The remaining cases are a [stated limit](../docs/guarantees.md#known-limits), and `P3` still fails on them. No healthy worker was
+quarantined in these runs, yet `6bfe53b` did that with frames of 0.5 MB in `test_relay_overload.py`. Our frames are too small to show it.
+
+### Runs before the final ones
+
+| Commit | Seed | Options, scale | Seconds | Faults | Failed checks |
+| --- | --- | --- | --- | --- | --- |
+| `17f1ab6` | 2130349233 | | 600 | 138 | None then; futile moves, when that check was added |
+| `9301e32` | 1874823535 | Shortage, 0.4, shared | 270 | 108 | Other streams: the check was wrong, and counted the next shortage |
+| `9301e32` | 2580545521 | Shortage | 600 | 149 | None |
+| `a1389c2` | 2750608368 | Extended, only controller and store faults, 0.2, shared | 170 | 46 | Futile moves: 1 stream that was forced to black, in 9 faults |
+| `a1389c2` | 3036663466 | Extended | 720 | 164 | False quarantine, 1 of 167 |
+| `dc242f2` | 340567018 | As 2750608368 | 170 | 43 | None |
+| `dc242f2` | 290454828 | Shortage, extended | 600 | 139 | None; P3 reached 1.5 s |
+| `20215fe` | 703537700 | Extended, `witness`, 0.4 | 540 | 208 | None, but **7 frames leaked**, as documented, within 0.2 s after 6 or 12 workers began to skip faces |
+
+## The first result
+
 Commit `0f5b17e`, two runs of 30 minutes, each on its own 8-core AMD EPYC virtual machine with 1 to 1.5% of steal time. The
 cluster had 4 cores, and the clients and the recorder had the other 4. **Both pass every check.** The first repeats the seed,
 workload, faults and limits of the run that failed on `78d3b8d`, with a recorder that paces its streams correctly. The second seed was drawn from `/dev/urandom`.
@@ -73,11 +152,11 @@ election delay below.
 | A leader that was cut off from all nodes told subscribers that live streams did not exist | 204 such answers in 7 s; 3 subscribers lost 160 frames each | Fixed in `286a94f` |
 | A stalled worker with 80 ms of service time refused every canary as overloaded, and was never quarantined | 194 canaries and 12 late frames in 4.7 s | Fixed in `286a94f`; not run again with that service time |
 | A new subscription waits for an election, and loses the frames beyond the retention | 28 to 43 frames for each of 4 subscribers | Stated in [guarantees.md](../docs/guarantees.md#what-failures-cost) |
-| A subscriber that finds no leader for 10 s exits with `UNAVAILABLE` | 3 of 1,355 streams, with faults 3.3 times as frequent | Stated in [clients.md](../docs/clients.md). **`P2 order` still fails on it** |
+| A subscriber that finds no leader for 10 s exits with `UNAVAILABLE` | 3 of 1,355 streams, with faults 3.3 times as frequent | It waits 60 s since `022462e`; no later run had such an exit |
 | `witness` leaked 2 frames while all 12 workers skipped faces | Each equals the correct output except for one face | As [verifiers.md](../docs/verifiers.md#witness) states; counted, not failed |
-| When two controllers fail, relays notice it up to 90 ms apart, and streams move between them in vain | 46 moves; `no_face` from 0.7 s on instead of 1.5 s | Not changed |
+| When two controllers fail, relays notice it up to 90 ms apart, and streams move between them in vain | 46 moves; `no_face` from 0.7 s on instead of 1.5 s | The moves were fixed in `022462e` and `b3ada11` |
 
-## Every other run
+## Other runs before the first result
 
 "Scale" is `--time-scale`: 0.3 means faults 3.3 times as frequent. No run lost a write, and the only wrong frames are the two
 leaks of `witness`. "Shared" is a 32-core machine that also ran builds, so its black ratios mean little.
@@ -87,7 +166,7 @@ leaks of `witness`. "Shared" is a 32-core machine that also ran builds, so its b
 | `0f5df00` | 1338240287 | Old recorder | 210, stopped | 3 | 50 | Tolerated 0.22%; P5 existing 0.90% |
 | `0f5df00` | 223728914 | Old recorder | 210, stopped | 3 | 54 | Tolerated 0.99%; P5 existing 3.3%; P2 delay 166 ms |
 | `0f5df00` | 1338240287 | | 900 | 3 | 218 | P3, three times |
-| `0f5df00` | 223728914 | | 620, stopped | 3 | 130 | Liveness: an outgoing connection took a restarted store member's port for 112 s. That host's ephemeral ports start at 16384; later runs use `--base-port` |
+| `0f5df00` | 223728914 | | 620, stopped | 3 | 130 | Liveness: an outgoing connection took a restarted store member's port for 112 s. That host's ephemeral ports start at 16384; clusters now avoid that range |
 | `2153db4` | 31001 | Extended | 600 | 3 | 129 | Tolerated 0.108% (late subscribers); the 409 |
 | `5846079` | 41001 | Extended, `witness` | 600 | 3 | 137 | Tolerated 0.105% (an election); relay drain 0.108% (late subscribers); the 409 |
 | `5846079` | 51001 | Extended, 12 streams, 0.15 | 240 | Shared | | None |
@@ -116,10 +195,17 @@ No limit, rate, seed or fault mix of the original check changed. Each replacemen
   while two controllers are down. It now excuses as many as the subscriber reports as `not_retained`.
 - **The leak of `witness`.** The first version excused any output with one or two visible faces, but reported the leak of a
   creator's deleted face under P4. It now needs the correct output with exactly one unprocessed tile.
+- **Retained frames and force-black.** The override also discards retained output, so a late subscriber gets black for a frame with
+  a verified record. The audit check now accepts that, if the record precedes the override's effect.
+- **The probe stream.** The short run's pool is sometimes full without it. Its refusal is accepted if live streams explain the load.
+
+Two exemptions came with the new checks, and had no separate review. `P2 delay` omits periods of CPU shortage, which no other mode
+has. `futile moves` omits a stream without a verified frame, because the guarantees exempt a relay that dispatches almost nothing.
 
 ## Not checked
 
 - Power loss, clock drift, and partitions in one direction or between only some nodes. All nodes share one host.
-- Plugins, a relay that lacks CPU time, and more than about 36 streams.
+- Plugins, frames over 100 KB, and more than about 36 streams.
+- That a relay which lacks CPU time keeps its oldest streams intact.
 - How long admission and writes pause for an election.
 - The seed fixes each role's faults but not their interleaving, so a run cannot be replayed exactly.
