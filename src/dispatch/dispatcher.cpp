@@ -25,6 +25,9 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
   PoolDispatcher(Runtime& runtime, ControllerLinks& links, std::vector<std::unique_ptr<Verifier>> verifiers,
                  const Metrics& metrics)
       : runtime_(runtime),
+        placeholder_reference_(verifiers.at(0)->needs_reference()
+                                   ? verifiers[0]->create_canary_reference(runtime.generate_random())
+                                   : ""),
         pool_(runtime, std::move(verifiers), *this),
         health_(runtime, links, *this),
         stall_detector_(pool_, kMaintenancePeriod),
@@ -78,6 +81,9 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     }
 
     void set_face(FacePointer face) override {
+      if (face && face->reference.empty() && !owner_.placeholder_reference_.empty()) {
+        face = std::make_shared<Face>(Face{face->creator, face->version, owner_.placeholder_reference_});
+      }
       context_.workers.set_face(std::move(face));
       context_.workers.refresh(owner_.runtime_.now());
     }
@@ -175,6 +181,9 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
   }
 
   Runtime& runtime_;
+  // A random face for creators who have none, or empty. It is constant because a link identifies a loaded
+  // face by its creator and version.
+  std::string placeholder_reference_;
   WorkerPool pool_;
   HealthView health_;
   StallDetector stall_detector_;  // Of maintenance_timer_.

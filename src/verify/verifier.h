@@ -66,6 +66,9 @@ class Verifier {
                                                const Buffer& output, bool is_hash_only,
                                                const ResultSource& source) = 0;
 
+  // True if a frame without a reference face would not reveal a worker that uses another one.
+  [[nodiscard]] virtual bool needs_reference() const { return false; }
+
   // Returns a random reference face that the transform accepts.
   [[nodiscard]] virtual std::string create_canary_reference(std::uint64_t seed) = 0;
   // Creates a random frame with a known answer that shows `face` and strangers.

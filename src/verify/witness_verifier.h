@@ -16,6 +16,8 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Judgment verify_result(Verification& verification, const Binding& claimed,
                                        const Buffer& output, bool is_hash_only,
                                        const ResultSource& source) override;
+  // Without a reference, no decoy has to stay visible.
+  [[nodiscard]] bool needs_reference() const override { return true; }
 
  private:
   [[nodiscard]] Dimensions get_canary_dimensions(Dimensions dimensions) const override;

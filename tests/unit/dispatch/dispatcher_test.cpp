@@ -232,6 +232,24 @@ TEST_F(DispatchTest, WitnessUsesTwoWorkersAndOutvotesAWrongOne) {
   EXPECT_GT(count_evidence(wire::FRAME_WRONG), 0);
 }
 
+TEST_F(DispatchTest, WitnessRejectsAnotherCreatorsFaceForACreatorWithoutOne) {
+  start_cluster(6, VerifierKind::kWitness, 3);
+  route->set_face(std::make_shared<Face>(Face{CreatorId{1}, FaceVersion{2}, ""}));
+  // Creator 2 is the stranger in the submitted frames.
+  const auto other_route = dispatcher->open_route(StreamId{2}, CreatorId{2}, 30, *this);
+  other_route->set_face(std::make_shared<Face>(Face{CreatorId{2}, FaceVersion{1}, std::string(16, 'b')}));
+  network.run_for(1s);
+  stream_frames(10);
+  EXPECT_EQ(verified_count, 10);
+  EXPECT_EQ(last_face_version, FaceVersion{2});
+
+  for (TestWorker& worker : workers) {
+    worker.worker->set_fault({.mode = FaultMode::kWrongReference});
+  }
+  stream_frames(10);
+  EXPECT_EQ(verified_count, 10);
+}
+
 TEST_F(DispatchTest, WitnessNeedsTwoFailureDomains) {
   start_cluster(6, VerifierKind::kWitness, 1);
   stream_frames(10);
