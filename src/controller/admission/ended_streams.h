@@ -16,16 +16,18 @@ class EndedStreams {
     const StreamId id{placement.stream_id()};
     Record& record = records_[id];
     if (placement.generation() >= record.placement.generation()) {
-      record = {placement, now, is_resumable, record.is_replaced};
+      record = {placement, now, is_resumable, record.is_replaced, record.is_finished};
       record.placement.clear_end_sequence();
       end_times_.emplace_back(now, id);
     }
     expire_streams(now);
   }
 
-  void forbid_resume(StreamId stream) {
+  // The publisher has ended the stream, so it can neither resume nor be active anywhere.
+  void mark_finished(StreamId stream) {
     if (const auto entry = records_.find(stream); entry != records_.end()) {
       entry->second.is_resumable = false;
+      entry->second.is_finished = true;
     }
   }
 
@@ -73,6 +75,11 @@ class EndedStreams {
     return entry != records_.end() && entry->second.is_replaced;
   }
 
+  [[nodiscard]] bool is_finished(StreamId stream) const {
+    const auto entry = records_.find(stream);
+    return entry != records_.end() && entry->second.is_finished;
+  }
+
   static constexpr Duration kResumeDuration = 30s;
   // As long as a relay keeps an ended stream.
   static constexpr Duration kLocateDuration = 5s;
@@ -85,6 +92,7 @@ class EndedStreams {
     TimePoint ended_at;
     bool is_resumable = false;
     bool is_replaced = false;
+    bool is_finished = false;
   };
 
   std::map<StreamId, Record> records_;

@@ -187,7 +187,7 @@ void Leader::end_stream(StreamId id) {
     reconciler_.get_ended_streams().add_stream(runtime_.now(), stream->assignment.placement(), false);
     installer_.remove_stream(*stream, wire::RELEASE_ENDED);
   }
-  reconciler_.get_ended_streams().forbid_resume(id);
+  reconciler_.get_ended_streams().mark_finished(id);
 }
 
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wire::Placement* reported_end,

@@ -194,8 +194,9 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   // may have crossed the release, after which the relay would never end the stream.
   const bool was_removed = get_admission_term(id) == term_ ||
                            (ended_streams_.has_ended(placement) && !ended_streams_.is_replaced(id));
+  // A relay that was paused still lists a stream as active that has since moved and finished.
   if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED ||
-      (was_removed && status.state() != wire::STREAM_ACTIVE)) {
+      ended_streams_.is_finished(id) || (was_removed && status.state() != wire::STREAM_ACTIVE)) {
     installer_.send_release(relay, placement, wire::RELEASE_ENDED);
     return nullptr;
   }

@@ -218,6 +218,26 @@ TEST(Placement, EndedStreamCanBeLocatedBrieflyAndOnlyByItsId) {
   EXPECT_FALSE(can_locate(placement.creator_id(), placement.stream_id()));
 }
 
+TEST(Placement, ResumedRelayDoesNotReviveAFinishedStream) {
+  ControlPlane plane;
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  ScriptedRelay& primary = plane.get_relay(grant.placement().primary());
+  primary.runtime.pause();
+  wire::ResumeRequest notice;
+  notice.set_ticket(grant.ticket());
+  notice.set_end_sequence(42);
+  ASSERT_FALSE(plane.send_requests(plane.wait_for_leader(), MessageType::kResumeRequest, std::vector{notice})
+                   .at(0)
+                   .has_error());
+  plane.network.run_for(3s);
+  // The relay reports its outdated state before it reads the release.
+  primary.set_stream_state(grant.placement().stream_id(), wire::STREAM_ACTIVE, 1);
+  primary.runtime.resume();
+  plane.network.run_for(1s);
+  EXPECT_TRUE(plane.list_streams().empty());
+  EXPECT_TRUE(primary.streams.empty());
+}
+
 TEST(Placement, EndThatThePublisherReportsOutlivesTheRelaysAndANewerStream) {
   ControlPlane plane;
   const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
