@@ -18,6 +18,8 @@ constexpr Duration kHealthExpiry = 1500ms;
 constexpr Duration kBacklogDuration = 400ms;
 // TCP's retransmission backoff can delay a connection's backlog by seconds after a partition has ended.
 constexpr Duration kMaxBacklogDelay = 10s;
+// A backlog can arrive in several parts. This gap between reports, of 2.5 periods, starts another part.
+constexpr Duration kMinBacklogGap = 250ms;
 constexpr std::uint32_t kMinSuspectWorkerCount = 3;
 
 std::uint64_t hash_text(const std::string& text) {
@@ -54,6 +56,7 @@ RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& hello)
   relay.last_report_real_time = runtime_.now();
   // The hello itself may have been queued during an outage of this controller, with old reports behind it.
   const bool may_have_backlog = runtime_.now() < clock_.get_outage_end_time() + kMaxBacklogDelay;
+  relay.silence_end_real_time = clock_.get_outage_end_time();
   relay.backlog_end_real_time = runtime_.now() + (may_have_backlog ? kBacklogDuration : 0ms);
   auditor_.evaluate_relays(clock_.now());
   broadcaster_.send_snapshot(relay);
@@ -90,7 +93,11 @@ void HealthMonitor::remove_worker(WorkerMember& worker) {
 void HealthMonitor::handle_report(RelayMember& relay, const wire::HealthReport& report) {
   record_contact();
   const TimePoint real_time = runtime_.now();
-  if (real_time - relay.last_report_real_time > kRelaySilenceTimeout) {
+  const Duration gap = real_time - relay.last_report_real_time;
+  if (gap > kRelaySilenceTimeout) {
+    relay.silence_end_real_time = real_time;
+  }
+  if (gap > kMinBacklogGap && real_time < relay.silence_end_real_time + kMaxBacklogDelay) {
     relay.backlog_end_real_time = real_time + kBacklogDuration;
   }
   relay.last_report_real_time = real_time;

@@ -28,6 +28,7 @@ struct RelayMember {
   // Written by HealthMonitor.
   TimePoint last_report_at;
   TimePoint last_report_real_time;
+  TimePoint silence_end_real_time = TimePoint::min();
   TimePoint backlog_end_real_time;  // Reports before this time may have been queued during an outage.
   std::optional<std::uint32_t> healthy_worker_count;  // By the verdicts of all controllers.
   wire::ResultSummary results;

@@ -297,6 +297,24 @@ TEST(WorkerHealth, BacklogOnANewConnectionQuarantinesNoRecoveredWorker) {
   EXPECT_EQ(plane.controllers[follower_index]->list_workers().at(0).quarantine_count, 0);
 }
 
+TEST(WorkerHealth, BacklogInTwoPartsQuarantinesNoRecoveredWorker) {
+  ControlPlane plane;
+  const std::size_t follower_index = (plane.wait_for_leader() + 1) % ControlPlane::kControllerCount;
+  SimulatedRuntime& follower_host = *plane.controller_hosts[follower_index];
+  ScriptedRelay& relay = *plane.relays[0];
+  // The first part waits in the follower's socket, and the second in the relay's.
+  follower_host.pause();
+  plane.network.run_for(450ms);
+  plane.network.set_isolated(relay.runtime, true);
+  relay.report_evidence(*plane.workers[0], wire::CANARY_WRONG);
+  plane.network.run_for(4s);
+  follower_host.resume();
+  plane.network.run_for(500ms);
+  plane.network.set_isolated(relay.runtime, false);
+  plane.network.run_for(3s);
+  EXPECT_EQ(plane.controllers[follower_index]->list_workers().at(0).quarantine_count, 0);
+}
+
 TEST(WorkerHealth, WrongCanaryDuringAPauseOfEveryControllerStopsTraffic) {
   ControlPlane plane;
   std::for_each(plane.controller_hosts.begin(), plane.controller_hosts.end(),
