@@ -297,20 +297,20 @@ TEST(WorkerHealth, BacklogOnANewConnectionQuarantinesNoRecoveredWorker) {
   EXPECT_EQ(plane.controllers[follower_index]->list_workers().at(0).quarantine_count, 0);
 }
 
-TEST(WorkerHealth, BacklogInTwoPartsQuarantinesNoRecoveredWorker) {
+TEST(WorkerHealth, SecondPartOfABacklogQuarantinesNoWorker) {
   ControlPlane plane;
   const std::size_t follower_index = (plane.wait_for_leader() + 1) % ControlPlane::kControllerCount;
   SimulatedRuntime& follower_host = *plane.controller_hosts[follower_index];
   ScriptedRelay& relay = *plane.relays[0];
-  // The first part waits in the follower's socket, and the second in the relay's.
-  follower_host.pause();
-  plane.network.run_for(450ms);
-  plane.network.set_isolated(relay.runtime, true);
+  plane.network.partition_one_way(relay.runtime, follower_host);
+  plane.network.run_for(2s);
+  plane.network.heal_all();
+  plane.network.run_for(10ms);
+  // This gap is longer than the time for reading a backlog, and shorter than a relay's silence timeout.
+  plane.network.partition_one_way(relay.runtime, follower_host);
   relay.report_evidence(*plane.workers[0], wire::CANARY_WRONG);
-  plane.network.run_for(4s);
-  follower_host.resume();
   plane.network.run_for(500ms);
-  plane.network.set_isolated(relay.runtime, false);
+  plane.network.heal_all();
   plane.network.run_for(3s);
   EXPECT_EQ(plane.controllers[follower_index]->list_workers().at(0).quarantine_count, 0);
 }
