@@ -97,3 +97,21 @@ limits on a real cluster of 8 cores:
 The first real fault table was taken while the machine compiled, and showed up to 886,000 blanks per million with three
 faulty workers. The load generator was tens of milliseconds late in those runs; on reserved cores every such row has 0. The
 wrong-frame counts were alike in both. The script now prints the generator's lag.
+
+## A creator without a face
+
+The promise check found a leak: all workers used a wrong reference, a creator had deleted their face, and two workers agreed on
+another creator's face, who was in the frame. Without a reference the creator's decoy was one more stranger, so every decoy was
+right. It was within the stated assumption, but unlike a missed face it can be detected.
+
+| Option | Outcome |
+| --- | --- |
+| Document it | No fix |
+| A decoy that shows the face which the worker wrongly uses | Not possible, since that face is unknown |
+| A placeholder reference derived from the creator ID | Not built. I assumed that relays had to agree on it, but a worker's cache key includes the reference's hash. |
+| A random placeholder reference for each event loop | Chosen. Its decoy must stay visible, so any other face fails. |
+
+A real cluster with that fault on every worker leaked 5, 0 and 1 frames in three trials before, and 0 in three trials after.
+
+The costs: such a stream now needs face loads like any other. And a real model could match a stranger to the random reference, as
+it could to a registered one; the stand-in compares 16 random bytes. `checker` sees the whole result, and sends no placeholder.
