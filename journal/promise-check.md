@@ -3,10 +3,10 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
-## Result
+## The run that found three bugs
 
 Commit `b9f8531`, two runs of 30 minutes with new random seeds, each on its own 8-core AMD EPYC virtual machine, with 0.5% and
-2.1% of steal time. **Both fail.** Neither was repeated, and no check was changed afterwards.
+2.1% of steal time. **Both fail.** The product was fixed, and no check was changed.
 
 | | Default | `--extended --verifier witness` |
 | --- | --- | --- |
@@ -32,11 +32,11 @@ Commit `b9f8531`, two runs of 30 minutes with new random seeds, each on its own 
 The two checks that fail in the default run are new; it passes all those that `0f5b17e` passed. Each failure was then reproduced
 on the same binary, without random faults.
 
-| Failure | Cause | Reproduction |
-| --- | --- | --- |
-| `witness` showed a stranger, 0.2 s after all 12 workers began to use a wrong reference | The creator had deleted their face, so no decoy had to stay visible. Two workers both used another creator's face, and that person was in the frame. The manual said that decoys reject a wrong reference. A random reference for such a creator should close this; it was not tried | A creator without a face, whose frames show a second, live creator; `wrong_reference` on all workers. 5, 0 and 1 frames leak |
-| Two controllers quarantined the whole pool for 1.1 s, which blanked every stream | Controllers infer the age of evidence from gaps in its arrival. Reports from the start of their own partition opened the 400 ms backlog interval. Two relays' 5 s of timeouts came 430 ms later: after that interval, but before the 750 ms that open a new one | Partition two controllers, and two relays 0.45 s later; heal in that order after 4 s. A gap of 0.5 s gives 7, 8 and 6 quarantines; 0.2 s and 1 s give none |
-| The leader counted 4 ended streams for 10 s, and later 1 | A resumed relay reports as active the streams that moved and ended during its pause. The leader adopts any active stream, even one whose end it knows | Pause a relay until 5 s after its streams have ended. 3 of 12 streams return for 10 s, in 3 of 3 trials |
+| Failure | Cause | Reproduction | On `810810f` |
+| --- | --- | --- | --- |
+| `witness` showed a stranger, 0.2 s after all 12 workers began to use a wrong reference | The creator had deleted their face, so no decoy had to stay visible. Two workers both used another creator's face, and that person was in the frame. The manual said that decoys reject a wrong reference. | A creator without a face, whose frames show a second, live creator; `wrong_reference` on all workers. 5, 0 and 1 frames leak | Such a creator has a [random reference](witness.md#a-creator-without-a-face). 0 leaks in 3 trials |
+| Two controllers quarantined the whole pool for 1.1 s, which blanked every stream | Controllers infer the age of evidence from gaps in its arrival. Reports from the start of their own partition opened the 400 ms backlog interval. Two relays' 5 s of timeouts came 430 ms later: after that interval, but before the 750 ms that open a new one | Partition two controllers, and two relays 0.45 s later; heal in that order after 4 s. A gap of 0.5 s gives 7, 8 and 6 quarantines; 0.2 s and 1 s give none | A gap of 250 ms reopens the interval. 0 quarantines in 9 trials, with gaps from 0.1 to 1 s |
+| The leader counted 4 ended streams for 10 s, and later 1 | A resumed relay reports as active the streams that moved and ended during its pause. The leader adopts any active stream, even one whose end it knows | Pause a relay until 5 s after its streams have ended. 3 of 12 streams return for 10 s, in 3 of 3 trials | The leader adopts no finished stream. 0 in 3 trials, and in 3 with a change of leader |
 
 ## Checks that were missing
 
@@ -81,6 +81,7 @@ quarantined in these runs, yet `6bfe53b` did that with frames of 0.5 MB in `test
 | `dc242f2` | 340567018 | As 2750608368 | 170 | 43 | None |
 | `dc242f2` | 290454828 | Shortage, extended | 600 | 139 | None; P3 reached 1.5 s |
 | `20215fe` | 703537700 | Extended, `witness`, 0.4 | 540 | 208 | None, but **7 frames leaked**, as documented, within 0.2 s after 6 or 12 workers began to skip faces |
+| `b9f8531` | 2156055320 | Shortage, extended | 900 | 218 | **P3**, 1 of 86: 3.1 s, while all relays ran for 4 of every 120 ms, which is the stated limit |
 
 ## The first result
 
