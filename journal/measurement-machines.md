@@ -89,3 +89,27 @@ page faults. A thread pinned to each CPU logged wake-ups that were over 15 ms la
   of every CPU for 0.4 s every 5 s. Six alternating runs each: 0 blanks in every run with 6 threads; 0 in four, 0.5 and 10.9 with
   10 threads, which also cost 5% more CPU time. The default stays. That disturbance is evidently milder than steal, because the guest's
   scheduler can see it and move threads.
+
+## The third series
+
+b9f8531 ran every scenario three times on B. When its first runs there met heavy steal, I started `scenarios/` on A too: all 33
+passed, with at most 13 core-seconds of steal. The promise check then led to three small fixes, so `scenarios/` ran on A again
+with 810810f. The documentation has that last series, and the runs of `scenarios/extra/` on B, which were not repeated. No run
+violated an invariant. These are the other runs on B:
+
+| Scenario | Passed | Blank per million | p99 delay, ms | Most dispatches per frame | Steal, core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 2 | **27** / 0 / 0 | 54 / 31 / 30 | 1.000 | 170 / 28 / 3 |
+| `corruption` | 2 | 0 / **1,019** / 0 | 35 / 31 / 30 | 1.000 | 125 / 11 / 6 |
+| `amplification` | 2 | **0** / 0 / 0 | 50 / 31 / 31 | 0.999 | 183 / 27 / 13 |
+| `bursts` | 2 | 8.9 / 0 / **287** | 39 / 35 / 35 | 1.000 | 163 / 53 / 9 |
+| `relay_crash` | 2 | **368** / 0 / 0 | 52 / 32 / 30 | 1.000 | 179 / 63 / 5 |
+| `relay_silent` | 2 | **3,321** / 601 / 410 | 70 / 30 / 31 | 0.999 | 224 / 43 / 4 |
+| `registry` | 3 | 0 / 0 / 0 | 29 / 29 / 30 | 1.000 | 106 / 14 / 45 |
+| `store_outage` | 2 | **0** / 0 / 0 | 49 / 29 / 30 | 1.000 | 213 / 5 / 87 |
+| `admission` | 3 | 0 / 0 / 0 | 33 / 31 / 31 | 1.000 | 130 / 13 / 55 |
+| `capacity_loss` | 3 | 134,664 / 134,585 / 134,813 | 41 / 43 / 41 | 0.865 | 22 / 12 / 60 |
+| `witness` | 3 | 0 / 0 / 0 | 32 / 32 / 32 | 2.000 | 4 / 11 / 31 |
+
+The second `corruption` run and the third `bursts` run failed with little total steal and late frames only. That matches the
+short episodes above, but I did not sample them. Builds and tests shared the machine during part of the third round.
