@@ -92,3 +92,22 @@ The worst values of the 23 runs on the shared cores:
 | Verified frames after a relay is killed inside a frame | 33 | At least 15 |
 | Verified frames with an opaque transform | 100% | At least 95% |
 | Dispatches per frame in the smoke scenario | 0.995 to 1.004 | 0.9 to 1.1 |
+
+With 16 workers on 8 cores, the time to quarantine reached 1.84 s. It includes the test's own HTTPS requests.
+
+## Final runs
+
+None of these failed. 810810f adds three fixes from the promise check to b9f8531.
+
+| Run | b9f8531 | 810810f |
+| --- | --- | --- |
+| All 300 cluster tests, on 2 to 22 cores, including the runs below | 17 | 9 |
+| `.ci/run` on a 2-core machine, nearly from scratch | 74 min | Only `make test` |
+| `.ci/run` on 2 of 8 cores, already built | 29 min | Not run |
+| `.ci/run` on 8 cores, after an earlier build | Not run | 14 min |
+| `cluster_message` fuzz target | Not run | 10 min, 8,000 inputs |
+
+On the 2-core machine `test` took 23 minutes, `lint` 18, `test-address` 25 and `test-thread` 8. The cluster tests are 10 of them.
+
+26 runs without a failure bound the failure rate only to about 11%, at 95% confidence. Tests that allow no black frame still fail
+if the host stalls a relay for longer than a frame's deadline.
