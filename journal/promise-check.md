@@ -3,6 +3,37 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
+## Result
+
+Commit `810810f`, two runs of 30 minutes with new random seeds, each on its own 8-core AMD EPYC virtual machine, with 1.7% and
+1.2% of steal time. **Both pass every check, but `witness` leaked 11 frames** in the way that its documentation states.
+
+| | Default | `--extended --verifier witness` |
+| --- | --- | --- |
+| Seed | 3537295012 | 3106360186 |
+| Faults of nodes | 435 | 410, and 94 times force-black |
+| Outputs; black ones | 1,154,480; 81,736 | 1,097,870; 88,737 |
+| P1: wrong frames | 0 | **11** with one skipped face; no other |
+| P2 order: missing or reordered; client errors | 0; 0 | 0; 0 |
+| P2 delay, p99 with both clients | 139.7 ms | 139.5 ms |
+| P2 deadline: late at the relay | 0 of 863,920 | 0 of 791,210 |
+| P3: latest frame after a failed canary | 218 ms, 172 workers | 108 ms, 103 workers; 16 intermittent ones pass |
+| False quarantines, counted on each controller | 0 of 1,056 | 0 of 773 |
+| P4: acknowledged writes; lost | 31,882; 0 | 30,998, and 3,425 competing ones; 0 |
+| P5: refusals; admissions above the limit; refusals below it | 1,374; 0; 0 of 499 | 1,341; 0; 0 of 497 |
+| P5: wrong stream counts | 0 of 1,829 | 0 of 1,908 |
+| P5: black on existing streams in surges | 0 of 88,859 | 0 of 74,390 |
+| Admissions that ended with `UNAVAILABLE` | 30, in one outage | 0 |
+| Black under tolerated faults | 0 of 417,922 | 0 of 427,289 |
+| Black for each moved stream: kill, pause, partition | 0, 2.0, 2.4 | 0, 1.7, 2.4 |
+| Black in relay drains; on other streams in relay faults | 0 of 12,309; 0 of 54,920 | 0 of 76,424; 0 of 31,006 |
+| Moves without a majority of controllers | 0 in 10 faults | 0 in 6 faults |
+| The probe stream after the faults | Admitted | Admitted |
+
+Four faults made workers in several failure domains skip faces. At least 8 of the leaks came within 0.3 s after all 12 did.
+The random faults may not meet the conditions of the three bugs below, so their reproductions are the evidence for the fixes.
+`--cpu-shortage` was last run on `b9f8531`, where it failed P3 once.
+
 ## The run that found three bugs
 
 Commit `b9f8531`, two runs of 30 minutes with new random seeds, each on its own 8-core AMD EPYC virtual machine, with 0.5% and
