@@ -31,6 +31,7 @@ Commit `810810f`, two runs of 30 minutes with new random seeds, each on its own 
 | The probe stream after the faults | Admitted | Admitted |
 
 Four faults made workers in several failure domains skip faces. At least 8 of the leaks came within 0.3 s after all 12 did.
+In the outage, two controllers restarted while the store had no quorum for 16 s, so no relay was ready for about 19 s.
 The random faults may not meet the conditions of the three bugs below, so their reproductions are the evidence for the fixes.
 `--cpu-shortage` was last run on `b9f8531`, where it failed P3 once.
 
