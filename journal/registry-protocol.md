@@ -177,3 +177,19 @@ A cached version above the expected one proves a conflict, so the controller ans
 the version in it could be stale: the promise check saw version 36 reported 6 ms after version 56 was acknowledged, by a
 controller that had just been paused. A conflict now waits for the same barrier as a read. That costs one store write,
 shared by all requests that wait together.
+
+## The margin of the write latency
+
+Release 0.1.0 had a p99 of 31, 27 and 28 ms with one million creators, and b9f8531 had 37, 51 and 41 on the same kind of machine. I
+suspected the new backup of stream ends, so I alternated the final source with 17f1ab6, which lacks it:
+
+| Source | p50, ms | p99, ms | Steal, core-seconds |
+| --- | --- | --- | --- |
+| 17f1ab6 | 29 / 26 / 24 | 67 / 52 / 48 | 204 / 27 / 2 |
+| 810810f | 30 / 31 / 23 | 76 / 67 / 46 | 189 / 124 / 3 |
+
+The latency follows the steal, and the two quiet runs agree, so the backup is not the cause. The p50 is also 9 ms higher than in the runs of
+0.1.0. Whether the host or an earlier change of 0.2.0 explains that is open: I did not alternate with 0.1.0.
+
+Four 8-core machines ran the final source once each. Three gave 69, 59 and 76 ms. On the fourth, which had been running the test
+suites, `bench` exited with code 1 and no report, and I did not keep its output.
