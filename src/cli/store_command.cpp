@@ -5,7 +5,7 @@
 #include "config/config.h"
 #include "node/node.h"
 #include "node/node_flags.h"
-#include "store/supervisor.h"
+#include "store_supervisor/supervisor.h"
 
 namespace privacy_relay {
 namespace {

@@ -4,7 +4,7 @@
 #include "base/types.h"
 #include "store/etcd_gateway.h"
 #include "store/etcd_transaction.h"
-#include "store/member_status.h"
+#include "store_supervisor/member_status.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;

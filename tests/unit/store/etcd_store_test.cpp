@@ -7,7 +7,7 @@
 #include <random>
 
 #include "cluster/cluster.h"
-#include "store/member_client.h"
+#include "store_supervisor/member_client.h"
 #include "support/memory_store.h"
 #include "support/temporary_directory.h"
 

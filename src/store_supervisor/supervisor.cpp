@@ -1,4 +1,4 @@
-#include "store/supervisor.h"
+#include "store_supervisor/supervisor.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>

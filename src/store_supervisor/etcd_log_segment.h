@@ -6,8 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "store/etcd_log.h"
-#include "store/etcd_log.pb.h"
+#include "store_supervisor/etcd_log.h"
+#include "store_supervisor/etcd_log.pb.h"
 
 namespace privacy_relay {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/file_descriptor.h"
-#include "store/etcd_log.h"
+#include "store_supervisor/etcd_log.h"
 
 namespace privacy_relay {
 

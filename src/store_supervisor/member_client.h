@@ -9,7 +9,7 @@
 #include "config/config.h"
 #include "http/http_client.h"
 #include "store/etcd_gateway.h"
-#include "store/member_status.h"
+#include "store_supervisor/member_status.h"
 
 namespace privacy_relay {
 

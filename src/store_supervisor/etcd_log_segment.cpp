@@ -1,4 +1,4 @@
-#include "store/etcd_log_segment.h"
+#include "store_supervisor/etcd_log_segment.h"
 
 #include <isa-l/crc.h>
 

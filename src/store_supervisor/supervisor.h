@@ -14,10 +14,10 @@
 
 #include "base/metrics.h"
 #include "process/child_process.h"
-#include "store/etcd_command.h"
-#include "store/member_client.h"
-#include "store/member_directory.h"
-#include "store/member_status.h"
+#include "store_supervisor/etcd_command.h"
+#include "store_supervisor/member_client.h"
+#include "store_supervisor/member_directory.h"
+#include "store_supervisor/member_status.h"
 
 namespace privacy_relay {
 

@@ -1,4 +1,4 @@
-#include "store/etcd_command.h"
+#include "store_supervisor/etcd_command.h"
 
 #include "security/keys.h"
 

@@ -1,4 +1,4 @@
-#include "store/member_status.h"
+#include "store_supervisor/member_status.h"
 
 #include <fmt/format.h>
 

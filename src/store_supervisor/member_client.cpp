@@ -1,4 +1,4 @@
-#include "store/member_client.h"
+#include "store_supervisor/member_client.h"
 
 #include <fmt/format.h>
 

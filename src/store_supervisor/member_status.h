@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "store/etcd_log.h"
+#include "store_supervisor/etcd_log.h"
 
 namespace privacy_relay {
 

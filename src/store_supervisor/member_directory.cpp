@@ -1,4 +1,4 @@
-#include "store/member_directory.h"
+#include "store_supervisor/member_directory.h"
 
 #include <vector>
 

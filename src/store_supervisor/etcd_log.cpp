@@ -1,4 +1,4 @@
-#include "store/etcd_log.h"
+#include "store_supervisor/etcd_log.h"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "process/system_call.h"
-#include "store/etcd_log_segment.h"
+#include "store_supervisor/etcd_log_segment.h"
 
 namespace privacy_relay {
 namespace {
