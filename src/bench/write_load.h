@@ -8,7 +8,7 @@
 
 #include "bench/load_context.h"
 #include "bench/load_plan.h"
-#include "registry/face_request.h"
+#include "protocol/face_request.h"
 
 namespace privacy_relay::bench {
 

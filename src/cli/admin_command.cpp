@@ -5,8 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api_client/admin_client.h"
 #include "cli/command.h"
-#include "controller/api/admin_client.h"
 #include "controller/api/override_kinds.h"
 
 namespace privacy_relay {

@@ -5,11 +5,11 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "api_client/face_client.h"
 #include "base/read_file.h"
 #include "cli/command.h"
 #include "config/config.h"
 #include "node/node_flags.h"
-#include "registry/face_client.h"
 #include "security/tokens.h"
 
 namespace privacy_relay {

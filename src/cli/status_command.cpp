@@ -3,9 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api_client/admin_client.h"
+#include "api_client/failover_http_client.h"
 #include "cli/command.h"
-#include "controller/api/admin_client.h"
-#include "registry/failover_http_client.h"
 
 namespace privacy_relay {
 namespace {

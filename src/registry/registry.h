@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "protocol/face_request.h"
 #include "protocol/runtime.h"
-#include "registry/face_request.h"
 #include "store/store.h"
 
 namespace privacy_relay {

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "protocol/face_request.h"
 #include "registry/change_log.h"
 #include "registry/confirmation_quorum.h"
-#include "registry/face_request.h"
 
 namespace privacy_relay {
 

@@ -7,10 +7,10 @@
 
 #include "base/metrics.h"
 #include "config/config.h"
+#include "directory/face_directory.h"
 #include "dispatch/dispatcher.h"
 #include "protocol/authorizer.h"
 #include "protocol/common.pb.h"
-#include "registry/face_directory.h"
 
 namespace privacy_relay {
 

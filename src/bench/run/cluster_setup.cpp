@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api_client/face_client.h"
 #include "bench/load.h"
 #include "bench/run/load_thread.h"
-#include "registry/face_client.h"
 
 namespace privacy_relay::bench {
 

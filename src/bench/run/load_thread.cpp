@@ -3,7 +3,7 @@
 #include <numeric>
 #include <thread>
 
-#include "registry/face_client.h"
+#include "api_client/face_client.h"
 
 namespace privacy_relay::bench {
 namespace {

@@ -7,7 +7,7 @@
 #include <map>
 #include <optional>
 
-#include "registry/face_directory.h"
+#include "directory/face_directory.h"
 #include "registry/registry.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"

@@ -1,4 +1,4 @@
-#include "registry/face_request.h"
+#include "protocol/face_request.h"
 
 #include <fmt/format.h>
 

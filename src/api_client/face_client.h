@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "net/event_loop.h"
-#include "registry/face_request.h"
+#include "protocol/face_request.h"
 
 namespace privacy_relay {
 

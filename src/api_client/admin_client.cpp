@@ -1,4 +1,4 @@
-#include "controller/api/admin_client.h"
+#include "api_client/admin_client.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -6,8 +6,8 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "api_client/failover_http_client.h"
 #include "node/node_flags.h"
-#include "registry/failover_http_client.h"
 #include "security/tokens.h"
 
 namespace privacy_relay {

@@ -1,4 +1,4 @@
-#include "registry/face_client.h"
+#include "api_client/face_client.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
@@ -6,8 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api_client/failover_http_client.h"
 #include "http/http_server.h"
-#include "registry/failover_http_client.h"
 
 namespace privacy_relay {
 namespace {

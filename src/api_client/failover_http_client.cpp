@@ -1,4 +1,4 @@
-#include "registry/failover_http_client.h"
+#include "api_client/failover_http_client.h"
 
 #include <fmt/format.h>
 

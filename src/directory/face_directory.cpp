@@ -1,4 +1,4 @@
-#include "registry/face_directory.h"
+#include "directory/face_directory.h"
 
 #include <algorithm>
 #include <list>
