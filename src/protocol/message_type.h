@@ -15,6 +15,7 @@ inline constexpr std::size_t kMaxUnauthenticatedMessageBytes = std::size_t{16} <
 enum class MessageType : std::uint16_t {
   // common.proto
   kError = 0x0001,
+  kRelayIdentity = 0x0002,  // A RelayEndpoint: the first message from one relay to another.
 
   // Client and relay: client.proto and client_messages.h
   kPing = 0x0101,

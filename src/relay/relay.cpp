@@ -8,6 +8,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/health.pb.h"
+#include "protocol/relay_links.h"
 #include "relay/client_session.h"
 #include "relay/overload_guard.h"
 #include "verify/create_verifiers.h"
@@ -59,16 +60,15 @@ class Relay::Server : private ControllerLinks::Observer {
          const Authorizer& authorizer, const Metrics& metrics)
       : options_(options),
         links_(runtime, options.controller_addresses, create_hello(runtime, options, backend)),
+        relay_links_(runtime, options.endpoint.address()),
         dispatcher_(backend.create_dispatcher(links_)),
         faces_(backend.create_face_directory(links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
         streams_(context_, links_),
         overload_guard_(context_, streams_, [this] { report_load(); }),
-        listener_(runtime.listen(options.listen_address,
-                                 [this](std::unique_ptr<Connection> connection) {
-                                   sessions_.push_back(std::make_unique<ClientSession>(
-                                       context_, streams_, overload_guard_, std::move(connection)));
-                                 })),
+        listener_(runtime.listen(
+            options.listen_address,
+            [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); })),
         readiness_timer_(runtime, kReadinessPeriod, [this] { update_readiness(); }),
         sweep_timer_(runtime, kSweepPeriod, [this] { sweep(); }),
         load_timer_(runtime, kLoadReportPeriod, [this] { report_load(); }) {
@@ -85,6 +85,15 @@ class Relay::Server : private ControllerLinks::Observer {
   }
 
  private:
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    if (connection->get_peer_role() == Role::kRelay) {
+      relay_links_.add_connection(std::move(connection));
+      return;
+    }
+    sessions_.push_back(
+        std::make_unique<ClientSession>(context_, streams_, overload_guard_, std::move(connection)));
+  }
+
   void on_link_up(std::size_t controller_index) override {
     wire::RelayLoad load = load_;
     load.mutable_recent_ends()->Add(streams_.get_recent_ends().begin(), streams_.get_recent_ends().end());
@@ -171,6 +180,7 @@ class Relay::Server : private ControllerLinks::Observer {
   // Members are destroyed in reverse order: sessions refer to streams, and streams hold routes and faces.
   RelayOptions options_;
   ControllerLinks links_;
+  RelayLinks relay_links_;
   std::unique_ptr<Dispatcher> dispatcher_;
   std::unique_ptr<FaceDirectory> faces_;
   RelayContext context_;
