@@ -153,10 +153,14 @@ void Channel::prefetch_for_writing() {
 std::optional<ByteView> Channel::receive() {
   const MutableByteView scratch = core_.input_scratch;
   const MutableByteView free_space = scratch.subspan(unread_.size());
-  const ssize_t size = recv(socket_.get(), free_space.data(), free_space.size(), 0);
+  const auto [size, timestamp] = receive_bytes(socket_, free_space);
   is_socket_drained_ = size < std::ssize(free_space);
   if (size > 0) {
     core_.note_transfer(!is_socket_drained_);
+    const ArrivalClock::Sample sample = ArrivalClock::read_sample();
+    // A segment that arrived out of order is older than the one that filled the gap before it.
+    arrival_time_ = std::max(
+        arrival_time_, timestamp ? core_.arrival_clock.convert_timestamp(*timestamp, sample) : sample.now);
     const Buffer prefix = std::move(unread_);
     std::copy_n(prefix.data(), prefix.size(), scratch.begin());
     return scratch.first(prefix.size() + static_cast<std::size_t>(size));
@@ -182,7 +186,7 @@ void Channel::deliver_messages(ByteView input) {
     }
     const MessageReader::Status status = reader_.consume(plaintext_);
     if (status == MessageReader::Status::kComplete) {
-      handler_->on_message(*handle_, reader_.take_message());
+      handler_->on_message(*handle_, reader_.take_message(arrival_time_));
     } else if (status == MessageReader::Status::kInvalid) {
       const wire::Error error = reader_.get_error();
       send_proto(*handle_, MessageType::kError, error);

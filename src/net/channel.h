@@ -118,6 +118,8 @@ class Channel {
   Connection* handle_ = nullptr;
   ConnectionHandler* handler_ = nullptr;
   MessageReader reader_;
+  // Of the newest segment that has been read.
+  TimePoint arrival_time_;
   SendQueue send_queue_;
   DeliveryDeadline delivery_;
   // Ciphertext that was received but not decrypted, and ciphertext that the kernel has not accepted.

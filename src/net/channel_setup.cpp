@@ -18,6 +18,7 @@ constexpr Duration kHandshakeTimeout = 10s;
 
 Channel::Channel(LoopCore& core, SslPointer session, std::string peer_address)
     : core_(core),
+      arrival_time_(read_boot_clock()),
       handshake_(std::make_unique<TlsHandshake>(std::move(session))),
       peer_address_(std::move(peer_address)),
       creation_time_(read_boot_clock()),

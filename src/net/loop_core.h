@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "net/arrival_clock.h"
 #include "net/channel.h"
 #include "net/channel_group.h"
 #include "net/coalescing_policy.h"
@@ -54,6 +55,7 @@ class LoopCore {
   std::shared_ptr<TlsContext> tls_context;
   Poller poller;
   TimerQueue timers;
+  ArrivalClock arrival_clock;
   std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>();
   Resolver resolver{mailbox};
   // Ciphertext passes through these, so an idle connection holds no buffer and the memory stays in cache.

@@ -45,10 +45,10 @@ MessageReader::Status MessageReader::consume(Buffer& input) {
   return copy_bytes(input, body_.mutable_view(), offset_) ? Status::kComplete : Status::kIncomplete;
 }
 
-Message MessageReader::take_message() {
+Message MessageReader::take_message(TimePoint arrival_time) {
   is_reading_body_ = false;
   offset_ = 0;
-  return {header_.type, std::move(body_)};
+  return {header_.type, std::move(body_), arrival_time};
 }
 
 wire::Error MessageReader::get_error() const {

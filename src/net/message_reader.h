@@ -17,7 +17,7 @@ class MessageReader {
   // Removes bytes from the front of `input`, up to the end of one message. After kComplete the caller must
   // call take_message(); after kInvalid it may only call get_error().
   [[nodiscard]] Status consume(Buffer& input);
-  [[nodiscard]] Message take_message();
+  [[nodiscard]] Message take_message(TimePoint arrival_time);
   [[nodiscard]] bool has_partial_message() const { return is_reading_body_ || offset_ > 0; }
   [[nodiscard]] wire::Error get_error() const;
 

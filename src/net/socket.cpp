@@ -2,7 +2,9 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -39,6 +41,7 @@ FileDescriptor create_socket(const SocketAddress& address) {
   // On an outgoing socket, it keeps the ephemeral port from blocking a listener that restarts on that port.
   set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(result, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
   set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
@@ -106,6 +109,21 @@ FileDescriptor start_connecting(const SocketAddress& address) {
     throw std::system_error(errno, std::generic_category(), "cannot connect");
   }
   return socket;
+}
+
+ReceiveResult receive_bytes(const FileDescriptor& socket, MutableByteView destination) {
+  iovec vector{.iov_base = destination.data(), .iov_len = destination.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(scm_timestamping))> control{};
+  msghdr header{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  ReceiveResult result{.size = recvmsg(socket.get(), &header, 0)};
+  const cmsghdr* entry = result.size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
+  if (entry != nullptr && entry->cmsg_level == SOL_SOCKET && entry->cmsg_type == SCM_TIMESTAMPING) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(entry), sizeof(time));
+    result.timestamp = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+  return result;
 }
 
 int get_socket_error(const FileDescriptor& socket) {

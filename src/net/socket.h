@@ -28,6 +28,14 @@ union SocketAddress {
 [[nodiscard]] FileDescriptor create_listening_socket(const std::string& address);
 [[nodiscard]] FileDescriptor start_connecting(const SocketAddress& address);
 
+struct ReceiveResult {
+  ssize_t size = 0;  // As recv() returns it; errno is set if it is negative.
+  // When the kernel received the last segment of the read, on CLOCK_REALTIME. The kernel starts to stamp
+  // packets shortly after the first socket of the host has asked for it.
+  std::optional<Duration> timestamp;
+};
+[[nodiscard]] ReceiveResult receive_bytes(const FileDescriptor& socket, MutableByteView destination);
+
 // Returns the result of a connection attempt as an errno value.
 [[nodiscard]] int get_socket_error(const FileDescriptor& socket);
 [[nodiscard]] std::size_t count_unacknowledged_bytes(const FileDescriptor& socket);

@@ -22,6 +22,13 @@ enum class Role : std::uint8_t { kClient, kRelay, kWorker, kController, kStore, 
 struct Message {
   MessageType type{};
   Buffer body;
+  // When this host's kernel received the message's last bytes, on the clock of Runtime::now(). The kernel
+  // also stamps packets while the process is paused. It never decreases on a connection, and is at most
+  // now(). It is an upper bound: TCP keeps one timestamp for each read (up to 256 KiB), that of the newest
+  // segment. Messages that are read together therefore share the time of the last one, and each of them
+  // arrived after the connection's previous distinct `arrival_time`. Time in the sender's queue, such as
+  // behind a full receive window, is not included.
+  TimePoint arrival_time;
 };
 
 class Connection;

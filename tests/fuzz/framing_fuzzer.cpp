@@ -24,7 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
     const MessageReader::Status status = reader.consume(received);
     if (status == MessageReader::Status::kComplete) {
-      const Message message = reader.take_message();
+      const Message message = reader.take_message({});
       queue.push_message(message.type, {}, message.body);
     } else if (status == MessageReader::Status::kInvalid) {
       static_cast<void>(reader.get_error());

@@ -295,6 +295,26 @@ bool SimulatedSocket::accept_connection() {
   return true;
 }
 
+// Like TCP, a read reports the arrival time of its newest packet for all of its packets.
+void SimulatedSocket::start_read() {
+  std::size_t byte_count = 0;
+  TimePoint newest_time = reception_resume_time_;
+  for (const Packet& packet : incoming_) {
+    if (packet.arrival_time > network_.now()) {
+      break;
+    }
+    if (byte_count > network_.options_.socket_buffer_bytes) {
+      // The receive window was full, so the remaining packets reach the host only after this read.
+      reception_resume_time_ = network_.now();
+      break;
+    }
+    byte_count += sizeof(MessageHeader) + packet.message.body.size();
+    newest_time = std::max(newest_time, packet.arrival_time);
+    ++read_packet_count_;
+  }
+  read_arrival_time_ = node_->now() - (network_.now() - newest_time);
+}
+
 bool SimulatedSocket::deliver_next_packet() {
   if (incoming_.empty() || incoming_.front().arrival_time > network_.now() || !node_->is_running()) {
     return false;
@@ -306,10 +326,19 @@ bool SimulatedSocket::deliver_next_packet() {
   if (peer_node_ != nullptr && (!network_.is_reachable(*peer_node_, *node_) ||
                                 (is_peer_lost_ && kind == PacketKind::kReset &&
                                  peer_node_->state_ == SimulatedRuntime::State::kLost))) {
+    is_held_by_partition_ = true;
     wait_for_unblocking();
     return false;
   }
-  const Message message = std::move(incoming_.front().message);
+  if (std::exchange(is_held_by_partition_, false)) {
+    reception_resume_time_ = network_.now();
+  }
+  if (read_packet_count_ == 0) {
+    start_read();
+  }
+  --read_packet_count_;
+  Message message = std::move(incoming_.front().message);
+  message.arrival_time = std::min(node_->now(), read_arrival_time_);
   incoming_.pop_front();
   incoming_bytes_ -= sizeof(MessageHeader) + message.body.size();
   switch (kind) {

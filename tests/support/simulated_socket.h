@@ -49,6 +49,7 @@ class SimulatedSocket : public EventTarget {
   void send_packet(PacketKind kind, Message message = {});
   void send_message(MessageType type, ByteView head, const Buffer& payload);
   void wait_for_unblocking();
+  void start_read();
   [[nodiscard]] bool deliver_next_packet();
   [[nodiscard]] bool accept_connection();
   void deliver_message(const Message& message);
@@ -68,6 +69,11 @@ class SimulatedSocket : public EventTarget {
   ConnectionHandler* handler_ = nullptr;
   std::list<Packet> incoming_;
   std::size_t incoming_bytes_ = 0;
+  std::size_t read_packet_count_ = 0;  // Packets of `incoming_` that belong to the current read.
+  TimePoint read_arrival_time_;        // On the node's clock.
+  // On the network's clock: the end of the last partition or full receive window that delayed packets.
+  TimePoint reception_resume_time_;
+  bool is_held_by_partition_ = false;
   std::size_t max_message_bytes_ = kMaxMessageBytes;
   State state_ = State::kListening;
   Role peer_role_ = Role::kClient;

@@ -51,6 +51,22 @@ TEST_F(SimulatedNetworkTest, DeliversQueuedMessagesInOrderBeforeClosing) {
   EXPECT_TRUE(get_server().close_reason);
 }
 
+TEST_F(SimulatedNetworkTest, MessagesReadTogetherShareTheNewestArrivalTime) {
+  server_node.pause();
+  send_indices(1);
+  network.run_for(1s);
+  const TimePoint send_time = server_node.now();
+  send_indices(1);
+  network.run_for(1s);
+  server_node.resume();
+  network.run_for(1ms);
+  ASSERT_EQ(get_server().messages.size(), 2);
+  for (const Message& message : get_server().messages) {
+    EXPECT_GE(message.arrival_time, send_time);
+    EXPECT_LE(message.arrival_time, send_time + 1ms);
+  }
+}
+
 TEST_F(SimulatedNetworkTest, RefusesWrongRoleAndUnboundAddress) {
   const RecordingConnection& wrong_role = client_peer.connect(kAddress, Role::kWorker);
   const RecordingConnection& unbound = client_peer.connect("other:1", Role::kRelay);
