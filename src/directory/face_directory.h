@@ -7,6 +7,7 @@
 #include "base/face.h"
 #include "base/metrics.h"
 #include "protocol/controller_links.h"
+#include "protocol/override_set.h"
 
 namespace privacy_relay {
 
@@ -29,6 +30,11 @@ class FaceDirectory {
   // If true, every non-null face that is current now or delivered later includes all writes that were
   // acknowledged before `now`. `now` must have been read after the frame in question was received.
   [[nodiscard]] virtual bool has_quorum_lease(TimePoint now) const = 0;
+
+  [[nodiscard]] OverrideSet& get_overrides() { return overrides_; }
+
+ private:
+  OverrideSet overrides_;
 };
 
 // Registers itself with `links`.
