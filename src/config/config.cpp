@@ -10,11 +10,13 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
+constexpr auto kVerifierKindNames = std::to_array<std::string_view>({"checker", "witness", "regions"});
+constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
-void visit_config(auto& root, auto& config, std::string& verifier_name) {
+void visit_config(auto& root, auto& config) {
   root.visit_path("key_directory", config.key_directory);
-  root.visit_string("verifier", verifier_name);
+  root.visit_choice("verifier", config.verifier, kVerifierKindNames);
   root.visit_strings("transforms", config.transforms);
   root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
     table.visit_address("address", controller.address);
@@ -44,6 +46,11 @@ void visit_config(auto& root, auto& config, std::string& verifier_name) {
   });
   root.visit_table("registry", [&registry = config.registry](auto& table) {
     table.visit_milliseconds("lease_ms", registry.lease, 500, 60'000);
+  });
+  root.visit_table("video", [&video = config.video](auto& table) {
+    table.visit_choice("policy", video.policy, kPolicyNames);
+    table.visit_path("model_directory", video.model_directory);
+    table.visit_number("detection_height", video.detection_height, 180, 1080);
   });
 }
 
@@ -84,13 +91,11 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   ConfigReader reader(root, directory);
   Config config;
-  std::string verifier_name = "checker";
-  visit_config(reader, config, verifier_name);
+  visit_config(reader, config);
   reader.finish();
-  if (verifier_name != "checker" && verifier_name != "witness") {
-    root.fail("verifier", R"(must be "checker" or "witness")");
+  if (config.verifier == VerifierKind::kRegions && !root.has_key("transforms")) {
+    config.transforms = {"dlib"};
   }
-  config.verifier = verifier_name == "checker" ? VerifierKind::kChecker : VerifierKind::kWitness;
   for (std::string& transform : config.transforms) {
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
       transform = directory / transform;
@@ -130,8 +135,7 @@ Config load_settings(const std::filesystem::path& path) {
 
 std::string format_config(const Config& config) {
   ConfigWriter root;
-  std::string verifier_name = config.verifier == VerifierKind::kChecker ? "checker" : "witness";
-  visit_config(root, config, verifier_name);
+  visit_config(root, config);
   std::ostringstream text;
   text << root.table << '\n';
   return text.str();

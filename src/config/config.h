@@ -6,11 +6,22 @@
 #include <string>
 #include <vector>
 
+#include "base/frame_format.h"
 #include "base/types.h"
 
 namespace privacy_relay {
 
-enum class VerifierKind : std::uint8_t { kChecker, kWitness };
+enum class VerifierKind : std::uint8_t { kChecker, kWitness, kRegions };
+
+// The format of every stream in a cluster with this verifier.
+[[nodiscard]] constexpr FrameFormat get_frame_format(VerifierKind kind) {
+  return kind == VerifierKind::kRegions ? FrameFormat::kPicture : FrameFormat::kSynthetic;
+}
+
+enum class MaskingPolicy : std::uint8_t {
+  kCreatorOnly,  // Obscures everything except the creator's face.
+  kStrangers,    // Obscures the detected faces except the creator's.
+};
 
 // [[controllers]]
 struct ControllerAddresses {
@@ -60,6 +71,15 @@ struct RegistryConfig {
   Duration lease = 5s;  // lease_ms
 };
 
+// [video], for VerifierKind::kRegions.
+struct VideoConfig {
+  MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
+  // The detector's model files. Empty makes the dlib detector run without recognition.
+  std::filesystem::path model_directory;
+  // Workers receive pictures with at most the area of a 16:9 picture of this height.
+  std::uint32_t detection_height = 360;
+};
+
 struct Config {
   // Relative paths in the file are resolved against the file's directory.
   std::filesystem::path key_directory;
@@ -71,6 +91,7 @@ struct Config {
   RelayConfig relay;
   WorkerConfig worker;
   RegistryConfig registry;
+  VideoConfig video;
 
   [[nodiscard]] std::vector<std::string> get_controller_addresses() const;
 };

@@ -33,6 +33,11 @@ class ConfigReader {
   void visit_string(std::string_view key, std::string& target) {
     target = table_.read_string(key).value_or(target);
   }
+  // `names` has the name of each enumerator, in order.
+  template <typename Enum>
+  void visit_choice(std::string_view key, Enum& target, std::span<const std::string_view> names) {
+    target = table_.read_choice<Enum>(key, names).value_or(target);
+  }
   void visit_strings(std::string_view key, std::vector<std::string>& target) {
     target = table_.read_strings(key).value_or(target);
   }
@@ -88,6 +93,9 @@ class ConfigWriter {
   }
   void visit_boolean(const std::string& key, bool value) { table.insert(key, value); }
   void visit_string(const std::string& key, const std::string& value) { table.insert(key, value); }
+  void visit_choice(const std::string& key, auto value, std::span<const std::string_view> names) {
+    table.insert(key, names[to_integer(value)]);
+  }
   void visit_path(const std::string& key, const std::filesystem::path& value) { visit_string(key, value); }
   void visit_address(const std::string& key, const std::string& value) { visit_string(key, value); }
   void visit_strings(const std::string& key, const std::vector<std::string>& values) {
