@@ -13,7 +13,7 @@ class EventSelector {
   explicit EventSelector(const Scenario& scenario) : scenario_(scenario), targets_(scenario.events.size()) {}
 
   // Returns the node indexes for event `event_index`; call it in event order, at the event's start time.
-  // For `busiest` and `leader`, `scores` has one value per node and the highest are chosen.
+  // For `busiest`, `same_relay` and `leader`, `scores` has one value per node and the highest are chosen.
   // Throws std::runtime_error if overlapping events leave too few nodes.
   const std::vector<std::uint32_t>& select_targets(std::size_t event_index,
                                                    const std::vector<double>& scores);

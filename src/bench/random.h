@@ -14,7 +14,8 @@ enum RandomPurpose : std::uint8_t {
   kEventPurpose,
   kIdentityPurpose,
   kFramePurpose,
-  kTexturePurpose
+  kTexturePurpose,
+  kPausePhasePurpose
 };
 
 // SplitMix64. Unlike <random>, it is cheap to seed for each frame, and its distributions are the same with

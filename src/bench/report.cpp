@@ -10,11 +10,11 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr const char* kFalseQuarantinesField = "false_quarantines";
+
 constexpr std::array kInvariantFields = {"wrong_frames",        "duplicate_frames",       "reordered_frames",
                                          "missing_frames",      "stale_reference_frames", "lost_writes",
                                          "unreadable_creators", "overdue_frames"};
-
-constexpr const char* kKeptBlanksSum = "streams/kept/blank_frames";
 
 // Counts are written as integers, other values with 4 decimals.
 Json format_number(double value) {
@@ -55,7 +55,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   std::map<std::string, double> fields = measurements.sums;
   fields.insert(measurements.maxima.begin(), measurements.maxima.end());
   for (const char* name :
-       {kQuarantineMaximum, kReadmissionMaximum, kFalseQuarantinesSum, kReferenceLoadsSum}) {
+       {kQuarantineMaximum, kReadmissionMaximum, kFalseQuarantinesField, kReferenceLoadsSum}) {
     fields.try_emplace(name);
   }
   const double frame_count = fields["published_frames"];
@@ -68,7 +68,14 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   fields["worker_utilization"] =
       fields[kBusySlotSecondsSum] / (seconds * scenario.worker_count * scenario.worker.slot_count);
   fields["shed_recovery_ms"] = compute_shed_recovery_ms(scenario, measurements);
-  fields["kept_blank_frames"] = measurements.sums.contains(kKeptBlanksSum) ? fields[kKeptBlanksSum] : 0;
+  for (const auto& [name, source] :
+       {std::pair("kept_blank_frames", "streams/kept/blank_frames"),
+        std::pair("moved_streams", "streams/moved/count"), std::pair("shed_streams", "streams/shed/count")}) {
+    fields[name] = fields.contains(source) ? fields[source] : 0;
+  }
+  for (const auto& [name, count] : measurements.maxima) {
+    fields[kFalseQuarantinesField] += name.starts_with(kFalseQuarantinesPrefix) ? count : 0;
+  }
   fields["p50_delay_ms"] = get_quantile_ms(measurements, "delay", 0.5);
   fields["p999_delay_ms"] = get_quantile_ms(measurements, "delay", 0.999);
   fields["p50_write_ms"] = get_quantile_ms(measurements, "write", 0.5);
@@ -158,7 +165,7 @@ std::string format_summary(const Json& report) {
       {"stale_reference_frames", "lost_writes", "acknowledged_writes", "p99_write_ms"},
       {"admitted_streams", "refused_streams", "p99_admission_ms"},
       {"published_frames", "blank_ppm", "max_blank_run_ms", "blank_by_cause"},
-      {"kept_blank_frames", "shed_recovery_ms"},
+      {"moved_streams", "shed_streams", "kept_blank_frames", "shed_recovery_ms"},
       {"p50_delay_ms", "p99_delay_ms", "p999_delay_ms"},
       {"dispatches_per_frame", "canary_fraction", "worker_utilization", "reference_loads"},
       {"quarantine_ms", "readmission_ms", "false_quarantines"},

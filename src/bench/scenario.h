@@ -42,7 +42,7 @@ struct StreamGroup {
 };
 
 enum class NodeKind : std::uint8_t { kWorker, kRelay, kController, kStore };
-enum class Selection : std::uint8_t { kRandom, kBusiest, kSameDomain, kLeader };
+enum class Selection : std::uint8_t { kRandom, kBusiest, kSameDomain, kLeader, kSameRelay };
 enum class EventAction : std::uint8_t {
   kKill,
   kPause,
@@ -55,6 +55,10 @@ enum class EventAction : std::uint8_t {
 
 [[nodiscard]] std::string_view get_name(NodeKind kind);
 [[nodiscard]] std::string_view get_name(EventAction action);
+// Node names have the form "worker-12".
+[[nodiscard]] inline std::size_t parse_node_index(const std::string& name) {
+  return std::stoul(name.substr(name.find('-') + 1));
+}
 
 // [[events]]
 struct Event {
@@ -65,10 +69,11 @@ struct Event {
   bool targets_all = false;  // fraction = 1.0: the targets may overlap with those of other events.
   Selection selection = Selection::kRandom;
   EventAction action = EventAction::kKill;
-  std::string mode;  // For kFault, like the fields below.
+  std::string mode;  // For kFault, like `probability` and `delay`.
   double probability = 1;
   std::optional<Duration> delay;
-  std::optional<Duration> period;
+  std::optional<Duration> period;  // For kFault and kPause.
+  double duty = 0.5;               // The active fraction of `period`.
 
   // Whether the event counts for quarantine_ms and readmission_ms.
   [[nodiscard]] bool requires_quarantine() const;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr auto kNodeKindNames = std::to_array<std::string_view>({"worker", "relay", "controller", "store"});
 constexpr auto kSelectionNames =
-    std::to_array<std::string_view>({"random", "busiest", "same_domain", "leader"});
+    std::to_array<std::string_view>({"random", "busiest", "same_domain", "leader", "same_relay"});
 constexpr auto kActionNames = std::to_array<std::string_view>(
     {"kill", "pause", "drain", "partition", "restart_empty_disk", "restart_old_disk", "fault"});
 constexpr auto kFaultModeNames = std::to_array<std::string_view>(
@@ -24,7 +24,8 @@ constexpr auto kVerifierNames = std::to_array<std::string_view>({"checker", "wit
 constexpr auto kLimitKeys = std::to_array<std::string_view>(
     {"max_blank_ppm", "max_blank_run_ms", "max_p99_delay_ms", "max_dispatches_per_frame", "max_quarantine_ms",
      "max_readmission_ms", "max_kept_blank_frames", "max_shed_recovery_ms", "max_false_quarantines",
-     "min_admitted_streams", "min_refused_streams", "max_refused_streams", "min_acknowledged_writes"});
+     "min_admitted_streams", "min_refused_streams", "max_refused_streams", "min_acknowledged_writes",
+     "max_moved_streams", "max_shed_streams"});
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20U;
 constexpr double kMaxSeconds = 86'400;
@@ -104,6 +105,9 @@ void check_event(const TableReader& table, const Event& event, const Scenario& s
               "is leader, which requires target controller or store");
   table.check(event.selection != Selection::kBusiest || !has_leader, "select",
               "is busiest, which requires target worker or relay");
+  table.check(event.selection != Selection::kSameRelay || event.target == NodeKind::kWorker, "select",
+              "is same_relay, which requires target worker");
+  table.check(!table.has_key("duty") || event.period, "duty", "requires period_s");
   const bool replaces_disk =
       event.action == EventAction::kRestartEmptyDisk || event.action == EventAction::kRestartOldDisk;
   table.check(!replaces_disk || event.target == NodeKind::kStore, "action", "requires target store");
@@ -113,9 +117,11 @@ void check_event(const TableReader& table, const Event& event, const Scenario& s
     table.check(event.mode != "slow" || event.delay, "delay_ms", "is required for mode slow");
     return;
   }
-  for (const std::string_view key : {"mode", "probability", "delay_ms", "period_s"}) {
+  for (const std::string_view key : {"mode", "probability", "delay_ms"}) {
     table.check(!table.has_key(key), key, "requires action fault");
   }
+  table.check(!event.period || event.action == EventAction::kPause, "period_s",
+              "requires action fault or pause");
 }
 
 Event read_event(TableReader& table, const Scenario& scenario) {
@@ -140,6 +146,7 @@ Event read_event(TableReader& table, const Scenario& scenario) {
   event.probability = table.read_number("probability", 0, 1).value_or(1);
   event.delay = read_duration(table, "delay_ms");
   event.period = read_duration(table, "period_s", 0.001);
+  event.duty = table.read_number("duty", 1e-6, 1).value_or(event.duty);
   table.finish({"at_s", "target", "action"});
   check_event(table, event, scenario);
   return event;

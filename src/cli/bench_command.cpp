@@ -160,7 +160,7 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--directory", options.directory, "Keeps the configuration, logs and store data here");
   command.add_flag("!--quiet", options.shows_progress, "Prints no progress");
   command.add_flag("!--skip-worker-counters", options.samples_worker_counters,
-                   "Does not read the workers' counters, which disturbs CPU figures with over 256 workers");
+                   "Does not read the workers' counters, which costs each one a request a second");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

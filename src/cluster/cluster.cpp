@@ -48,6 +48,7 @@ struct NodeProcess {
   // Shared with callers that wait for the exit without holding the mutex.
   std::shared_ptr<ChildProcess> child;
   ResourceUsage previous_usage;
+  int pause_count = 0;
 };
 
 }  // namespace
@@ -62,6 +63,15 @@ struct Cluster::State {
       process.child->send_signal(signal_number);
     }
     return process.child;
+  }
+
+  void add_pauses(std::size_t node_index, int count) {
+    NodeProcess& process = processes.at(node_index);
+    const std::scoped_lock lock(process.mutex);
+    process.pause_count += count;
+    if (process.child) {
+      process.child->send_signal(process.pause_count > 0 ? SIGSTOP : SIGCONT);
+    }
   }
 
   ClusterPlan plan;
@@ -155,6 +165,14 @@ void Cluster::wait_until_ready(Duration timeout) {
 
 void Cluster::signal_node(std::size_t node_index, int signal_number) {
   state_->signal_process(node_index, signal_number);
+}
+
+void Cluster::pause_node(std::size_t node_index) {
+  state_->add_pauses(node_index, 1);
+}
+
+void Cluster::resume_node(std::size_t node_index) {
+  state_->add_pauses(node_index, -1);
 }
 
 void Cluster::kill_node(std::size_t node_index) {

@@ -43,6 +43,9 @@ class Cluster {
 
   // Signals the node, and for SIGKILL, SIGSTOP and SIGCONT also a store's etcd. Does not wait.
   void signal_node(std::size_t node_index, int signal_number);
+  // SIGSTOP and SIGCONT. Pauses nest: the node continues when each has been resumed.
+  void pause_node(std::size_t node_index);
+  void resume_node(std::size_t node_index);
   // Sends SIGKILL and waits for the exit, after which a store's data directory can be replaced.
   void kill_node(std::size_t node_index);
   // Sends SIGTERM to all nodes, and SIGKILL to those that still run after `timeout`.

@@ -35,6 +35,8 @@ Fault parse_fault_json(const std::string& text) {
       fault.delay = from_seconds(parse_number(key, value, kMaxSeconds * 1000) / 1000);
     } else if (key == "period_s") {
       fault.period = from_seconds(parse_number(key, value, kMaxSeconds));
+    } else if (key == "duty") {
+      fault.duty = parse_number(key, value, 1);
     } else {
       throw std::invalid_argument(fmt::format("unknown key \"{}\"", key));
     }

@@ -9,7 +9,7 @@
 
 namespace privacy_relay {
 
-// scenarios/README.md defines the modes.
+// docs/benchmarks.md defines the modes.
 enum class FaultMode : std::uint8_t {
   kNone,
   kSlow,
@@ -38,7 +38,8 @@ struct Fault {
   FaultMode mode = FaultMode::kNone;
   double probability = 1;  // For each attempt.
   Duration delay{};        // For kSlow and kStall. A stall with 0 lasts until the fault is replaced.
-  Duration period{};       // If not 0, the fault is active in the first half of each period.
+  Duration period{};       // If not 0, the fault is active only at the start of each period.
+  double duty = 0.5;       // The active fraction of `period`.
 };
 
 }  // namespace privacy_relay

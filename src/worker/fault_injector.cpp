@@ -25,7 +25,7 @@ void FaultInjector::set_fault(const Fault& fault, TimePoint now) {
 
 FaultMode FaultInjector::draw_mode(TimePoint now) {
   if (fault_.mode == FaultMode::kNone ||
-      (fault_.period > 0ns && (now - start_time_) % fault_.period >= fault_.period / 2)) {
+      (fault_.period > 0ns && (now - start_time_) % fault_.period >= fault_.period * fault_.duty)) {
     return FaultMode::kNone;
   }
   return random_.generate_fraction() < fault_.probability ? fault_.mode : FaultMode::kNone;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/metric_samples.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay::simulation {
@@ -26,8 +27,11 @@ ClusterProbe::ClusterProbe(SimulatedNetwork& network, SimulatedCluster& cluster,
       start_time_(network.now()),
       first_worker_node_index_(cluster.get_node({NodeKind::kWorker, 0}).runtime->get_index()),
       workers_(scenario.worker_count),
-      worker_timer_(cluster.get_driver(), bench::kTimelineInterval, [this] { sample_workers(); }),
-      quarantine_timer_(cluster.get_driver(), 1s, [this] { sample_quarantines(); }) {
+      worker_timer_(cluster.get_driver(), bench::kTimelineInterval, [this] { sample_workers(); }) {
+  cluster.get_driver().post_task(scenario.warmup, [this] {
+    sample_quarantines();
+    has_warmup_ended_ = true;
+  });
   network.set_message_observer(
       [this](const SimulatedRuntime& sender, const SimulatedRuntime& receiver, const Message& message) {
         observe_message(sender, receiver, message);
@@ -51,17 +55,19 @@ void ClusterProbe::observe_message(const SimulatedRuntime& sender, const Simulat
     traffic.byte_count += sizeof(MessageHeader) + message.body.size();
   }
   if (message.type == MessageType::kDispatch) {
-    observe_dispatch(workers_.at(receiver.get_index() - first_worker_node_index_), message);
+    observe_dispatch(sender, workers_.at(receiver.get_index() - first_worker_node_index_), message);
   }
 }
 
-void ClusterProbe::observe_dispatch(WorkerRecord& worker, const Message& message) {
+void ClusterProbe::observe_dispatch(const SimulatedRuntime& relay, WorkerRecord& worker,
+                                    const Message& message) {
   const auto header = parse_header<DispatchHeader>(message).value_or(DispatchHeader{});
   const bool is_canary = is_canary_id(header.binding.stream);
   (is_canary ? canary_count_ : real_frame_count_) += is_measuring() ? 1 : 0;
   if (is_canary) {
     return;
   }
+  ++worker.frame_counts[relay.get_index()];
   if (worker.fault_start_time) {
     report_.record_maximum(bench::kQuarantineMaximum,
                            to_milliseconds(network_.now() - *worker.fault_start_time));
@@ -75,7 +81,11 @@ void ClusterProbe::observe_dispatch(WorkerRecord& worker, const Message& message
 void ClusterProbe::record_worker_event(const bench::Event& event, std::uint32_t worker_index,
                                        bool is_active) {
   WorkerRecord& worker = workers_.at(worker_index);
-  worker.is_event_target = true;
+  quarantines_.exclude_worker(cluster_.get_node({NodeKind::kWorker, worker_index}).runtime->get_name());
+  // A periodic pause does not change which frames the worker may receive.
+  if (event.action == bench::EventAction::kPause && event.period) {
+    return;
+  }
   worker.fault_start_time.reset();
   worker.fault_end_time.reset();
   if (event.requires_quarantine()) {
@@ -109,15 +119,23 @@ void ClusterProbe::sample_workers() {
 }
 
 void ClusterProbe::sample_quarantines() {
-  for (const SimulatedNode& node : cluster_.get_nodes(NodeKind::kController)) {
-    if (!node.controller) {
-      continue;
-    }
-    for (const WorkerSummary& status : node.controller->list_workers()) {
-      WorkerRecord& worker = workers_.at(get_node_index(status.hello.name()));
-      worker.quarantine_count = std::max(worker.quarantine_count, status.quarantine_count);
+  for (bench::MetricSample& sample : bench::parse_metric_samples(cluster_.get_metrics().serialize())) {
+    if (sample.name == bench::kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
+      quarantines_.record_sample(sample.labels["node"], sample.labels["worker"], sample.value,
+                                 has_warmup_ended_);
     }
   }
+}
+
+std::vector<double> ClusterProbe::count_frames_of_relay(std::uint32_t relay_index) const {
+  const std::size_t relay_node_index =
+      cluster_.get_node({NodeKind::kRelay, relay_index}).runtime->get_index();
+  std::vector<double> counts;
+  for (const WorkerRecord& worker : workers_) {
+    const auto entry = worker.frame_counts.find(relay_node_index);
+    counts.push_back(entry == worker.frame_counts.end() ? 0 : entry->second);
+  }
+  return counts;
 }
 
 void ClusterProbe::record_totals() {
@@ -125,7 +143,6 @@ void ClusterProbe::record_totals() {
   report_.sums[bench::kWorkerFramesSum] = static_cast<double>(real_frame_count_);
   report_.sums[bench::kWorkerCanariesSum] = static_cast<double>(canary_count_);
   for (const WorkerRecord& worker : workers_) {
-    report_.sums[bench::kFalseQuarantinesSum] += worker.is_event_target ? 0 : worker.quarantine_count;
     if (worker.fault_end_time) {
       report_.record_maximum(bench::kReadmissionMaximum,
                              to_milliseconds(network_.now() - *worker.fault_end_time));

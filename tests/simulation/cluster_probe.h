@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "bench/partial_report.h"
+#include "bench/quarantine_counter.h"
 #include "simulation/simulated_cluster.h"
 
 namespace privacy_relay::simulation {
@@ -20,6 +20,10 @@ class ClusterProbe {
   ClusterProbe& operator=(const ClusterProbe&) = delete;
   ~ClusterProbe();
 
+  // Call it before an event that targets workers, whose later quarantines are not false.
+  void sample_quarantines();
+  // Returns the number of real frames that each worker has received from one relay.
+  [[nodiscard]] std::vector<double> count_frames_of_relay(std::uint32_t relay_index) const;
   void record_worker_event(const bench::Event& event, std::uint32_t worker_index, bool is_active);
   // Adds the totals to the report. Call it once, at the end of the scenario's duration.
   void record_totals();
@@ -28,8 +32,7 @@ class ClusterProbe {
   struct WorkerRecord {
     std::optional<TimePoint> fault_start_time;  // Set during an event that requires a quarantine.
     std::optional<TimePoint> fault_end_time;    // Set from the end of that event to the next real frame.
-    bool is_event_target = false;
-    std::uint32_t quarantine_count = 0;
+    absl::flat_hash_map<std::size_t, std::uint32_t> frame_counts;  // By the node index of the relay.
     std::uint64_t incarnation = 0;
     WorkerStatistics statistics;
   };
@@ -41,9 +44,8 @@ class ClusterProbe {
   [[nodiscard]] bool is_measuring() const;
   void observe_message(const SimulatedRuntime& sender, const SimulatedRuntime& receiver,
                        const Message& message);
-  void observe_dispatch(WorkerRecord& worker, const Message& message);
+  void observe_dispatch(const SimulatedRuntime& relay, WorkerRecord& worker, const Message& message);
   void sample_workers();
-  void sample_quarantines();
 
   SimulatedNetwork& network_;
   SimulatedCluster& cluster_;
@@ -56,7 +58,8 @@ class ClusterProbe {
   std::uint64_t canary_count_ = 0;
   absl::flat_hash_map<std::tuple<Role, Role, MessageType>, Traffic> traffic_;  // By sender and receiver role.
   PeriodicTimer worker_timer_;
-  PeriodicTimer quarantine_timer_;
+  bench::QuarantineCounter quarantines_{report_};
+  bool has_warmup_ended_ = false;
 };
 
 }  // namespace privacy_relay::simulation

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/metric_samples.h"
+#include "bench/pause_schedule.h"
 #include "simulation/fault_schedule.h"
 
 namespace privacy_relay::simulation {
@@ -28,7 +30,7 @@ ScheduledFault create_fault(const bench::Event& event) {
     case EventAction::kFault:
       return {.action = FaultAction::kWorkerFault,
               .worker_fault = {parse_fault_mode(event.mode).value_or(FaultMode::kNone), event.probability,
-                               event.delay.value_or(0s), event.period.value_or(0s)}};
+                               event.delay.value_or(0s), event.period.value_or(0s), event.duty}};
     default:
       return {.action = FaultAction::kKill};
   }
@@ -46,13 +48,13 @@ bench::PartialReport ScenarioRun::run_scenario() {
     return report_;
   }
   spdlog::info("the load starts");
-  ClusterProbe& probe = probe_.emplace(network_, cluster_, scenario_, report_);
+  probe_ = std::make_unique<ClusterProbe>(network_, cluster_, scenario_, report_);
   start_load();
   schedule_events();
   const PeriodicTimer progress_timer(cluster_.get_driver(), 5s,
                                      [this] { spdlog::info(cluster_.format_state()); });
   network_.run_for(scenario_.duration);
-  probe.record_totals();
+  probe_->record_totals();
   const TimePoint deadline = network_.now() + kLoadFinishTimeout;
   while (!std::ranges::all_of(loads_, &bench::Load::is_finished)) {
     if (network_.now() > deadline) {
@@ -89,10 +91,18 @@ void ScenarioRun::schedule_events() {
     const bench::Event& event = scenario_.events[index];
     // The index keeps simultaneous events in order. An event begins after those that end at the same time.
     cluster_.get_driver().post_task(event.start + Duration(index + 1), [this, &event, index] {
-      const std::vector<std::uint32_t> targets =
-          selector_.select_targets(index, get_selection_scores(event.target));
+      const std::vector<std::uint32_t> targets = selector_.select_targets(index, get_selection_scores(event));
       for (const std::uint32_t target : targets) {
         report_.add_event_target(index, fmt::format("{}-{}", get_name(event.target), target));
+      }
+      if (event.target == NodeKind::kWorker) {
+        probe_->sample_quarantines();
+      }
+      if (event.action == EventAction::kPause && event.period) {
+        for (const std::uint32_t target : targets) {
+          schedule_periodic_pauses(index, target);
+        }
+        return;
       }
       set_event_active(event, targets, true);
       // A store outage without an end is undone after the load, so that the writes can be read back.
@@ -105,17 +115,44 @@ void ScenarioRun::schedule_events() {
   }
 }
 
-std::vector<double> ScenarioRun::get_selection_scores(NodeKind kind) const {
-  std::vector<double> scores(scenario_.get_node_count(kind));
-  const Controller* const leader = cluster_.find_leader();
-  if (kind == NodeKind::kRelay && leader != nullptr) {
-    for (const RelaySummary& relay : leader->list_relays()) {
-      scores.at(get_node_index(relay.endpoint.node_name())) = static_cast<double>(relay.primary_stream_count);
+void ScenarioRun::schedule_periodic_pauses(std::size_t event_index, std::uint32_t node_index) {
+  const bench::Event& event = scenario_.events[event_index];
+  for (const bench::PauseInterval& pause : bench::list_periodic_pauses(scenario_, event_index, node_index)) {
+    for (const auto& [time, is_active] : {std::pair(pause.start, true), std::pair(pause.end, false)}) {
+      cluster_.get_driver().post_task(time - event.start, [this, &event, node_index, is_active = is_active] {
+        set_event_active(event, {node_index}, is_active);
+      });
     }
-  } else if (kind != NodeKind::kStore) {
-    std::ranges::transform(cluster_.get_nodes(kind), scores.begin(), [leader](const SimulatedNode& node) {
-      return node.worker ? node.worker->get_statistics().real_frame_count : node.controller.get() == leader;
-    });
+  }
+}
+
+std::vector<double> ScenarioRun::count_relay_streams() const {
+  std::vector<double> counts(scenario_.relay_count);
+  for (const bench::MetricSample& sample : bench::parse_metric_samples(get_metrics().serialize())) {
+    if (bench::is_active_stream_gauge(sample)) {
+      const std::size_t index = parse_node_index(sample.labels.at("node"));
+      counts.at(index) = cluster_.get_nodes(NodeKind::kRelay)[index].relay ? sample.value : 0;
+    }
+  }
+  return counts;
+}
+
+std::vector<double> ScenarioRun::get_selection_scores(const bench::Event& event) const {
+  std::vector<double> scores(scenario_.get_node_count(event.target));
+  if (event.selection == bench::Selection::kSameRelay) {
+    const std::vector<double> counts = count_relay_streams();
+    return probe_->count_frames_of_relay(std::ranges::max_element(counts) - counts.begin());
+  }
+  if (event.target == NodeKind::kRelay) {
+    return count_relay_streams();
+  }
+  if (event.target != NodeKind::kStore) {
+    const Controller* const leader = cluster_.find_leader();
+    std::ranges::transform(cluster_.get_nodes(event.target), scores.begin(),
+                           [leader](const SimulatedNode& node) {
+                             return node.worker ? node.worker->get_statistics().real_frame_count
+                                                : node.controller.get() == leader;
+                           });
   }
   return scores;
 }
@@ -125,7 +162,7 @@ void ScenarioRun::set_event_active(const bench::Event& event, const std::vector<
   spdlog::info("{} of {} {} on {} {}", is_active ? "begin" : "end", get_name(event.action), event.mode,
                get_name(event.target), fmt::join(targets, ","));
   if (event.target == NodeKind::kStore) {
-    apply_store_event(event, is_active);
+    apply_store_event(event, static_cast<int>(targets.size()), is_active);
     return;
   }
   ScheduledFault fault = create_fault(event);
@@ -136,21 +173,21 @@ void ScenarioRun::set_event_active(const bench::Event& event, const std::vector<
     if (event.action != EventAction::kFault || node.worker) {
       apply_fault(fault, is_active, network_, cluster_);
     }
-    if (event.target == NodeKind::kWorker && probe_) {
+    if (event.target == NodeKind::kWorker) {
       probe_->record_worker_event(event, index, is_active);
     }
   }
 }
 
 // The in-memory store has no members. It is unavailable while a majority would be, and during an election.
-void ScenarioRun::apply_store_event(const bench::Event& event, bool is_active) {
+void ScenarioRun::apply_store_event(const bench::Event& event, int member_count, bool is_active) {
   const auto add_missing_votes = [this](int vote_count) {
     missing_store_vote_count_ += vote_count;
     cluster_.get_store().faults.is_unavailable = missing_store_vote_count_ >= kStoreMajority;
   };
   const bool needs_election =
       is_active ? event.selection == bench::Selection::kLeader : missing_store_vote_count_ >= kStoreMajority;
-  add_missing_votes(static_cast<int>(event.count) * (is_active ? 1 : -1));
+  add_missing_votes(member_count * (is_active ? 1 : -1));
   if (needs_election) {
     add_missing_votes(kStoreMajority);
     cluster_.get_driver().post_task(kStoreElectionTime,

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <list>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "bench/event_selector.h"
@@ -26,9 +26,11 @@ class ScenarioRun {
  private:
   void start_load();
   void schedule_events();
-  [[nodiscard]] std::vector<double> get_selection_scores(NodeKind kind) const;
+  void schedule_periodic_pauses(std::size_t event_index, std::uint32_t node_index);
+  [[nodiscard]] std::vector<double> count_relay_streams() const;
+  [[nodiscard]] std::vector<double> get_selection_scores(const bench::Event& event) const;
   void set_event_active(const bench::Event& event, const std::vector<std::uint32_t>& targets, bool is_active);
-  void apply_store_event(const bench::Event& event, bool is_active);
+  void apply_store_event(const bench::Event& event, int member_count, bool is_active);
 
   const bench::Scenario& scenario_;
   bench::LoadPlan plan_;
@@ -37,7 +39,7 @@ class ScenarioRun {
   SimulatedNetwork network_;
   SimulatedCluster cluster_{network_, scenario_};
   SimulatedFaceClient faces_{cluster_};
-  std::optional<ClusterProbe> probe_;
+  std::unique_ptr<ClusterProbe> probe_;
   std::list<bench::Load> loads_;
   int missing_store_vote_count_ = 0;
 };

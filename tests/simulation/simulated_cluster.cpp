@@ -131,8 +131,9 @@ void SimulatedCluster::start_process(NodeId id) {
     options.endpoint.set_address(get_address(runtime));
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);
-    node.relay = std::make_unique<Relay>(
-        runtime, options, create_verifiers(config_.verifier, config_.transforms), authorizer_, metrics_);
+    node.relay =
+        std::make_unique<Relay>(runtime, options, create_verifiers(config_.verifier, config_.transforms),
+                                authorizer_, metrics_.with_label("node", runtime.get_name()));
   } else {
     node.store = store_.create_client(runtime, [&runtime] { return !runtime.is_isolated(); });
     const ControllerOptions options{.index = id.index,

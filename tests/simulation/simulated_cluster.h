@@ -17,16 +17,12 @@
 namespace privacy_relay::simulation {
 
 using bench::NodeKind;
+using bench::parse_node_index;
 
 struct NodeId {
   NodeKind kind = NodeKind::kWorker;
   std::uint32_t index = 0;
 };
-
-// Node names have the form "worker-12".
-[[nodiscard]] inline std::size_t get_node_index(const std::string& name) {
-  return std::stoul(name.substr(name.find('-') + 1));
-}
 
 // A host and its process. At most one of the state machines is set, and none while the process is down.
 struct SimulatedNode {
@@ -72,7 +68,8 @@ class SimulatedCluster {
   [[nodiscard]] MemoryStoreBackend& get_store() { return store_; }
   [[nodiscard]] const bench::Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const Config& get_config() const { return config_; }
-  // All nodes share one registry, so a counter is the sum over nodes and restarts.
+  // All nodes share one registry, so a counter is the sum over restarts. The series of a relay have the
+  // label "node"; the others are summed over nodes.
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
 
  private:

@@ -36,17 +36,18 @@ void register_creators(RunContext& context, const LoadPlan& plan) {
 
 void wait_for_full_capacity(RunContext& context) {
   const Scenario& scenario = context.scenario;
-  const auto has_full_capacity = [&](const nlohmann::json& status) {
+  const auto has_full_capacity = [&](const std::string& body) {
+    const nlohmann::json status = body.empty() ? nlohmann::json() : nlohmann::json::parse(body);
     return !status.is_null() && status.at("is_admitting") == true &&
            status.at("healthy_worker_count") == scenario.worker_count &&
            status.at("ready_relay_count") == scenario.relay_count * context.options.relay.thread_count;
   };
   const TimePoint start_time = context.loop.now();
   while (true) {
-    nlohmann::json statuses;
-    context.fetch_json_from_all(NodeKind::kController, "/v1/status", 2s,
-                                [&statuses](const nlohmann::json& responses) { statuses = responses; });
-    context.loop.run_until([&statuses] { return !statuses.is_null(); });
+    std::vector<std::string> statuses;
+    context.fetch_from_all(NodeKind::kController, "/v1/status", 2s,
+                           [&statuses](const std::vector<std::string>& bodies) { statuses = bodies; });
+    context.loop.run_until([&statuses] { return !statuses.empty(); });
     if (std::any_of(statuses.begin(), statuses.end(), has_full_capacity)) {
       context.report.record_maximum("setup/capacity_wait_s", to_seconds(context.loop.now() - start_time));
       return;
@@ -54,10 +55,22 @@ void wait_for_full_capacity(RunContext& context) {
     if (context.loop.now() > start_time + context.options.ready_timeout) {
       throw std::runtime_error(
           fmt::format("the cluster is not at full capacity after {} s; controller status: {}",
-                      to_seconds(context.options.ready_timeout), statuses.dump()));
+                      to_seconds(context.options.ready_timeout), fmt::join(statuses, " ")));
     }
     context.loop.run_until([] { return false; }, 100ms);
   }
+}
+
+void connect_to_local_nodes(RunContext& context) {
+  constexpr std::size_t kMaxConcurrentCalls = 16;
+  std::size_t active_count = 0;
+  for (const std::size_t node_id : context.cluster.get_local_node_indexes()) {
+    context.loop.run_until([&active_count] { return active_count < kMaxConcurrentCalls; });
+    ++active_count;
+    context.call_node(node_id, {.target = "/readyz"},
+                      [&active_count](const HttpResult& /*result*/) { --active_count; });
+  }
+  context.loop.run_until([&active_count] { return active_count == 0; });
 }
 
 }  // namespace privacy_relay::bench

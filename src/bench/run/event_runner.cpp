@@ -53,10 +53,10 @@ void EventRunner::copy_store_disks() {
   for (const std::size_t node_id : context_.cluster.get_local_node_indexes()) {
     const NodePlan& node = context_.get_node(node_id);
     if (node.role == Role::kStore) {
-      context_.cluster.signal_node(node_id, SIGSTOP);
+      context_.cluster.pause_node(node_id);
       fs::copy(node.data_directory, get_old_disk_path(node),
                fs::copy_options::recursive | fs::copy_options::skip_existing);
-      context_.cluster.signal_node(node_id, SIGCONT);
+      context_.cluster.resume_node(node_id);
     }
   }
 }
@@ -64,12 +64,20 @@ void EventRunner::copy_store_disks() {
 void EventRunner::start_event(std::size_t event_index, const std::vector<std::uint32_t>& targets) {
   const Event& event = context_.scenario.events[event_index];
   const std::optional<Duration> end = get_undo_time(event, context_.scenario);
+  const bool is_periodic_pause = event.action == EventAction::kPause && event.period;
+  if (is_periodic_pause) {
+    pausers_.emplace_back(context_, event_index, targets);
+  }
   for (const std::uint32_t node_index : targets) {
     const std::size_t node_id = context_.get_node_id(event.target, node_index);
+    context_.quarantines.exclude_worker(context_.get_node(node_id).name);
     if (!context_.is_local(node_id)) {
       continue;
     }
     context_.report.add_event_target(event_index, context_.get_node(node_id).name);
+    if (is_periodic_pause) {
+      continue;
+    }
     apply_action(event, node_id);
     if (end) {
       context_.schedule_task(*end, [this, &event, node_id] { undo_action(event, node_id); });
@@ -92,8 +100,10 @@ void EventRunner::apply_action(const Event& event, std::size_t node_id) {
   if (event.action == EventAction::kDrain) {
     context_.cluster.signal_node(node_id, SIGTERM);
     await_drain(event, node_id);
+  } else if (event.action == EventAction::kPause) {
+    context_.cluster.pause_node(node_id);
   } else {
-    context_.cluster.signal_node(node_id, event.action == EventAction::kPause ? SIGSTOP : SIGKILL);
+    context_.cluster.signal_node(node_id, SIGKILL);
   }
 }
 
@@ -128,6 +138,7 @@ void EventRunner::undo_action(const Event& event, std::size_t node_id) {
     case EventAction::kDrain:
       return;  // See await_drain().
     case EventAction::kPause:
+      context_.cluster.resume_node(node_id);
       break;
     case EventAction::kKill:
       context_.cluster.kill_node(node_id);
@@ -147,7 +158,6 @@ void EventRunner::undo_action(const Event& event, std::size_t node_id) {
 void EventRunner::resume_node(std::size_t node_id) {
   context_.stopped_node_ids.erase(context_.stopped_node_ids.find(node_id));
   if (!context_.stopped_node_ids.contains(node_id)) {
-    context_.cluster.signal_node(node_id, SIGCONT);
     context_.cluster.start_node(node_id);
   }
 }

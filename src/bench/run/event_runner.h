@@ -1,7 +1,10 @@
 #pragma once
 
+#include <list>
+
 #include "bench/run/coordinator.h"
 #include "bench/run/fault_runner.h"
+#include "bench/run/periodic_pauser.h"
 
 namespace privacy_relay::bench {
 
@@ -21,6 +24,7 @@ class EventRunner {
 
   RunContext& context_;
   FaultRunner faults_;
+  std::list<PeriodicPauser> pausers_;
 };
 
 [[nodiscard]] bool needs_old_disks(const Scenario& scenario);

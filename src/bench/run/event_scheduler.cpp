@@ -1,7 +1,11 @@
 #include "bench/run/event_scheduler.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
+
+#include "bench/metric_samples.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -11,38 +15,50 @@ using Json = nlohmann::json;
 constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kSelectionLead = kQueryTimeout + 100ms;
 constexpr Duration kRetryDelay = 100ms;
-// Without a leader or a busiest node by then, the targets are random.
+// Without a leader or a busiest node by then, the targets are random and the run fails.
 constexpr Duration kMaxSelectionDelay = 5s;
 
+using Bodies = std::vector<std::string>;
+
 // Scores each node with the field `name` of its own response.
-std::vector<double> score_nodes(const Json& responses, const char* name) {
+std::vector<double> score_nodes(const Bodies& bodies, const char* name) {
   std::vector<double> scores;
-  for (const Json& response : responses) {
-    const Json value = response.is_null() ? Json(0) : response.at(name);
+  for (const std::string& body : bodies) {
+    const Json value = body.empty() ? Json(0) : Json::parse(body).at(name);
     scores.push_back(value.is_boolean() ? static_cast<double>(value == true) : value.get<double>());
   }
   return scores;
 }
 
-// Only the leading controller reports streams.
-std::vector<double> score_relays(const RunContext& context, const Json& responses) {
-  std::map<std::string, double> stream_counts;
-  for (const Json& response : responses) {
-    for (const Json& relay : response.is_null() ? Json::array() : response.at("relays")) {
-      stream_counts[relay.at("node_name")] += relay.at("primary_stream_count").get<double>();
+// Scores each relay with the number of streams that publish to it.
+std::vector<double> score_relays(const Bodies& relay_metrics) {
+  std::vector<double> scores;
+  for (const std::string& text : relay_metrics) {
+    double& score = scores.emplace_back();
+    for (const MetricSample& sample : parse_metric_samples(text)) {
+      score += is_active_stream_gauge(sample) ? sample.value : 0;
     }
   }
-  std::vector<double> scores;
-  for (std::uint32_t index = 0; index < context.scenario.relay_count; ++index) {
-    scores.push_back(stream_counts[context.get_node(context.get_node_id(NodeKind::kRelay, index)).name]);
+  return scores;
+}
+
+// Scores each worker with the number of frames that the busiest relay has sent to it.
+std::vector<double> score_workers_of_busiest_relay(const Scenario& scenario, const Bodies& relay_metrics) {
+  const std::vector<double> relay_scores = score_relays(relay_metrics);
+  const std::string& text = relay_metrics[std::ranges::max_element(relay_scores) - relay_scores.begin()];
+  std::vector<double> scores(scenario.worker_count);
+  for (const MetricSample& sample : parse_metric_samples(text)) {
+    if (sample.name == kWorkerFramesMetric) {
+      scores.at(parse_node_index(sample.labels.at("worker"))) += sample.value;
+    }
   }
   return scores;
 }
 
 }  // namespace
 
-EventScheduler::EventScheduler(RunContext& context, Coordinator& coordinator, QuarantineMonitor& quarantines)
-    : context_(context), coordinator_(coordinator), quarantines_(quarantines), selector_(context.scenario) {
+EventScheduler::EventScheduler(RunContext& context, Coordinator& coordinator)
+    : context_(context), coordinator_(coordinator), selector_(context.scenario) {
   schedule_selection(0);
 }
 
@@ -57,37 +73,40 @@ void EventScheduler::fetch_scores(std::size_t event_index) {
   const Event& event = context_.scenario.events[event_index];
   const auto handle_scores = [this, event_index, &event](const std::vector<double>& scores) {
     const Duration now = context_.get_elapsed_time();
-    if (std::ranges::max(scores) > 0 || now > event.start + kMaxSelectionDelay) {
+    if (std::ranges::max(scores) > 0) {
+      publish_targets(event_index, scores);
+    } else if (now > event.start + kMaxSelectionDelay) {
+      context_.report.failures.push_back(
+          fmt::format("no node matches the select key of the event at {} s", to_seconds(event.start)));
       publish_targets(event_index, scores);
     } else {
       context_.schedule_task(now + kRetryDelay, [this, event_index] { fetch_scores(event_index); });
     }
   };
+  const auto fetch_and_score = [&](NodeKind kind, const char* target, auto compute_scores) {
+    context_.fetch_from_all(
+        kind, target, kQueryTimeout,
+        [handle_scores, compute_scores](const Bodies& bodies) { handle_scores(compute_scores(bodies)); });
+  };
   if (event.selection == Selection::kLeader) {
-    context_.fetch_json_from_all(
-        event.target, "/v1/status", kQueryTimeout,
-        [handle_scores](const Json& responses) { handle_scores(score_nodes(responses, "is_leader")); });
+    fetch_and_score(event.target, "/v1/status",
+                    [](const Bodies& bodies) { return score_nodes(bodies, "is_leader"); });
+  } else if (event.selection == Selection::kSameRelay) {
+    fetch_and_score(NodeKind::kRelay, "/metrics", [this](const Bodies& bodies) {
+      return score_workers_of_busiest_relay(context_.scenario, bodies);
+    });
   } else if (event.selection != Selection::kBusiest) {
     publish_targets(event_index, {});
   } else if (event.target == NodeKind::kWorker) {
-    context_.fetch_json_from_all(event.target, "/debug/stats", kQueryTimeout,
-                                 [handle_scores](const Json& responses) {
-                                   handle_scores(score_nodes(responses, "real_frame_count"));
-                                 });
+    fetch_and_score(event.target, "/debug/stats",
+                    [](const Bodies& bodies) { return score_nodes(bodies, "real_frame_count"); });
   } else {
-    context_.fetch_json_from_all(
-        NodeKind::kController, "/v1/relays", kQueryTimeout,
-        [this, handle_scores](const Json& responses) { handle_scores(score_relays(context_, responses)); });
+    fetch_and_score(event.target, "/metrics", score_relays);
   }
 }
 
 void EventScheduler::publish_targets(std::size_t event_index, const std::vector<double>& scores) {
   const std::vector<std::uint32_t>& targets = selector_.select_targets(event_index, scores);
-  if (context_.scenario.events[event_index].target == NodeKind::kWorker) {
-    for (const std::uint32_t worker_index : targets) {
-      quarantines_.exclude_worker(worker_index);
-    }
-  }
   coordinator_.publish_value(get_targets_key(event_index), Json(targets).dump());
   schedule_selection(event_index + 1);
 }

@@ -5,7 +5,6 @@
 
 #include "bench/event_selector.h"
 #include "bench/run/coordinator.h"
-#include "bench/run/quarantine_monitor.h"
 
 namespace privacy_relay::bench {
 
@@ -17,7 +16,7 @@ namespace privacy_relay::bench {
 // hosts that each asked for the busiest or leading node could get different answers.
 class EventScheduler {
  public:
-  EventScheduler(RunContext& context, Coordinator& coordinator, QuarantineMonitor& quarantines);
+  EventScheduler(RunContext& context, Coordinator& coordinator);
 
  private:
   void schedule_selection(std::size_t event_index);
@@ -26,7 +25,6 @@ class EventScheduler {
 
   RunContext& context_;
   Coordinator& coordinator_;
-  QuarantineMonitor& quarantines_;
   EventSelector selector_;
 };
 

@@ -20,6 +20,7 @@ std::string format_fault(const Event& event) {
   }
   if (event.period) {
     body["period_s"] = to_seconds(*event.period);
+    body["duty"] = event.duty;
   }
   return body.dump();
 }

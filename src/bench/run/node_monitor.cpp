@@ -6,17 +6,18 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
+#include "bench/metric_samples.h"
 #include "security/keys.h"
 
 namespace privacy_relay::bench {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
-constexpr Duration kSampleTimeout = 2s;
-// The counters of a killed process are lost, so it is sampled just before.
-constexpr Duration kKillSampleLead = 30ms;
+constexpr Duration kSampleTimeout = 10s;
+// An event can discard a process's counters or exclude workers from false_quarantines, so a sample precedes
+// it.
+constexpr Duration kEventSampleLead = 30ms;
 constexpr Duration kRelayKillWindow = 2s;
 
 bool is_relay_kill(const Event& event) {
@@ -29,9 +30,7 @@ std::set<Duration> list_sample_times(const Scenario& scenario) {
     times.insert(time);
   }
   for (const Event& event : scenario.events) {
-    if (event.action == EventAction::kKill || event.action == EventAction::kDrain) {
-      times.insert(std::max<Duration>(event.start - kKillSampleLead, 0s));
-    }
+    times.insert(std::max<Duration>(event.start - kEventSampleLead, 0s));
     if (is_relay_kill(event)) {
       times.insert({event.start, std::min(event.start + kRelayKillWindow, scenario.duration)});
     }
@@ -49,22 +48,19 @@ double count_sockets(pid_t pid) {
   return socket_count;
 }
 
-// Converts `privacy_relay_a_total{loop="0",reason="b"}` to "a_total{reason=b}".
-std::string get_counter_name(std::string series) {
-  std::erase(series, '"');
-  std::ranges::replace(series, '/', '_');
-  std::ranges::replace(series, '~', '_');
-  const std::size_t brace = std::min(series.find('{'), series.size());
+// Converts `privacy_relay_a_total{loop="0",reason="b"}` to the report field "a_total{reason=b}".
+std::string get_counter_name(const MetricSample& sample) {
   std::vector<std::string> labels;
-  std::istringstream label_text(brace < series.size() ? series.substr(brace + 1, series.size() - brace - 2)
-                                                      : "");
-  for (std::string label; std::getline(label_text, label, ',');) {
-    if (!label.starts_with("loop=")) {
-      labels.push_back(label);
+  for (const auto& [name, value] : sample.labels) {
+    if (name != "loop" && name != "worker") {
+      labels.push_back(name + "=" + value);
     }
   }
-  const std::string name = series.substr(0, brace).substr(std::string_view("privacy_relay_").size());
-  return labels.empty() ? name : fmt::format("{}{{{}}}", name, fmt::join(labels, ","));
+  std::string name =
+      labels.empty() ? sample.name : fmt::format("{}{{{}}}", sample.name, fmt::join(labels, ","));
+  std::ranges::replace(name, '/', '_');
+  std::ranges::replace(name, '~', '_');
+  return name;
 }
 
 }  // namespace
@@ -95,7 +91,9 @@ void NodeMonitor::sample_nodes(Duration time) {
 void NodeMonitor::sample_process(std::size_t node_id, Duration time) {
   const NodePlan& node = context_.get_node(node_id);
   NodeState& state = nodes_[node_id];
-  if (const pid_t pid = context_.cluster.get_pid(node_id); pid != state.pid) {
+  const pid_t pid = context_.cluster.get_pid(node_id);
+  state.is_starting = pid != state.pid;
+  if (state.is_starting) {
     state.pid = pid;
     state.counters.clear();
   }
@@ -130,29 +128,51 @@ void NodeMonitor::record_cpu_time(const std::string& role_name, Duration time, D
 }
 
 void NodeMonitor::sample_counters(std::size_t node_id, Duration time) {
-  const Scenario& scenario = context_.scenario;
-  const bool is_worker = context_.get_node(node_id).role == Role::kWorker;
-  if (is_worker && !context_.options.samples_worker_counters) {
+  const Role role = context_.get_node(node_id).role;
+  const bool is_boundary = time == context_.scenario.warmup || time > context_.scenario.duration;
+  const auto sample_metrics = [=, this] {
+    fetch_sample(node_id, time, "/metrics",
+                 [=, this](const std::string& body) { record_metrics(node_id, time, body); });
+  };
+  if (role != Role::kWorker) {
+    sample_metrics();
+  } else if (context_.options.samples_worker_counters) {
+    fetch_sample(node_id, time, "/debug/stats", [=, this](const std::string& body) {
+      record_worker_statistics(node_id, time, nlohmann::json::parse(body));
+      // No limit depends on the metrics of workers. A request after the response reuses its connection.
+      if (is_boundary) {
+        sample_metrics();
+      }
+    });
+  }
+}
+
+void NodeMonitor::fetch_sample(std::size_t node_id, Duration time, const char* target,
+                               std::function<void(const std::string&)> on_body) {
+  const NodePlan& node = context_.get_node(node_id);
+  // The limits depend on the first and last measured samples of relays and workers.
+  const bool is_required = (time == context_.scenario.warmup || time > context_.scenario.duration) &&
+                           (node.role == Role::kRelay || node.role == Role::kWorker);
+  NodeState& state = nodes_[node_id];
+  // A second request to a slow node would open another connection and slow it further.
+  if (state.active_call_count > 0 && !is_required) {
     return;
   }
-  const bool is_boundary = time == scenario.warmup || time > scenario.duration;
-  if (is_worker) {
-    context_.fetch_json(node_id, "/debug/stats", kSampleTimeout,
-                        [this, node_id, time](const nlohmann::json& body) {
-                          if (!body.is_null()) {
-                            record_worker_statistics(node_id, time, body);
-                          } else if (time > context_.scenario.duration) {
-                            ++context_.report.sums["workers_without_last_sample"];
-                          }
-                        });
-  }
-  // Workers are many, and no limit depends on their metrics.
-  if (!is_worker || is_boundary) {
-    context_.call_node(node_id, {.target = "/metrics", .timeout = kSampleTimeout},
-                       [this, node_id, time](const HttpResult& result) {
-                         record_metrics(node_id, time, result.response.body);
-                       });
-  }
+  ++state.active_call_count;
+  context_.call_node(
+      node_id, {.target = target, .timeout = kSampleTimeout},
+      [=, this, &node, &state, pid = state.pid, on_body = std::move(on_body)](const HttpResult& result) {
+        --state.active_call_count;
+        if (pid != state.pid) {
+          return;
+        }
+        if (result.response.status == 200) {
+          on_body(result.response.body);
+        } else if (is_required && !context_.stopped_node_ids.contains(node_id) && !state.is_starting) {
+          context_.report.failures.push_back(fmt::format("{} did not report its counters at {} s: {}",
+                                                         node.name, to_seconds(time), result.error));
+        }
+      });
 }
 
 void NodeMonitor::record_worker_statistics(std::size_t node_id, Duration time,
@@ -175,11 +195,14 @@ void NodeMonitor::record_worker_statistics(std::size_t node_id, Duration time,
 
 void NodeMonitor::record_metrics(std::size_t node_id, Duration time, const std::string& text) {
   std::map<std::string, double> values;
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    const std::string series = line.substr(0, line.rfind(' '));
-    if (series.starts_with("privacy_relay_") && series.substr(0, series.find('{')).ends_with("_total")) {
-      values[get_counter_name(series)] += std::stod(line.substr(series.size()));
+  for (MetricSample& sample : parse_metric_samples(text)) {
+    if (sample.name.ends_with("_total")) {
+      values[get_counter_name(sample)] += sample.value;
+    }
+    if (sample.name == kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
+      context_.quarantines.record_sample(fmt::format("{}/{}", nodes_[node_id].pid, sample.labels["loop"]),
+                                         sample.labels["worker"], sample.value,
+                                         time > context_.scenario.warmup);
     }
   }
   constexpr std::string_view kBlackPrefix = "black_frames_total{reason=";

@@ -21,7 +21,9 @@ class NodeMonitor {
  private:
   struct NodeState {
     pid_t pid = 0;
+    bool is_starting = false;  // The process is new in this sample, and may not listen yet.
     bool has_crashed = false;
+    int active_call_count = 0;
     Duration cpu_time{};
     std::map<std::string, double> counters;  // The last values of the process `pid`.
   };
@@ -29,6 +31,8 @@ class NodeMonitor {
   void sample_nodes(Duration time);
   void sample_process(std::size_t node_id, Duration time);
   void sample_counters(std::size_t node_id, Duration time);
+  void fetch_sample(std::size_t node_id, Duration time, const char* target,
+                    std::function<void(const std::string&)> on_body);
   void record_worker_statistics(std::size_t node_id, Duration time, const nlohmann::json& statistics);
   void record_metrics(std::size_t node_id, Duration time, const std::string& text);
   void record_cpu_time(const std::string& role_name, Duration time, Duration increase);

@@ -8,6 +8,11 @@
 #include "security/keys.h"
 
 namespace privacy_relay::bench {
+namespace {
+
+constexpr std::size_t kNodesPerClient = 64;
+
+}  // namespace
 
 RunContext::RunContext(const Scenario& run_scenario, const RunOptions& run_options)
     : scenario(run_scenario),
@@ -40,7 +45,7 @@ void RunContext::call_node(std::size_t node_id, HttpCall call, std::function<voi
     call.bearer_token = admin_token;
   }
   ++active_call_count_;
-  clients_.try_emplace(node.role, loop, node.role)
+  clients_.try_emplace({node.role, node_id / kNodesPerClient}, loop, node.role)
       .first->second.send(std::move(call), [this, on_result = std::move(on_result)](HttpResult result) {
         --active_call_count_;
         on_result(std::move(result));
@@ -70,24 +75,26 @@ void RunContext::fetch_json(std::size_t node_id, const std::string& target, Dura
             });
 }
 
-void RunContext::fetch_json_from_all(NodeKind kind, const std::string& target, Duration timeout,
-                                     JsonCallback on_json) {
+void RunContext::fetch_from_all(NodeKind kind, const std::string& target, Duration timeout,
+                                BodiesCallback on_bodies) {
   struct Responses {
-    nlohmann::json bodies;
+    std::vector<std::string> bodies;
     std::uint32_t remaining_count;
-    JsonCallback on_complete;
+    BodiesCallback on_complete;
   };
   const std::uint32_t node_count = scenario.get_node_count(kind);
-  const auto responses =
-      std::make_shared<Responses>(Responses{nlohmann::json::array(), node_count, std::move(on_json)});
+  const auto responses = std::make_shared<Responses>(
+      Responses{std::vector<std::string>(node_count), node_count, std::move(on_bodies)});
   for (std::uint32_t node_index = 0; node_index < node_count; ++node_index) {
-    fetch_json(get_node_id(kind, node_index), target, timeout,
-               [responses, node_index](const nlohmann::json& body) {
-                 responses->bodies[node_index] = body;
-                 if (--responses->remaining_count == 0) {
-                   responses->on_complete(responses->bodies);
-                 }
-               });
+    call_node(get_node_id(kind, node_index), {.target = target, .timeout = timeout},
+              [responses, node_index](HttpResult result) {
+                if (result.response.status == 200) {
+                  responses->bodies[node_index] = std::move(result.response.body);
+                }
+                if (--responses->remaining_count == 0) {
+                  responses->on_complete(responses->bodies);
+                }
+              });
   }
 }
 

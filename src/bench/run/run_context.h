@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "bench/partial_report.h"
+#include "bench/quarantine_counter.h"
 #include "bench/run/run_options.h"
 #include "cluster/cluster.h"
 #include "http/http_client.h"
@@ -24,6 +25,7 @@ class RunContext {
  public:
   // The value is null if the node did not answer with JSON and status 200.
   using JsonCallback = std::function<void(const nlohmann::json&)>;
+  using BodiesCallback = std::function<void(const std::vector<std::string>&)>;
 
   RunContext(const Scenario& run_scenario, const RunOptions& run_options);
 
@@ -42,8 +44,9 @@ class RunContext {
   // Sets the address and credentials of `call`.
   void call_node(std::size_t node_id, HttpCall call, std::function<void(HttpResult)> on_result);
   void fetch_json(std::size_t node_id, const std::string& target, Duration timeout, JsonCallback on_json);
-  // Fetches `target` from every node of `kind` on all hosts. `on_json` gets an array by node index.
-  void fetch_json_from_all(NodeKind kind, const std::string& target, Duration timeout, JsonCallback on_json);
+  // Fetches `target` from every node of `kind` on all hosts. `on_bodies` gets the bodies by node index, each
+  // empty unless the status was 200.
+  void fetch_from_all(NodeKind kind, const std::string& target, Duration timeout, BodiesCallback on_bodies);
   // Fails the run unless the node accepts the request.
   void post_debug_request(std::size_t node_id, const std::string& target, const std::string& body,
                           std::function<void()> on_success);
@@ -57,11 +60,14 @@ class RunContext {
   EventLoop loop;
   TimePoint start_time;
   PartialReport report;
+  QuarantineCounter quarantines{report};
   // Local nodes that an event has killed, paused or drained, once for each such event.
   std::multiset<std::size_t> stopped_node_ids;
 
  private:
-  std::map<Role, HttpClient> clients_;
+  // By role and block of node IDs. One client keeps too few idle connections for all nodes of a large
+  // cluster, and a TLS handshake for each sample overloads the main loop.
+  std::map<std::pair<Role, std::size_t>, HttpClient> clients_;
   std::size_t active_call_count_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Timer>> task_timers_;
   std::uint64_t next_task_id_ = 0;

@@ -21,7 +21,6 @@ struct RunOptions {
   std::string transform = "stand-in";
   std::uint32_t load_thread_count = 0;  // For each load host. 0 derives it from the scenario.
   bool shows_progress = true;
-  // Beyond the 256 connections that the HTTP client keeps, each sample costs a TLS handshake.
   bool samples_worker_counters = true;
 
   std::vector<std::string> hosts = {"127.0.0.1"};

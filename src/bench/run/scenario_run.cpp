@@ -71,6 +71,7 @@ class ScenarioRun {
     register_creators(context_, plan_);
     print_progress("waiting for all relays and workers");
     wait_for_full_capacity(context_);
+    connect_to_local_nodes(context_);
     // Leaves time to distribute the start time and to copy the disks.
     const Duration delay = (options_.is_distributed() ? 2s : 200ms) + (needs_old_disks(scenario_) ? 3s : 0s);
     const double now = read_unix_time();
@@ -145,10 +146,9 @@ class ScenarioRun {
     start_load_threads();
     const NodeMonitor nodes(context_);
     const EventRunner events(context_, coordinator_);
-    std::optional<QuarantineMonitor> quarantines;
     std::optional<EventScheduler> scheduler;
     if (options_.host_index == 0) {
-      scheduler.emplace(context_, coordinator_, quarantines.emplace(context_));
+      scheduler.emplace(context_, coordinator_);
     }
     const PeriodicTimer progress_timer(context_.loop, 2s, [this] { print_load_progress(); });
     const PeriodicTimer poll_timer(context_.loop, 50ms, [] {});
@@ -158,9 +158,6 @@ class ScenarioRun {
     });
     for (LoadThread& thread : load_threads_) {
       context_.report.add_load_statistics(thread.take_statistics());
-    }
-    if (quarantines) {
-      quarantines->record_results();
     }
     if (options_.is_distributed()) {
       await_other_hosts();

@@ -130,8 +130,7 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--report", arguments.report_path, "Writes the JSON report")->needs(scenario);
   app.add_flag("--profile", arguments.is_profiling, "Logs the CPU time of each role at the info level")
       ->needs(scenario);
-  app.add_option("--metrics", arguments.metrics_path,
-                 "Writes the Prometheus counters, summed over all nodes");
+  app.add_option("--metrics", arguments.metrics_path, "Writes the Prometheus series of all nodes");
   app.add_option("--log-level", arguments.log_level, "Logs of all nodes, to standard error")
       ->check(CLI::IsMember({"trace", "debug", "info", "warning", "off"}));
   CLI11_PARSE(app, argument_count, argument_values);

@@ -28,7 +28,7 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
   }
 
   SimulatedRuntime& get_relay_host(const wire::RelayEndpoint& relay) {
-    const auto index = static_cast<std::uint32_t>(get_node_index(relay.node_name()));
+    const auto index = static_cast<std::uint32_t>(parse_node_index(relay.node_name()));
     return *cluster.get_node({NodeKind::kRelay, index}).runtime;
   }
 

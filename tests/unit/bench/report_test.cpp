@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/egress_recorder.h"
+#include "bench/quarantine_counter.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -49,7 +50,9 @@ TEST(ReportTest, CountsLateBlackAndMissingFramesAfterTheWarmup) {
 TEST(ReportTest, EveryLimitCanFail) {
   PartialReport measurements = record_stream();
   measurements.sums[kWorkerFramesSum] = 30;
-  measurements.sums[kFalseQuarantinesSum] = 1;
+  measurements.maxima[kFalseQuarantinesPrefix + std::string("worker-0")] = 1;
+  measurements.sums["streams/moved/count"] = 3;
+  measurements.sums["streams/shed/count"] = 4;
   measurements.sums["refused_streams"] = 2;
   measurements.maxima[kQuarantineMaximum] = 40;
   measurements.maxima[kReadmissionMaximum] = 50;
@@ -59,7 +62,8 @@ TEST(ReportTest, EveryLimitCanFail) {
       {"max_quarantine_ms", 40, 39},       {"max_readmission_ms", 50, 49},
       {"max_false_quarantines", 1, 0},     {"min_admitted_streams", 1, 2},
       {"min_refused_streams", 2, 3},       {"max_refused_streams", 2, 1},
-      {"min_acknowledged_writes", 0, 1}};
+      {"min_acknowledged_writes", 0, 1},   {"max_moved_streams", 3, 2},
+      {"max_shed_streams", 4, 3}};
   for (const auto& [key, passing_value, failing_value] : passing_and_failing_values) {
     EXPECT_EQ(create_report(parse_limits(key + "=" + std::to_string(passing_value)), measurements)["passed"],
               true)
@@ -95,6 +99,18 @@ TEST(ReportTest, MergesSerializedReports) {
   EXPECT_EQ(report["max_blank_run_ms"], 300);
   EXPECT_EQ(report["timeline"]["blank_frames"]["deadline"][0], 2);
   EXPECT_THAT(report["failures"].get<std::vector<std::string>>(), ElementsAre("relay-0 exited"));
+}
+
+TEST(ReportTest, CountsAQuarantineOnceUnlessAnEventTouchedTheWorker) {
+  PartialReport measurements;
+  QuarantineCounter counter(measurements);
+  counter.record_sample("relay-0", "worker-0", 1, /*is_measured=*/false);
+  counter.record_sample("relay-0", "worker-0", 3, /*is_measured=*/true);
+  counter.record_sample("relay-1", "worker-0", 1, /*is_measured=*/true);
+  counter.record_sample("relay-1", "worker-1", 1, /*is_measured=*/true);
+  counter.exclude_worker("worker-1");
+  counter.record_sample("relay-1", "worker-1", 5, /*is_measured=*/true);
+  EXPECT_EQ(create_report(parse_limits(""), measurements)["false_quarantines"], 3);
 }
 
 TEST(HistogramTest, QuantileIsAnUpperBoundWithinOnePercent) {

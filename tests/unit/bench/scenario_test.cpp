@@ -7,6 +7,7 @@
 
 #include "bench/event_selector.h"
 #include "bench/load_plan.h"
+#include "bench/pause_schedule.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -49,6 +50,9 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
       {format_event("at_s = 1\ncount = 13"), "events[0].count exceeds the 12 nodes"},
       {format_event("at_s = 1\ncount = 1\nselect = 'leader'"), "events[0].select"},
       {format_event("at_s = 1\ncount = 1\nmode = 'echo'"), "events[0].mode requires action fault"},
+      {format_event("at_s = 1\ncount = 1\nperiod_s = 1"),
+       "events[0].period_s requires action fault or pause"},
+      {format_event("at_s = 1\ncount = 1\nduty = 0.1"), "events[0].duty requires period_s"},
       {"[[streams", "test.toml:6"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_tables(test_case.first); },
@@ -104,6 +108,35 @@ TEST(FrameScheduleTest, StalledFramesAreDueAtTheEndOfTheStall) {
     due_times.push_back(schedule.get_due_time(sequence));
   }
   EXPECT_THAT(due_times, ElementsAre(2s, 2500ms, 4s, 4s, 4s, 4500ms));
+}
+
+Scenario parse_periodic_pause(const std::string& target) {
+  return parse_tables(
+      "[[events]]\naction = 'pause'\nfraction = 1.0\nat_s = 2\nduration_s = 1.1\n"
+      "period_s = 0.5\nduty = 0.25\ntarget = '" +
+      target + "'");
+}
+
+TEST(PauseScheduleTest, ControllersPauseTogetherUntilTheEventEnds) {
+  for (std::uint32_t node_index = 0; node_index < kControllerCount; ++node_index) {
+    EXPECT_THAT(
+        list_periodic_pauses(parse_periodic_pause("controller"), 0, node_index),
+        ElementsAre(PauseInterval{2s, 2125ms}, PauseInterval{2500ms, 2625ms}, PauseInterval{3s, 3100ms}));
+  }
+}
+
+TEST(PauseScheduleTest, EachWorkerHasItsOwnPhase) {
+  const Scenario scenario = parse_periodic_pause("worker");
+  std::set<Duration> phases;
+  for (std::uint32_t node_index = 0; node_index < scenario.worker_count; ++node_index) {
+    const std::vector<PauseInterval> pauses = list_periodic_pauses(scenario, 0, node_index);
+    ASSERT_GE(pauses.size(), 2);
+    EXPECT_GE(pauses[0].start, 2s);
+    EXPECT_EQ(pauses[1].end - pauses[0].end, 500ms);
+    EXPECT_EQ(pauses[1].end - pauses[1].start, 125ms);
+    phases.insert(pauses[1].start);
+  }
+  EXPECT_EQ(phases.size(), scenario.worker_count);
 }
 
 TEST(EventSelectorTest, OverlappingEventsSelectDisjointTargets) {
