@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/admission.pb.h"
+#include "protocol/worker_messages.h"
+
+namespace privacy_relay {
+
+// The workers of the whole pool, not only of this relay's subset, that may receive frames.
+struct PoolSize {
+  std::uint32_t worker_count = 0;
+  std::uint32_t slot_count = 0;
+};
+
+// Sums what one relay's results show of the workers' speed and load. PoolCapacity evaluates the sums.
+class PoolMeter {
+ public:
+  // Call it for each correct result, of a frame or a canary. `latency` is from the dispatch until the
+  // result's Message::arrival_time, so that it excludes the time for which this relay did not read.
+  void record_result(const ResultHeader& header, Duration latency, bool is_canary) {
+    const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
+    ++sums_.result_count;
+    sums_.canary_count += is_canary ? 1 : 0;
+    sums_.backlogged_count += wait > kBacklogWait ? 1 : 0;
+    sums_.service += std::min(latency - wait, kFrameDeadline);
+    sums_.worker_share += 1 / (header.busy_slot_count + 1.0);
+  }
+
+  // Sets the interval and the sums since the previous call.
+  void fill_report(TimePoint now, wire::PoolReport& report) {
+    const Sums sums = std::exchange(sums_, {});
+    report.set_interval_seconds(to_seconds(now - std::exchange(report_time_, now)));
+    report.set_result_count(sums.result_count);
+    report.set_canary_count(sums.canary_count);
+    report.set_backlogged_count(sums.backlogged_count);
+    report.set_service_seconds(to_seconds(sums.service));
+    report.set_worker_share(sums.worker_share);
+  }
+
+ private:
+  static constexpr Duration kBacklogWait = kFrameDeadline / 4;
+
+  struct Sums {
+    std::uint32_t result_count = 0;
+    std::uint32_t canary_count = 0;
+    std::uint32_t backlogged_count = 0;
+    Duration service{};
+    double worker_share = 0;
+  };
+
+  Sums sums_;
+  TimePoint report_time_;
+};
+
+}  // namespace privacy_relay
