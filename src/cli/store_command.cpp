@@ -13,6 +13,7 @@ namespace {
 struct StoreFlags {
   IndexedNodeFlags node;
   std::filesystem::path data_directory;
+  std::uint32_t erasure_period_seconds = 3600;
 };
 
 MemberOptions load_member_options(const StoreFlags& flags) {
@@ -25,7 +26,8 @@ MemberOptions load_member_options(const StoreFlags& flags) {
                              flags.node.get_bind_address(addresses.peer_address),
                              flags.node.get_bind_address(addresses.http_address)},
           .key_directory = config.key_directory,
-          .data_directory = flags.data_directory};
+          .data_directory = flags.data_directory,
+          .erasure_period = std::chrono::seconds(flags.erasure_period_seconds)};
 }
 
 void run_store(const StoreFlags& flags) {
@@ -35,7 +37,7 @@ void run_store(const StoreFlags& flags) {
              .key_directory = options.key_directory,
              .http_listen_address = options.bind_addresses.http_address,
              .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
-  StoreSupervisor supervisor(node.create_loop(), options, node.get_metrics());
+  StoreSupervisor supervisor(node.create_loop(), node.create_loop(), options, node.get_metrics());
   node.get_http_server().add_route("GET", "/v1/status", [&](const HttpRequest&) {
     return HttpResponse{.body = encode_member_status(supervisor.get_status())};
   });
@@ -58,6 +60,11 @@ void add_store_command(CLI::App& app) {
   add_node_flags(*command, flags->node);
   command->add_option("--data-directory", flags->data_directory, "Directory for this member's data")
       ->required();
+  command
+      ->add_option("--erasure-period", flags->erasure_period_seconds,
+                   "Seconds between two erasures of deleted faces from this member's files")
+      ->check(CLI::Range(1, 7 * 86'400))
+      ->capture_default_str();
   command->callback([flags] { run_store(*flags); });
 }
 

@@ -3,12 +3,11 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <csignal>
 #include <fstream>
 
 #include "base/system_clock.h"
-#include "process/system_call.h"
+#include "process/pipe.h"
 
 namespace privacy_relay {
 namespace {
@@ -79,24 +78,22 @@ pid_t spawn_child(const ChildProcessOptions& options) {
   const FileDescriptor log = options.log_path.empty()
                                  ? FileDescriptor(-1)
                                  : open_file(options.log_path, O_WRONLY | O_CREAT | O_APPEND);
-  std::array<int, 2> pipe_ends{};
-  check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
-  const FileDescriptor error_reader(pipe_ends[0]);
+  Pipe error_pipe;
   pid_t pid = 0;
   {
-    const FileDescriptor error_writer(pipe_ends[1]);
+    const FileDescriptor error_writer = std::move(error_pipe.writer);
     const Launch launch{
         .executable = options.executable.c_str(),
         .arguments = arguments.data(),
         .environment = environment.data(),
         .input_descriptor = options.input_descriptor >= 0 ? options.input_descriptor : null_input.get(),
-        .output_descriptor = log.get(),
+        .output_descriptor = log ? log.get() : options.output_descriptor,
         .error_pipe = error_writer.get(),
         .parent_pid = getpid(),
         .is_process_group_leader = options.is_process_group_leader};
     pid = check_system_call(fork_child(launch), "vfork");
   }
-  if (int error = 0; read(error_reader.get(), &error, sizeof error) == sizeof error) {
+  if (int error = 0; read(error_pipe.reader.get(), &error, sizeof error) == sizeof error) {
     waitpid(pid, nullptr, 0);
     throw std::system_error(error, std::generic_category(), "cannot execute " + options.executable.string());
   }

@@ -17,8 +17,9 @@ namespace privacy_relay {
 struct ChildProcessOptions {
   std::filesystem::path executable;
   std::vector<std::string> arguments;  // Without the program name.
-  // Standard output and error are appended to this file. Empty inherits them.
+  // Standard output and error are appended to this file. Empty selects `output_descriptor`.
   std::filesystem::path log_path;
+  int output_descriptor = -1;  // -1 inherits standard output and error.
   // Becomes standard input, the only other descriptor that is inherited. -1 is /dev/null.
   int input_descriptor = -1;
   bool is_process_group_leader = false;

@@ -32,7 +32,14 @@ LogSegment read_segment(const std::filesystem::path& path) {
   if (!std::ifstream(path, std::ios::binary).read(bytes.data(), std::ssize(bytes))) {
     throw std::runtime_error("cannot read " + path.string());
   }
-  return parse_log_segment(bytes);
+  LogSegment segment = parse_log_segment(bytes);
+  // etcd gives a segment its name only after it has synced the metadata.
+  if (segment.has_unknown_record || !segment.metadata.has_member_id()) {
+    throw std::runtime_error(
+        fmt::format("{} is not in the log format of etcd 3.4 at byte {}; it is left unchanged", path.string(),
+                    segment.valid_byte_count));
+  }
+  return segment;
 }
 
 }  // namespace
@@ -41,9 +48,6 @@ std::optional<LogSummary> read_log_summary(const std::filesystem::path& etcd_dir
   LogSummary summary;
   for (const std::filesystem::path& path : list_segments(etcd_directory)) {
     const LogSegment segment = read_segment(path);
-    if (!segment.metadata.has_member_id()) {
-      return std::nullopt;
-    }
     summary.cluster_id = segment.metadata.cluster_id();
     summary.last_position = std::max(
         {summary.last_position, segment.committed_snapshot, segment.last_entry.value_or(LogPosition{})});
@@ -66,7 +70,7 @@ void commit_log_for_recovery(const std::filesystem::path& etcd_directory, std::u
   promotion.set_member_id(segment.metadata.member_id());
   promotion.set_context(fmt::format(R"({{"id":{},"isPromote":true}})", segment.metadata.member_id()));
   etcd_log::Entry entry;
-  entry.set_is_configuration_change(true);
+  entry.set_type(etcd_log::Entry::CONFIGURATION_CHANGE);
   entry.set_term(term);
   entry.set_index(index);
   entry.set_data(promotion.SerializeAsString());

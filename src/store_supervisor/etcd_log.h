@@ -1,6 +1,6 @@
 // Reads and appends to the write-ahead log of a stopped etcd 3.4. etcd's API reports neither the term nor
 // the index of the last entry, and a member that runs to be asked would also vote.
-// Functions throw std::runtime_error after an I/O error.
+// Functions throw std::runtime_error after an I/O error, and for a log in another format.
 #pragma once
 
 #include <compare>

@@ -40,29 +40,39 @@ std::optional<Record> consume_frame(std::string_view& bytes) {
   return record;
 }
 
-// Returns false, and leaves `segment` unchanged, if the record is malformed.
+template <typename Message>
+bool parse_known_fields(const Record& record, Message& target) {
+  Message message;
+  if (!message.ParseFromString(record.data()) || !message.unknown_fields().empty()) {
+    return false;
+  }
+  target = std::move(message);
+  return true;
+}
+
+// Returns false, and leaves `segment` unchanged, if the record has another format than etcd 3.4's. An unknown
+// value of an enumeration is an unknown field.
 bool apply_record(const Record& record, LogSegment& segment, LogPosition& last_snapshot) {
+  if (!record.has_type() || !record.unknown_fields().empty()) {
+    return false;
+  }
   if (record.type() == Record::ENTRY) {
     etcd_log::Entry entry;
-    if (!entry.ParseFromString(record.data())) {
+    if (!parse_known_fields(record, entry)) {
       return false;
     }
     // An entry replaces all earlier ones from its index on, so the last record is the end of the log.
     segment.last_entry = {entry.term(), entry.index()};
   } else if (record.type() == Record::SNAPSHOT) {
     etcd_log::Snapshot snapshot;
-    if (!snapshot.ParseFromString(record.data())) {
+    if (!parse_known_fields(record, snapshot)) {
       return false;
     }
     last_snapshot = {snapshot.term(), snapshot.index()};
   } else if (record.type() == Record::HARD_STATE) {
-    etcd_log::HardState hard_state;
-    if (!hard_state.ParseFromString(record.data())) {
-      return false;
-    }
-    segment.hard_state = hard_state;
+    return parse_known_fields(record, segment.hard_state);
   } else if (record.type() == Record::METADATA) {
-    return segment.metadata.ParseFromString(record.data());
+    return parse_known_fields(record, segment.metadata);
   }
   return true;
 }
@@ -75,10 +85,13 @@ LogSegment parse_log_segment(std::string_view bytes) {
   std::string_view remainder = bytes;
   while (std::optional<Record> record = consume_frame(remainder)) {
     const bool is_segment_start = record->type() == Record::CHECKSUM && segment.valid_byte_count == 0;
-    if (!record->has_type() ||
-        (!is_segment_start &&
-         record->checksum() != extend_checksum(segment.checksum, *record->mutable_data())) ||
-        !apply_record(*record, segment, last_snapshot)) {
+    if (!is_segment_start &&
+        (!record->has_checksum() ||
+         record->checksum() != extend_checksum(segment.checksum, *record->mutable_data()))) {
+      break;
+    }
+    if (!apply_record(*record, segment, last_snapshot)) {
+      segment.has_unknown_record = true;
       break;
     }
     if (last_snapshot.index <= segment.hard_state.commit_index()) {

@@ -20,6 +20,8 @@ struct LogSegment {
   LogPosition committed_snapshot;
   std::size_t valid_byte_count = 0;
   std::uint32_t checksum = 0;
+  // The valid prefix is followed by an intact record whose type or fields etcd 3.4 does not write.
+  bool has_unknown_record = false;
 };
 
 [[nodiscard]] LogSegment parse_log_segment(std::string_view bytes);

@@ -5,13 +5,16 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "store/etcd_transaction.h"
+
 namespace privacy_relay {
 namespace {
 
 using nlohmann::json;
 
 constexpr Duration kStatusTimeout = 1s;
-constexpr Duration kMembershipTimeout = 1s;
+constexpr Duration kTransactionTimeout = 10s;
+constexpr Duration kMaintenanceTimeout = 600s;
 
 std::vector<EtcdMember> decode_members(const json& response) {
   std::vector<EtcdMember> members;
@@ -27,7 +30,10 @@ std::vector<EtcdMember> decode_members(const json& response) {
 }  // namespace
 
 MemberClient::MemberClient(EventLoop& loop, std::vector<StoreAddresses> stores)
-    : loop_(loop), stores_(std::move(stores)), client_(loop, Role::kStore) {}
+    : loop_(loop),
+      stores_(std::move(stores)),
+      client_(loop, Role::kStore),
+      grpc_client_(loop, Role::kStore) {}
 
 std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses() {
   std::vector<HttpCall> calls;
@@ -35,7 +41,7 @@ std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses()
     calls.push_back({.address = store.http_address, .target = "/v1/status", .timeout = kStatusTimeout});
   }
   std::vector<std::optional<MemberStatus>> statuses;
-  for (const HttpResult& result : send_calls(std::move(calls))) {
+  for (const HttpResult& result : send_calls(client_, std::move(calls))) {
     statuses.push_back(result.response.status == 200 ? decode_member_status(result.response.body)
                                                      : std::nullopt);
   }
@@ -43,7 +49,8 @@ std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses()
 }
 
 std::optional<EtcdStatus> MemberClient::get_etcd_status(std::size_t index) {
-  const HttpResult result = send_calls({make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
+  const HttpResult result =
+      send_calls(client_, {make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
   return result.response.status == 200 ? std::optional(decode_status(result)) : std::nullopt;
 }
 
@@ -68,15 +75,44 @@ void MemberClient::update_peer_url(std::size_t index, std::uint64_t member_id, c
   call_etcd(index, "cluster/member/update", {{"ID", member_id}, {"peerURLs", json::array({peer_url})}});
 }
 
-void MemberClient::transfer_leadership(std::size_t index, std::uint64_t member_id) {
-  call_etcd(index, "maintenance/transfer-leadership", {{"targetID", member_id}});
+void MemberClient::hand_over_leadership(std::size_t index) {
+  if (!get_etcd_status(index).value_or(EtcdStatus{}).is_leader()) {
+    return;
+  }
+  const std::vector<std::optional<MemberStatus>> statuses = get_supervisor_statuses();
+  for (std::size_t other = 0; other < statuses.size(); ++other) {
+    if (other != index && statuses[other] && statuses[other]->state == MemberState::kVoting) {
+      call_etcd(index, "maintenance/transfer-leadership",
+                {{"targetID", get_etcd_status(other).value().member_id}});
+      return;
+    }
+  }
 }
 
-std::vector<HttpResult> MemberClient::send_calls(std::vector<HttpCall> calls) {
+std::int64_t MemberClient::execute_transactions(std::size_t index, const StoreTransaction& transaction,
+                                                std::size_t count) {
+  const HttpCall call =
+      make_transaction_call(stores_[index].client_address, transaction, kTransactionTimeout);
+  std::int64_t revision = 0;
+  for (const HttpResult& result : send_calls(grpc_client_, std::vector(count, call))) {
+    revision = decode_transaction_result(result, transaction.reads.size()).revision;
+  }
+  return revision;
+}
+
+void MemberClient::compact_history(std::size_t index, std::int64_t revision) {
+  call_etcd(index, "kv/compaction", {{"revision", revision}, {"physical", true}}, kMaintenanceTimeout);
+}
+
+void MemberClient::defragment_database(std::size_t index) {
+  call_etcd(index, "maintenance/defragment", json::object(), kMaintenanceTimeout);
+}
+
+std::vector<HttpResult> MemberClient::send_calls(HttpClient& client, std::vector<HttpCall> calls) {
   std::vector<HttpResult> results(calls.size());
   std::size_t pending_count = calls.size();
   for (std::size_t index = 0; index < calls.size(); ++index) {
-    client_.send(std::move(calls[index]), [&, index](HttpResult result) {
+    client.send(std::move(calls[index]), [&, index](HttpResult result) {
       results[index] = std::move(result);
       --pending_count;
     });
@@ -85,10 +121,11 @@ std::vector<HttpResult> MemberClient::send_calls(std::vector<HttpCall> calls) {
   return results;
 }
 
-json MemberClient::call_etcd(std::size_t index, const std::string& method_path, const json& request) {
+json MemberClient::call_etcd(std::size_t index, const std::string& method_path, const json& request,
+                             Duration timeout) {
   try {
     return decode_json_response(send_calls(
-        {make_etcd_call(stores_[index].client_address, method_path, request, kMembershipTimeout)})[0]);
+        client_, {make_etcd_call(stores_[index].client_address, method_path, request, timeout)})[0]);
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{} on member {} failed: {}", method_path, index, error.what()));
   }

@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "http/http_client.h"
 #include "store/etcd_gateway.h"
+#include "store/store.h"
 #include "store_supervisor/member_status.h"
 
 namespace privacy_relay {
@@ -37,15 +38,25 @@ class MemberClient {
   void promote_learner(std::size_t index, std::uint64_t member_id);
   void remove_member(std::size_t index, std::uint64_t member_id);
   void update_peer_url(std::size_t index, std::uint64_t member_id, const std::string& peer_url);
-  void transfer_leadership(std::size_t index, std::uint64_t member_id);
+  // Makes another voter the leader, if member `index` leads and there is one.
+  void hand_over_leadership(std::size_t index);
+
+  // Sends `count` copies of `transaction` at once, and returns the store's revision after one of them.
+  std::int64_t execute_transactions(std::size_t index, const StoreTransaction& transaction,
+                                    std::size_t count);
+  // Both return once member `index` has finished.
+  void compact_history(std::size_t index, std::int64_t revision);
+  void defragment_database(std::size_t index);
 
  private:
-  [[nodiscard]] std::vector<HttpResult> send_calls(std::vector<HttpCall> calls);
-  nlohmann::json call_etcd(std::size_t index, const std::string& method_path, const nlohmann::json& request);
+  [[nodiscard]] std::vector<HttpResult> send_calls(HttpClient& client, std::vector<HttpCall> calls);
+  nlohmann::json call_etcd(std::size_t index, const std::string& method_path, const nlohmann::json& request,
+                           Duration timeout = 1s);
 
   EventLoop& loop_;
   std::vector<StoreAddresses> stores_;
   HttpClient client_;
+  HttpClient grpc_client_;
 };
 
 }  // namespace privacy_relay

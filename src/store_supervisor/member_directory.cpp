@@ -1,9 +1,11 @@
 #include "store_supervisor/member_directory.h"
 
+#include <fstream>
 #include <vector>
 
 #include "process/directory_lock.h"
 #include "process/system_call.h"
+#include "store_supervisor/file_shredder.h"
 
 namespace privacy_relay {
 namespace {
@@ -12,6 +14,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kReplicaPrefix = "replica-";
 constexpr const char* kBootstrapMarker = "bootstrapping";
+constexpr const char* kErasureTimeFile = "erasure-time";
 // The etcd of a killed supervisor holds the lock while the kernel frees its memory.
 constexpr Duration kLockTimeout = 5s;
 
@@ -47,7 +50,7 @@ std::optional<MemberDirectory::Replica> MemberDirectory::find_most_recent_replic
   return most_recent;
 }
 
-fs::path MemberDirectory::create_replica() const {
+fs::path MemberDirectory::create_replica(std::int64_t erasure_time) const {
   for (unsigned number = 0;; ++number) {
     fs::path path = path_ / (kReplicaPrefix + std::to_string(number));
     if (fs::create_directory(path)) {
@@ -55,6 +58,7 @@ fs::path MemberDirectory::create_replica() const {
       // etcd 3.4 does not sync these two directory entries.
       fs::create_directory(path / "member");
       fs::permissions(path / "member", fs::perms::owner_all);
+      write_erasure_time(path, erasure_time);
       sync_directory(path);
       sync_directory(path_);
       return path;
@@ -70,7 +74,10 @@ void MemberDirectory::remove_replicas_except(const fs::path& kept_path) const {
         fs::rename(path / "member", path / "removed");
         sync_directory(path);
       }
+      FileShredder shredder;
+      shredder.track_files(path);
       fs::remove_all(path);
+      shredder.shred_deleted_files();
     }
   }
 }
@@ -86,6 +93,17 @@ void MemberDirectory::set_bootstrapping(bool is_bootstrapping) const {
     return;
   }
   sync_directory(path_);
+}
+
+std::int64_t read_erasure_time(const fs::path& replica_path) {
+  std::int64_t erasure_time = 0;
+  std::ifstream(replica_path / kErasureTimeFile) >> erasure_time;
+  return erasure_time;
+}
+
+// A lost or torn write reads as an earlier time, which only causes an earlier erasure.
+void write_erasure_time(const fs::path& replica_path, std::int64_t erasure_time) {
+  std::ofstream(replica_path / kErasureTimeFile) << erasure_time << '\n';
 }
 
 }  // namespace privacy_relay

@@ -26,7 +26,8 @@ class MemberDirectory {
 
   // Requires that etcd is stopped.
   [[nodiscard]] std::optional<Replica> find_most_recent_replica() const;
-  [[nodiscard]] std::filesystem::path create_replica() const;
+  [[nodiscard]] std::filesystem::path create_replica(std::int64_t erasure_time) const;
+  // Overwrites their files.
   void remove_replicas_except(const std::filesystem::path& kept_path) const;
 
   [[nodiscard]] bool is_bootstrapping() const;
@@ -36,5 +37,9 @@ class MemberDirectory {
   std::filesystem::path path_;
   FileDescriptor lock_;
 };
+
+// A replica has no value that was deleted before its erasure time, in Unix seconds. It is 0 if unknown.
+[[nodiscard]] std::int64_t read_erasure_time(const std::filesystem::path& replica_path);
+void write_erasure_time(const std::filesystem::path& replica_path, std::int64_t erasure_time);
 
 }  // namespace privacy_relay

@@ -13,8 +13,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kJoining, "joining"},  
                                            {MemberState::kVoting, "voting"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSummary, cluster_id, last_position, current_term)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, state, is_leader, has_leader, detail, session_id,
-                                   is_bootstrapping, observed_session_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberStatus, state, is_leader, has_leader, detail, erasure_time,
+                                   is_erasing, session_id, is_bootstrapping, observed_session_ids)
 
 std::string encode_member_status(const MemberStatus& status) {
   nlohmann::json object = status;

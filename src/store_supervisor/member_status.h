@@ -25,6 +25,9 @@ struct MemberStatus {
   bool has_leader = false;
   // For operators: why the member is waiting.
   std::string detail;
+  // While voting: see Eraser.
+  std::int64_t erasure_time = 0;
+  bool is_erasing = false;
 
   // The remaining fields are set while waiting. `log` and `is_bootstrapping` are fixed within a session.
   std::uint64_t session_id = 0;

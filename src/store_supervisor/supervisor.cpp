@@ -5,16 +5,19 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ctime>
+#include <fstream>
 #include <stdexcept>
 #include <thread>
 
-#include "process/system_call.h"
+#include "store_supervisor/store_authorities.h"
 
 namespace privacy_relay {
 namespace {
 
 constexpr Duration kRecoveryPollPeriod = 40ms;
 constexpr Duration kVoterPollPeriod = 100ms;
+constexpr Duration kAuthorityPollPeriod = 500ms;
 // A member that keeps failing, for example on a full disk, changes the membership at each attempt.
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 3s;
@@ -26,6 +29,15 @@ constexpr Duration kContactTimeout = 3s;
 
 std::size_t count_voters(const std::vector<EtcdMember>& members) {
   return static_cast<std::size_t>(std::ranges::count(members, false, &EtcdMember::is_learner));
+}
+
+// A new member copies the leader's database with its free pages, and any member may become the leader.
+std::int64_t find_earliest_erasure_time(const std::vector<std::optional<MemberStatus>>& statuses) {
+  std::int64_t time = std::time(nullptr);
+  for (const std::optional<MemberStatus>& status : statuses) {
+    time = status && status->has_leader ? std::min(time, status->erasure_time) : time;
+  }
+  return time;
 }
 
 // etcd compares the peer URLs with the cluster's, and uses the names only to find itself.
@@ -40,8 +52,10 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members, const
 
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(EventLoop& loop, MemberOptions options, const Metrics& metrics)
+StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, MemberOptions options,
+                                 const Metrics& metrics)
     : loop_(loop),
+      eraser_loop_(eraser_loop),
       options_(std::move(options)),
       directory_(options_.data_directory),
       client_(loop, options_.stores),
@@ -49,12 +63,16 @@ StoreSupervisor::StoreSupervisor(EventLoop& loop, MemberOptions options, const M
       is_leader_gauge_(metrics.add_gauge("store_is_leader", "1 while this member leads.")),
       is_voting_gauge_(metrics.add_gauge("store_is_voting", "1 while this member votes and serves.")),
       database_bytes_gauge_(metrics.add_gauge("store_database_bytes", "Size of etcd's database file.")),
+      erasure_time_gauge_(
+          metrics.add_gauge("store_erasure_timestamp_seconds",
+                            "Values that were deleted before this Unix time are erased from this member.")),
       join_counter_(metrics.add_counter("store_joins_total", "Attempts to join as a new member.")),
       seed_counter_(
           metrics.add_counter("store_seeds_total", "Attempts to start the cluster from this member.")),
       failure_counter_(metrics.add_counter("store_member_failures_total", "Returns to the waiting state.")) {
-  check_system_call(access(kEtcdExecutable, X_OK),
-                    fmt::format("cannot execute {} (Debian package etcd-server)", kEtcdExecutable));
+  spdlog::info("using {}", find_etcd_executable().string());
+  metrics.add_gauge("store_erasure_period_seconds", "The longest time between two erasures.")
+      .Set(to_seconds(options_.erasure_period));
   metrics.add_gauge("store_quota_bytes", "Database size at which writes fail.").Set(kEtcdQuotaBytes);
 }
 
@@ -62,10 +80,11 @@ void StoreSupervisor::run() {
   Duration retry_delay = kMinRetryDelay;
   while (!is_stop_requested_) {
     try {
-      directory_.remove_replicas_except(wait_and_start());
+      const std::filesystem::path replica_path = wait_and_start();
+      directory_.remove_replicas_except(replica_path);
       spdlog::info("voting");
       retry_delay = kMinRetryDelay;
-      monitor_voter();
+      monitor_voter(replica_path);
     } catch (const std::exception& error) {
       if (is_stop_requested_) {
         hand_over_leadership();
@@ -74,6 +93,7 @@ void StoreSupervisor::run() {
         spdlog::warn("waiting again: {}", error.what());
       }
       stop_etcd();
+      eraser_.reset();
       // Not kWaiting, which promises a session with a log that has been read.
       publish_status({.state = MemberState::kJoining, .detail = error.what()});
       std::this_thread::sleep_for(is_stop_requested_ ? 0s : retry_delay);
@@ -104,7 +124,7 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
     publish_status(status);
     const Statuses statuses = client_.get_supervisor_statuses();
     if (const std::optional<std::size_t> contact_index = find_contact(statuses)) {
-      return join_cluster(*contact_index, replica);
+      return join_cluster(*contact_index, statuses, replica);
     }
     const std::optional<SeedDecision> decision = agree_on_seed(statuses, status);
     if (decision && decision->seed_index == options_.index) {
@@ -151,7 +171,7 @@ std::optional<std::size_t> StoreSupervisor::find_contact(const Statuses& statuse
   return std::nullopt;
 }
 
-std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index,
+std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, const Statuses& statuses,
                                                     const std::optional<Replica>& old_replica) {
   publish_status({.state = MemberState::kJoining});
   join_counter_.Increment();
@@ -178,7 +198,7 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index,
   const std::vector<EtcdMember> members = client_.add_learner(contact_index, options_.get_peer_url());
   directory_.remove_replicas_except(old_replica ? old_replica->path : "");
   directory_.set_bootstrapping(false);
-  std::filesystem::path path = directory_.create_replica();
+  std::filesystem::path path = directory_.create_replica(find_earliest_erasure_time(statuses));
   start_etcd(path, true, {"--initial-cluster-state=existing", format_initial_cluster(members, options_)});
 
   TimePoint last_contact_time = loop_.now();
@@ -212,7 +232,8 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
                                                     std::uint64_t min_term) {
   publish_status({.state = MemberState::kSeeding});
   seed_counter_.Increment();
-  std::filesystem::path path = replica ? replica->path : directory_.create_replica();
+  directory_.remove_replicas_except(replica ? replica->path : "");
+  std::filesystem::path path = replica ? replica->path : directory_.create_replica(std::time(nullptr));
   if (replica) {
     spdlog::info("recovering the cluster from term {}, index {}", replica->log.last_position.term,
                  replica->log.last_position.index);
@@ -241,7 +262,7 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
   last_leader_time_ = loop_.now();
   for (std::size_t voter_count = 1; voter_count < options_.stores.size();) {
     sleep_while_running(kRecoveryPollPeriod);
-    if (poll_etcd(MemberState::kSeeding)) {
+    if (poll_etcd(MemberState::kSeeding, path)) {
       voter_count = count_voters(client_.list_members(options_.index));
     }
     directory_.set_bootstrapping(directory_.is_bootstrapping() && voter_count == 1);
@@ -254,18 +275,47 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
   return path;
 }
 
-void StoreSupervisor::monitor_voter() {
+void StoreSupervisor::monitor_voter(const std::filesystem::path& replica_path) {
+  eraser_.emplace(eraser_loop_, options_, replica_path);
   last_leader_time_ = loop_.now();
-  while (true) {
-    poll_etcd(MemberState::kVoting);
+  for (TimePoint next_reload_time;;) {
+    poll_etcd(MemberState::kVoting, replica_path);
     sleep_while_running(kVoterPollPeriod);
+    if (loop_.now() >= next_reload_time) {
+      reload_authorities(replica_path);
+      next_reload_time = loop_.now() + kAuthorityPollPeriod;
+    }
   }
 }
 
-std::optional<EtcdStatus> StoreSupervisor::poll_etcd(MemberState state) {
+// etcd reads its CAs only at startup. The restart also closes the connections that a removed CA
+// authenticated. It needs no rejoin, because this process has held the directory throughout.
+void StoreSupervisor::reload_authorities(const std::filesystem::path& replica_path) {
+  try {
+    if (read_store_authorities(options_.key_directory) == authorities_) {
+      return;
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("etcd keeps its previous CAs: {}", error.what());
+    return;
+  }
+  spdlog::info("the store CAs have changed; restarting etcd");
+  hand_over_leadership();
+  stop_etcd();
+  start_etcd(replica_path, true, {});
+}
+
+std::optional<EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
+                                                     const std::filesystem::path& replica_path) {
   const std::optional<EtcdStatus> status = client_.get_etcd_status(options_.index);
+  const std::int64_t erasure_time = eraser_ ? eraser_->get_erasure_time() : read_erasure_time(replica_path);
   const bool has_leader = status && status->leader_id != 0;
-  publish_status({.state = state, .is_leader = status && status->is_leader(), .has_leader = has_leader});
+  publish_status({.state = state,
+                  .is_leader = status && status->is_leader(),
+                  .has_leader = has_leader,
+                  .erasure_time = erasure_time,
+                  .is_erasing = eraser_ && eraser_->is_erasing()});
+  erasure_time_gauge_.Set(static_cast<double>(erasure_time));
   if (status) {
     database_bytes_gauge_.Set(static_cast<double>(status->database_bytes));
   }
@@ -291,13 +341,7 @@ void StoreSupervisor::hand_over_leadership() {
     return;
   }
   try {
-    const Statuses statuses = client_.get_supervisor_statuses();
-    for (std::size_t index = 0; index < statuses.size(); ++index) {
-      if (index != options_.index && statuses[index] && statuses[index]->state == MemberState::kVoting) {
-        client_.transfer_leadership(options_.index, client_.get_etcd_status(index).value().member_id);
-        return;
-      }
-    }
+    client_.hand_over_leadership(options_.index);
   } catch (const std::exception& error) {
     spdlog::info("leadership was not transferred: {}", error.what());
   }
@@ -305,22 +349,22 @@ void StoreSupervisor::hand_over_leadership() {
 
 void StoreSupervisor::start_etcd(const std::filesystem::path& replica_path, bool accepts_controllers,
                                  const std::vector<std::string>& extra_arguments) {
-  // etcd reads flags from ETCD_* variables and proxies from HTTPS_PROXY, so it gets no environment.
-  ChildProcessOptions child{.executable = kEtcdExecutable,
-                            .arguments = make_etcd_arguments(options_, replica_path, accepts_controllers),
-                            .input_descriptor = directory_.get_lock_descriptor(),
-                            .is_environment_inherited = false};
-  child.arguments.insert(child.arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  authorities_ = read_store_authorities(options_.key_directory);
+  if (!(std::ofstream(replica_path / kEtcdAuthorityFile) << authorities_ << std::flush)) {
+    throw std::runtime_error("cannot write " + (replica_path / kEtcdAuthorityFile).string());
+  }
+  std::vector<std::string> arguments = make_etcd_arguments(options_, replica_path, accepts_controllers);
+  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  auto etcd = std::make_unique<EtcdProcess>(std::move(arguments), directory_.get_lock_descriptor());
   const std::scoped_lock lock(mutex_);
-  etcd_ = std::make_unique<ChildProcess>(child);
+  etcd_ = std::move(etcd);
   if (is_partitioned_) {
     etcd_->send_signal(SIGSTOP);
   }
 }
 
-// SIGKILL: etcd is crash-safe, and after SIGTERM it waits for the controllers' watch streams to end.
 void StoreSupervisor::stop_etcd() {
-  std::unique_ptr<ChildProcess> etcd;
+  std::unique_ptr<EtcdProcess> etcd;
   const std::scoped_lock lock(mutex_);
   etcd.swap(etcd_);
 }
@@ -328,8 +372,8 @@ void StoreSupervisor::stop_etcd() {
 void StoreSupervisor::sleep_while_running(Duration duration) {
   if (!etcd_) {
     std::this_thread::sleep_for(duration);
-  } else if (const std::optional<int> exit_code = etcd_->wait_for_exit(duration)) {
-    throw std::runtime_error(fmt::format("etcd exited with {}", *exit_code));
+  } else if (const std::optional<std::string> cause = etcd_->wait_for_exit(duration)) {
+    throw std::runtime_error(*cause);
   }
   if (is_stop_requested_) {
     throw std::runtime_error("stopping");

@@ -13,19 +13,20 @@
 #include <vector>
 
 #include "base/metrics.h"
-#include "process/child_process.h"
+#include "store_supervisor/eraser.h"
 #include "store_supervisor/etcd_command.h"
+#include "store_supervisor/etcd_process.h"
 #include "store_supervisor/member_client.h"
 #include "store_supervisor/member_directory.h"
 #include "store_supervisor/member_status.h"
 
 namespace privacy_relay {
 
-// run() blocks one thread, which owns `loop`. The other methods are thread-safe.
+// run() blocks one thread, which owns `loop`; another runs `eraser_loop`. The other methods are thread-safe.
 class StoreSupervisor {
  public:
-  // Throws std::runtime_error if etcd is not installed or the data directory is unusable.
-  StoreSupervisor(EventLoop& loop, MemberOptions options, const Metrics& metrics);
+  // Throws std::runtime_error if no supported etcd is installed or the data directory is unusable.
+  StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, MemberOptions options, const Metrics& metrics);
 
   // Returns after request_stop(), with etcd stopped.
   void run();
@@ -41,16 +42,18 @@ class StoreSupervisor {
 
   // The phases throw std::exception to stop etcd and wait again. Each returns the running replica's path.
   std::filesystem::path wait_and_start();
-  std::filesystem::path join_cluster(std::size_t contact_index, const std::optional<Replica>& old_replica);
+  std::filesystem::path join_cluster(std::size_t contact_index, const Statuses& statuses,
+                                     const std::optional<Replica>& old_replica);
   std::filesystem::path seed_cluster(const std::optional<Replica>& replica, std::uint64_t min_term);
-  [[noreturn]] void monitor_voter();
+  [[noreturn]] void monitor_voter(const std::filesystem::path& replica_path);
+  void reload_authorities(const std::filesystem::path& replica_path);
 
   // Returns the decision once every member has observed the same sessions; updates `status`.
   [[nodiscard]] std::optional<SeedDecision> agree_on_seed(const Statuses& statuses,
                                                           MemberStatus& status) const;
   [[nodiscard]] std::optional<std::size_t> find_contact(const Statuses& statuses) const;
   // Polls the local etcd and publishes its status. Throws if only a full recovery can restore a quorum.
-  std::optional<EtcdStatus> poll_etcd(MemberState state);
+  std::optional<EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
   void hand_over_leadership();
 
   void start_etcd(const std::filesystem::path& replica_path, bool accepts_controllers,
@@ -61,23 +64,27 @@ class StoreSupervisor {
   void publish_status(MemberStatus status);
 
   EventLoop& loop_;
+  EventLoop& eraser_loop_;
   MemberOptions options_;
   MemberDirectory directory_;
   MemberClient client_;
   TimePoint last_leader_time_;
+  std::string authorities_;       // Those that etcd was started with.
+  std::optional<Eraser> eraser_;  // While voting.
   std::atomic<bool> is_stop_requested_ = false;
 
   prometheus::Gauge& has_leader_gauge_;
   prometheus::Gauge& is_leader_gauge_;
   prometheus::Gauge& is_voting_gauge_;
   prometheus::Gauge& database_bytes_gauge_;
+  prometheus::Gauge& erasure_time_gauge_;
   prometheus::Counter& join_counter_;
   prometheus::Counter& seed_counter_;
   prometheus::Counter& failure_counter_;
 
   mutable std::mutex mutex_;  // Guards the members below. Only run() replaces `etcd_`.
   MemberStatus status_{.state = MemberState::kJoining};
-  std::unique_ptr<ChildProcess> etcd_;
+  std::unique_ptr<EtcdProcess> etcd_;
   bool is_partitioned_ = false;
 };
 

@@ -98,6 +98,23 @@ TEST_F(EtcdLogTest, IgnoresARecordWithAWrongChecksum) {
   EXPECT_EQ(read_position(), (LogPosition{2, 9}));
 }
 
+TEST_F(EtcdLogTest, RefusesAnIntactRecordWithAnUnknownField) {
+  append_entry(2, 9);
+  etcd_log::HardState snapshot_with_third_field;
+  snapshot_with_third_field.set_commit_index(1);
+  append_record(Record::SNAPSHOT, snapshot_with_third_field);
+  append_entry(2, 10);
+  const std::uintmax_t size = std::filesystem::file_size(path_);
+  EXPECT_THROW(read_position(), std::runtime_error);
+  EXPECT_THROW(commit_log_for_recovery(directory_.get_path(), 7), std::runtime_error);
+  EXPECT_EQ(std::filesystem::file_size(path_), size);
+}
+
+TEST_F(EtcdLogTest, SegmentInAnotherFormatIsNotTakenForAnEmptyLog) {
+  std::ofstream(path_) << "another format";
+  EXPECT_THROW(static_cast<void>(read_log_summary(directory_.get_path())), std::runtime_error);
+}
+
 TEST_F(EtcdLogTest, RecoveryReplacesATornRecordAndCommitsEverything) {
   append_hard_state(2, 3);
   append_entry(2, 9);
