@@ -75,6 +75,11 @@ class Connection {
   // A longer message is answered with an Error and closes the connection before its body is buffered.
   // The initial limit is kMaxMessageBytes, or kMaxUnauthenticatedMessageBytes for an accepted kClient peer.
   virtual void set_max_message_bytes(std::size_t byte_count) = 0;
+  // The client has shown a valid token. Until then an accepted client is anonymous: it is not read while its
+  // output is queued, and it is disconnected when anonymous clients together hold too much memory. The input
+  // of all clients shares a bounded part of each loop iteration, except that an authenticated client whose
+  // message limit was raised, which is a publisher, is read first. Raising the limit implies this call.
+  virtual void mark_authenticated() {}
   [[nodiscard]] virtual Role get_peer_role() const = 0;
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;
 };

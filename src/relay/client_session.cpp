@@ -108,8 +108,12 @@ bool ClientSession::handle_control_message(const Message& message) {
       close();
       return true;
     case MessageType::kSubscribe:
-      return handle_proto<wire::Subscribe>(message,
-                                           [&](const auto& request) { subscriptions_->subscribe(request); });
+      return handle_proto<wire::Subscribe>(message, [&](const auto& request) {
+        subscriptions_->subscribe(request);
+        if (!subscriptions_->empty()) {
+          connection_->mark_authenticated();
+        }
+      });
     case MessageType::kUnsubscribe:
       return handle_proto<wire::Unsubscribe>(
           message, [&](const auto& request) { subscriptions_->unsubscribe(request.subscription_id()); });
@@ -127,6 +131,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
       !context_.authorizer.find_denial(ping.token(), Action::kPublish,
                                        CreatorId{stream->get_assignment().placement().creator_id()})) {
     standby_stream_ = StreamId{ping.stream_id()};
+    connection_->mark_authenticated();
   }
   if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()}) {
     idle_duration_ = {};
