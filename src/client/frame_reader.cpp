@@ -5,8 +5,9 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <cstring>
 #include <system_error>
+
+#include "frame/picture.h"
 
 namespace privacy_relay {
 
@@ -23,16 +24,14 @@ std::optional<Buffer> FrameReader::read_frame() {
     if (!fill_bytes(header_)) {
       return std::nullopt;
     }
-    Dimensions dimensions;
-    std::memcpy(static_cast<void*>(&dimensions), &header_[kFrameHeaderBytes - sizeof(dimensions)],
-                sizeof(dimensions));
-    const std::size_t tile_count = get_tile_count(dimensions);
-    if (!to_string_view(header_).starts_with("SYN1") || tile_count == 0 || tile_count > kMaxTileCount) {
-      throw std::runtime_error(
-          fmt::format("{} has no frame at byte {}: expected the magic \"SYN1\" and 1 to {} tiles", name_,
-                      offset_, kMaxTileCount));
+    const std::optional<std::size_t> frame_bytes = parse_frame_bytes(header_);
+    if (!frame_bytes) {
+      throw std::runtime_error(fmt::format(
+          "{} has no frame at byte {}: expected the magic \"SYN1\" and 1 to {} tiles, or \"PIC1\" "
+          "and even sides",
+          name_, offset_, kMaxTileCount));
     }
-    frame_ = Buffer::allocate(get_frame_bytes(dimensions));
+    frame_ = Buffer::allocate(*frame_bytes);
     std::ranges::copy(header_, frame_.mutable_view().begin());
   }
   if (!fill_bytes(frame_.mutable_view())) {

@@ -12,7 +12,7 @@
 
 namespace privacy_relay {
 
-// Reads concatenated frames from a file or a pipe without blocking.
+// Reads concatenated frames of either format from a file or a pipe without blocking.
 class FrameReader {
  public:
   // "-" is standard input. Throws std::system_error if `path` cannot be opened.

@@ -22,6 +22,7 @@ struct Launch {
   int error_pipe;
   pid_t parent_pid;
   bool is_process_group_leader;
+  bool is_error_output_inherited;
 };
 
 [[noreturn]] void execute_child(const Launch& launch) {
@@ -35,7 +36,9 @@ struct Launch {
   dup2(launch.input_descriptor, STDIN_FILENO);
   if (launch.output_descriptor >= 0) {
     dup2(launch.output_descriptor, STDOUT_FILENO);
-    dup2(launch.output_descriptor, STDERR_FILENO);
+    if (!launch.is_error_output_inherited) {
+      dup2(launch.output_descriptor, STDERR_FILENO);
+    }
   }
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   sigset_t no_signals;
@@ -90,7 +93,8 @@ pid_t spawn_child(const ChildProcessOptions& options) {
         .output_descriptor = log ? log.get() : options.output_descriptor,
         .error_pipe = error_writer.get(),
         .parent_pid = getpid(),
-        .is_process_group_leader = options.is_process_group_leader};
+        .is_process_group_leader = options.is_process_group_leader,
+        .is_error_output_inherited = options.is_error_output_inherited};
     pid = check_system_call(fork_child(launch), "vfork");
   }
   if (int error = 0; read(error_pipe.reader.get(), &error, sizeof error) == sizeof error) {

@@ -19,7 +19,8 @@ struct ChildProcessOptions {
   std::vector<std::string> arguments;  // Without the program name.
   // Standard output and error are appended to this file. Empty selects `output_descriptor`.
   std::filesystem::path log_path;
-  int output_descriptor = -1;  // -1 inherits standard output and error.
+  int output_descriptor = -1;              // -1 inherits standard output and error.
+  bool is_error_output_inherited = false;  // Only standard output is redirected.
   // Becomes standard input, the only other descriptor that is inherited. -1 is /dev/null.
   int input_descriptor = -1;
   bool is_process_group_leader = false;
