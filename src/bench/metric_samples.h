@@ -10,6 +10,9 @@ namespace privacy_relay::bench {
 // Series of a relay, with the label "worker".
 inline constexpr std::string_view kWorkerFramesMetric = "worker_frames_total";
 inline constexpr std::string_view kWorkerQuarantinesMetric = "worker_quarantines_total";
+// Series of a relay loop.
+inline constexpr std::string_view kWorkerSuspensionsMetric = "worker_suspensions_total";
+inline constexpr std::string_view kWorkerConnectionsMetric = "worker_connections";
 
 struct MetricSample {
   std::string name;  // Without the prefix "privacy_relay_".

@@ -17,9 +17,11 @@ inline constexpr const char* kWorkerFramesSum = "worker_frames";
 inline constexpr const char* kWorkerCanariesSum = "worker_canaries";
 inline constexpr const char* kBusySlotSecondsSum = "busy_slot_seconds";
 inline constexpr const char* kReferenceLoadsSum = "reference_loads";
+inline constexpr const char* kSuspensionsSum = "worker_suspensions";
 // The maxima that create_report() reads.
 inline constexpr const char* kQuarantineMaximum = "quarantine_ms";
 inline constexpr const char* kReadmissionMaximum = "readmission_ms";
+inline constexpr const char* kWorkerConnectionsMaximum = "max_worker_connections";
 // Followed by a worker name. Several nodes observe one quarantine, so the highest count is used.
 inline constexpr const char* kFalseQuarantinesPrefix = "false_quarantines_by_worker/";
 

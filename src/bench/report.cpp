@@ -54,8 +54,8 @@ double compute_shed_recovery_ms(const Scenario& scenario, const PartialReport& m
 std::map<std::string, double> compute_fields(const Scenario& scenario, const PartialReport& measurements) {
   std::map<std::string, double> fields = measurements.sums;
   fields.insert(measurements.maxima.begin(), measurements.maxima.end());
-  for (const char* name :
-       {kQuarantineMaximum, kReadmissionMaximum, kFalseQuarantinesField, kReferenceLoadsSum}) {
+  for (const char* name : {kQuarantineMaximum, kReadmissionMaximum, kFalseQuarantinesField,
+                           kReferenceLoadsSum, kWorkerConnectionsMaximum, kSuspensionsSum}) {
     fields.try_emplace(name);
   }
   const double frame_count = fields["published_frames"];
@@ -89,6 +89,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
     fields["roles/" + role + "/cpu_us_per_frame"] = compute_ratio(cpu_seconds * 1e6, frame_count);
   }
   fields["relay_cpu_us_per_frame"] = fields["roles/relay/cpu_us_per_frame"];
+  fields["busiest_controller_cores"] = fields["roles/controller/busiest_process_cpu_cores"];
   fields["relay_peak_rss_bytes"] = fields["roles/relay/peak_rss_bytes"];
   return fields;
 }
@@ -168,8 +169,9 @@ std::string format_summary(const Json& report) {
       {"moved_streams", "shed_streams", "kept_blank_frames", "shed_recovery_ms"},
       {"p50_delay_ms", "p99_delay_ms", "p999_delay_ms"},
       {"dispatches_per_frame", "canary_fraction", "worker_utilization", "reference_loads"},
-      {"quarantine_ms", "readmission_ms", "false_quarantines"},
-      {"relay_cpu_us_per_frame", "relay_peak_rss_bytes"},
+      {"quarantine_ms", "readmission_ms", "false_quarantines", "worker_suspensions"},
+      {"relay_cpu_us_per_frame", "relay_peak_rss_bytes", "max_worker_connections",
+       "busiest_controller_cores"},
       {"p99_generator_lag_ms", "max_generator_lag_ms"},
       {"client_errors"}};
   std::string summary;

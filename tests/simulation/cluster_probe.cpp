@@ -10,6 +10,7 @@
 namespace privacy_relay::simulation {
 namespace {
 
+constexpr Duration kNodeSampleInterval = 1s;
 constexpr auto kRoleNames = std::to_array<std::string_view>({"client", "relay", "worker", "controller"});
 
 double to_milliseconds(Duration duration) {
@@ -27,7 +28,9 @@ ClusterProbe::ClusterProbe(SimulatedNetwork& network, SimulatedCluster& cluster,
       start_time_(network.now()),
       first_worker_node_index_(cluster.get_node({NodeKind::kWorker, 0}).runtime->get_index()),
       workers_(scenario.worker_count),
-      worker_timer_(cluster.get_driver(), bench::kTimelineInterval, [this] { sample_workers(); }) {
+      worker_timer_(cluster.get_driver(), bench::kTimelineInterval, [this] { sample_workers(); }),
+      node_timer_(cluster.get_driver(), kNodeSampleInterval, [this] { sample_nodes(); }) {
+  sample_nodes();
   cluster.get_driver().post_task(scenario.warmup, [this] {
     sample_quarantines();
     has_warmup_ended_ = true;
@@ -118,13 +121,54 @@ void ClusterProbe::sample_workers() {
   }
 }
 
+void ClusterProbe::sample_nodes() {
+  const double measured_seconds = to_seconds(scenario_.duration - scenario_.warmup);
+  for (const NodeKind kind : kSimulatedNodeKinds) {
+    const std::string prefix = fmt::format("roles/{}/", get_name(kind));
+    double total_seconds = 0;
+    double max_seconds = 0;
+    double max_measured_seconds = 0;
+    std::size_t max_connection_count = 0;
+    std::size_t max_worker_connection_count = 0;
+    for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
+      CpuRecord& record = cpu_records_[node.runtime];
+      const Duration cpu_time = node.runtime->get_processor().get_cpu_time();
+      const double seconds = to_seconds(cpu_time - std::exchange(record.cpu_time, cpu_time));
+      record.measured_seconds += is_measuring() ? seconds : 0;
+      total_seconds += seconds;
+      max_seconds = std::max(max_seconds, seconds);
+      max_measured_seconds = std::max(max_measured_seconds, record.measured_seconds);
+      max_connection_count = std::max(max_connection_count, node.runtime->get_connection_count());
+      if (kind == NodeKind::kRelay) {
+        max_worker_connection_count =
+            std::max(max_worker_connection_count, node.runtime->count_connections(Role::kWorker));
+      }
+    }
+    if (network_.now() == start_time_ || network_.now() - start_time_ > scenario_.duration) {
+      continue;
+    }
+    report_.sums[prefix + "cpu_seconds"] += is_measuring() ? total_seconds : 0;
+    report_.add_to_series(fmt::format("node_timeline/cpu_seconds/{}", get_name(kind)),
+                          (network_.now() - start_time_ - 1ns) / kNodeSampleInterval, total_seconds);
+    report_.record_maximum(prefix + "max_process_cpu_cores", max_seconds / to_seconds(kNodeSampleInterval));
+    report_.record_maximum(prefix + "busiest_process_cpu_cores", max_measured_seconds / measured_seconds);
+    report_.record_maximum(prefix + "max_sockets", static_cast<double>(max_connection_count));
+    report_.record_maximum(bench::kWorkerConnectionsMaximum,
+                           static_cast<double>(max_worker_connection_count));
+  }
+}
+
 void ClusterProbe::sample_quarantines() {
+  double suspension_count = 0;
   for (bench::MetricSample& sample : bench::parse_metric_samples(cluster_.get_metrics().serialize())) {
     if (sample.name == bench::kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
       quarantines_.record_sample(sample.labels["node"], sample.labels["worker"], sample.value,
                                  has_warmup_ended_);
     }
+    suspension_count += sample.name == bench::kWorkerSuspensionsMetric ? sample.value : 0;
   }
+  const double increase = suspension_count - std::exchange(suspension_count_, suspension_count);
+  report_.sums[bench::kSuspensionsSum] += has_warmup_ended_ ? increase : 0;
 }
 
 std::vector<double> ClusterProbe::count_frames_of_relay(std::uint32_t relay_index) const {
@@ -155,12 +199,6 @@ void ClusterProbe::record_totals() {
                                          kRoleNames.at(to_integer(receiver)), to_integer(type));
     report_.sums[name + "messages_per_second"] = static_cast<double>(traffic.message_count) / seconds;
     report_.sums[name + "bytes_per_second"] = static_cast<double>(traffic.byte_count) / seconds;
-  }
-  for (const NodeKind kind : {NodeKind::kWorker, NodeKind::kRelay, NodeKind::kController}) {
-    for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
-      report_.record_maximum(fmt::format("max_connections/{}", get_name(kind)),
-                             static_cast<double>(node.runtime->get_connection_count()));
-    }
   }
 }
 

@@ -36,6 +36,10 @@ class ClusterProbe {
     std::uint64_t incarnation = 0;
     WorkerStatistics statistics;
   };
+  struct CpuRecord {
+    Duration cpu_time{};          // At the last sample.
+    double measured_seconds = 0;  // After the warm-up.
+  };
   struct Traffic {
     std::uint64_t message_count = 0;
     std::uint64_t byte_count = 0;
@@ -46,6 +50,7 @@ class ClusterProbe {
                        const Message& message);
   void observe_dispatch(const SimulatedRuntime& relay, WorkerRecord& worker, const Message& message);
   void sample_workers();
+  void sample_nodes();
 
   SimulatedNetwork& network_;
   SimulatedCluster& cluster_;
@@ -57,8 +62,11 @@ class ClusterProbe {
   std::uint64_t real_frame_count_ = 0;
   std::uint64_t canary_count_ = 0;
   absl::flat_hash_map<std::tuple<Role, Role, MessageType>, Traffic> traffic_;  // By sender and receiver role.
+  absl::flat_hash_map<const SimulatedRuntime*, CpuRecord> cpu_records_;
   PeriodicTimer worker_timer_;
+  PeriodicTimer node_timer_;
   bench::QuarantineCounter quarantines_{report_};
+  double suspension_count_ = 0;
   bool has_warmup_ended_ = false;
 };
 

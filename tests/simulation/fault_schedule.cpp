@@ -1,17 +1,12 @@
 #include "simulation/fault_schedule.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 
 namespace privacy_relay::simulation {
 namespace {
-
-constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "lose_host", "drain", "fault", "pause", "partition", "one_way_partition", "reset_connections",
-     "latency", "isolate", "store_outage", "store_unreliable", "split"});
 
 // Longer than a lease, a leader's term and every failure detector of the cluster.
 constexpr Duration kMaxNodeFaultDuration = 12s;
@@ -25,22 +20,58 @@ class ScheduleGenerator {
       : random_(random), cluster_(cluster), clients_(clients), duration_(duration) {}
 
   std::vector<ScheduledFault> generate_schedule() {
-    // Each seed uses a random subset of the actions, so that rare combinations are not diluted by the rest.
-    std::vector<FaultAction> actions;
-    while (actions.empty()) {
-      for (std::size_t index = 0; index < kActionNames.size(); ++index) {
-        if (random_.generate_below(2) == 0) {
-          actions.push_back(static_cast<FaultAction>(index));
-        }
-      }
+    // Each seed uses a random subset of the kinds of fault, so that rare combinations are not diluted.
+    std::vector<std::function<void(Duration)>> generators = {
+        [this](Duration start) { add_host_stalls(start); },
+        [this](Duration start) { add_controller_outage(start, kMaxNodeFaultDuration * 2); }};
+    for (std::size_t index = 0; index < kFaultActionCount; ++index) {
+      generators.emplace_back(
+          [this, index](Duration start) { add_faults(static_cast<FaultAction>(index), start); });
     }
+    std::erase_if(generators, [&, kept_generator = &generators.at(random_.generate_below(generators.size()))](
+                                  const auto& generator) {
+      return &generator != kept_generator && random_.generate_below(2) == 0;
+    });
     const double mean_interval = to_seconds(draw_log_uniform(random_, 300ms, 3s));
     for (Duration start = 1s; start < duration_;
          start += from_seconds(random_.generate_exponential(mean_interval))) {
-      add_faults(select_element(actions), start);
+      select_element(generators)(start);
     }
+    return take_faults();
+  }
+
+  std::vector<ScheduledFault> take_faults() {
     std::ranges::stable_sort(faults_, {}, &ScheduledFault::start);
-    return faults_;
+    return std::move(faults_);
+  }
+
+  // Removes or delays every controller, or cuts some relays off from all of them.
+  void add_controller_outage(Duration start, Duration max_duration) {
+    ScheduledFault fault{.start = start, .duration = draw_log_uniform(random_, 1s, max_duration)};
+    fault.action = select_element(std::array{FaultAction::kKill, FaultAction::kLoseHost, FaultAction::kPause,
+                                             FaultAction::kSlowCpu, FaultAction::kSplit});
+    if (fault.action == FaultAction::kSplit) {
+      const std::vector<SimulatedNode>& relays = cluster_.get_nodes(NodeKind::kRelay);
+      const std::uint32_t first_index = random_.generate_below(relays.size());
+      for (std::uint32_t count = 1 + random_.generate_below(relays.size()); count > 0; --count) {
+        SimulatedRuntime* const relay = relays[(first_index + count) % relays.size()].runtime;
+        for (const SimulatedNode& controller : cluster_.get_nodes(NodeKind::kController)) {
+          fault.cut_links.insert(fault.cut_links.end(),
+                                 {{relay, controller.runtime}, {controller.runtime, relay}});
+        }
+      }
+      add_fault(fault);
+      return;
+    }
+    if (random_.generate_below(2) == 0) {
+      add_fault({.start = start, .duration = fault.duration, .action = FaultAction::kStoreOutage});
+    }
+    fault.cpu_slowdown = draw_cpu_slowdown();
+    for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+      fault.node = {NodeKind::kController, index};
+      fault.host = cluster_.get_node(fault.node).runtime;
+      add_fault(fault);
+    }
   }
 
  private:
@@ -58,6 +89,24 @@ class ScheduleGenerator {
     return cluster_.get_node({kind, random_.generate_below(cluster_.get_nodes(kind).size())}).runtime;
   }
 
+  // The random clusters use about 1% of each core, so the larger factors overload a node.
+  double draw_cpu_slowdown() { return 10 * std::pow(300, random_.generate_fraction()); }
+
+  // Every node of one role stalls repeatedly, each at its own times.
+  void add_host_stalls(Duration start) {
+    const Duration end = start + draw_log_uniform(random_, 1s, kMaxNodeFaultDuration);
+    const double mean_length = to_seconds(draw_log_uniform(random_, 10ms, 200ms));
+    const double mean_gap = to_seconds(draw_log_uniform(random_, 20ms, 2s));
+    const auto draw_gap = [&] { return from_seconds(random_.generate_exponential(mean_gap)); };
+    for (const SimulatedNode& node : cluster_.get_nodes(select_kind())) {
+      ScheduledFault fault{.action = FaultAction::kPause, .host = node.runtime};
+      for (fault.start = start + draw_gap(); fault.start < end; fault.start += fault.duration + draw_gap()) {
+        fault.duration = from_seconds(random_.generate_exponential(mean_length));
+        add_fault(fault);
+      }
+    }
+  }
+
   Fault draw_worker_fault() {
     Fault fault{.mode = static_cast<FaultMode>(1 + random_.generate_below(kFaultModeNames.size() - 1))};
     fault.probability = select_element(std::array{1.0, 1.0, 1.0, 0.3, 0.01});
@@ -71,7 +120,7 @@ class ScheduleGenerator {
 
   void draw_cut_links(ScheduledFault& fault) {
     std::vector<std::pair<SimulatedRuntime*, std::uint32_t>> sides;
-    for (const NodeKind kind : {NodeKind::kWorker, NodeKind::kRelay, NodeKind::kController}) {
+    for (const NodeKind kind : kSimulatedNodeKinds) {
       for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
         sides.emplace_back(node.runtime, random_.generate_below(2));
       }
@@ -103,6 +152,7 @@ class ScheduleGenerator {
       fault.worker_fault = draw_worker_fault();
       fault.duration = draw_log_uniform(random_, 1s, kMaxNodeFaultDuration);
     }
+    fault.cpu_slowdown = draw_cpu_slowdown();
     fault.latency = draw_log_uniform(random_, 1ms, 400ms);
     const bool is_client =
         action >= FaultAction::kPause && action <= FaultAction::kLatency && random_.generate_below(3) == 0;
@@ -151,46 +201,6 @@ class ScheduleGenerator {
   std::vector<ScheduledFault> faults_;
 };
 
-void set_store_unreliable(MemoryStoreFaults& faults, bool is_unreliable) {
-  faults = {};
-  if (is_unreliable) {
-    faults.max_latency = 30ms;
-    faults.lost_reply_probability = 0.1;
-    faults.late_commit_probability = 0.1;
-    faults.stale_read_probability = 0.5;
-    faults.lost_notification_probability = 0.5;
-  }
-}
-
-void begin_host_fault(const ScheduledFault& fault, SimulatedNetwork& network, SimulatedCluster& cluster) {
-  switch (fault.action) {
-    case FaultAction::kKill:
-      return cluster.kill_node(fault.node);
-    case FaultAction::kLoseHost:
-      return cluster.lose_host(fault.node);
-    case FaultAction::kDrain:
-      return cluster.drain_node(fault.node);
-    case FaultAction::kPause:
-      return fault.host->pause();
-    case FaultAction::kPartition:
-      return network.partition(*fault.host, *fault.peer);
-    case FaultAction::kOneWayPartition:
-      return network.partition_one_way(*fault.host, *fault.peer);
-    default:
-      return fault.host->reset_connections();
-  }
-}
-
-void end_host_fault(const ScheduledFault& fault, SimulatedNetwork& network, SimulatedCluster& cluster) {
-  if (fault.action <= FaultAction::kDrain) {
-    cluster.restart_node(fault.node);
-  } else if (fault.action == FaultAction::kPause) {
-    fault.host->resume();
-  } else if (fault.peer != nullptr) {
-    network.heal(*fault.host, *fault.peer);
-  }
-}
-
 }  // namespace
 
 Duration draw_log_uniform(bench::Random& random, Duration minimum, Duration maximum) {
@@ -202,6 +212,14 @@ std::vector<ScheduledFault> generate_fault_schedule(bench::Random& random, Simul
                                                     const std::vector<SimulatedRuntime*>& clients,
                                                     Duration duration) {
   return ScheduleGenerator(random, cluster, clients, duration).generate_schedule();
+}
+
+std::vector<ScheduledFault> draw_controller_outage(bench::Random& random, SimulatedCluster& cluster) {
+  constexpr Duration kMaxOutageDuration = 60s;
+  const std::vector<SimulatedRuntime*> clients;
+  ScheduleGenerator generator(random, cluster, clients, 2 * kMaxOutageDuration);
+  generator.add_controller_outage(1ms, kMaxOutageDuration);
+  return generator.take_faults();
 }
 
 ScheduledFault draw_maskable_fault(bench::Random& random, SimulatedCluster& cluster) {
@@ -223,58 +241,6 @@ ScheduledFault draw_maskable_fault(bench::Random& random, SimulatedCluster& clus
           .action = action,
           .node = node,
           .host = action == FaultAction::kStoreOutage ? nullptr : cluster.get_node(node).runtime};
-}
-
-std::string format_fault(const ScheduledFault& fault) {
-  std::string text(kActionNames.at(to_integer(fault.action)));
-  for (const SimulatedRuntime* host : {fault.host, fault.peer}) {
-    text += host != nullptr ? " " + host->get_name() : "";
-  }
-  if (fault.action == FaultAction::kWorkerFault) {
-    const Fault& worker_fault = fault.worker_fault;
-    text += fmt::format(" mode={} probability={} delay_s={:.3f} period_s={}",
-                        kFaultModeNames.at(to_integer(worker_fault.mode)), worker_fault.probability,
-                        to_seconds(worker_fault.delay), to_seconds(worker_fault.period));
-  } else if (fault.action == FaultAction::kLatency) {
-    text += fmt::format(" latency_s={:.3f}", to_seconds(fault.latency));
-  }
-  for (const auto& [sender, receiver] : fault.cut_links) {
-    text += fmt::format(" {}>{}", sender->get_name(), receiver->get_name());
-  }
-  return fmt::format("{} duration_s={:.3f}", text, to_seconds(fault.duration));
-}
-
-void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& network,
-                 SimulatedCluster& cluster) {
-  switch (fault.action) {
-    case FaultAction::kWorkerFault:
-      // With timer jitter, this fault can overlap an adjacent one that kills the worker.
-      if (Worker* worker = cluster.get_node(fault.node).worker.get()) {
-        worker->set_fault(is_active ? fault.worker_fault : Fault{});
-      }
-      return;
-    case FaultAction::kLatency:
-      return fault.host->set_extra_latency(is_active ? fault.latency : Duration::zero());
-    case FaultAction::kIsolate:
-      return network.set_isolated(*fault.host, is_active);
-    case FaultAction::kStoreOutage:
-      cluster.get_store().faults.is_unavailable = is_active;
-      return;
-    case FaultAction::kSplit:
-      for (const auto& [sender, receiver] : fault.cut_links) {
-        is_active ? network.partition_one_way(*sender, *receiver) : network.heal(*sender, *receiver);
-      }
-      return;
-    case FaultAction::kStoreUnreliable:
-      return set_store_unreliable(cluster.get_store().faults, is_active);
-    default:
-      return is_active ? begin_host_fault(fault, network, cluster) : end_host_fault(fault, network, cluster);
-  }
-}
-
-bool is_always_corrupt(const ScheduledFault& fault) {
-  return fault.action == FaultAction::kWorkerFault && fault.worker_fault.mode >= FaultMode::kEcho &&
-         fault.worker_fault.probability == 1 && fault.worker_fault.period == Duration::zero();
 }
 
 }  // namespace privacy_relay::simulation

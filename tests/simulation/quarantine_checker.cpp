@@ -33,17 +33,17 @@ void QuarantineChecker::observe_send(const SimulatedRuntime& sender, const Simul
   if (is_canary(header)) {
     worker.canaries.emplace(sender.get_index(), header.attempt_id);
   } else {
-    check_delay(sender, receiver, "was sent");
+    check_delay(sender, receiver, network_.now(), "was sent");
   }
 }
 
 void QuarantineChecker::check_delay(const SimulatedRuntime& relay, const SimulatedRuntime& worker,
-                                    std::string_view event) {
+                                    TimePoint time, std::string_view event) {
   const auto entry = corrupt_workers_.find(worker.get_index());
   if (entry == corrupt_workers_.end()) {
     return;
   }
-  const Duration delay = network_.now() - entry->second.failure_time.value_or(network_.now());
+  const Duration delay = time - entry->second.failure_time.value_or(time);
   if (delay > kMaxQuarantineDelay) {
     violations_.record_violation(Property::kQuarantine,
                                  fmt::format("{} {} a frame of {} {:.3f} s after it failed a canary",
@@ -53,10 +53,9 @@ void QuarantineChecker::check_delay(const SimulatedRuntime& relay, const Simulat
 
 void QuarantineChecker::observe_delivery(const SimulatedRuntime& sender, const SimulatedRuntime& receiver,
                                          const Message& message) {
-  // What a worker reads when it resumes reached its host during the pause.
-  if (message.type == MessageType::kDispatch && network_.now() != receiver.get_last_resume_time() &&
+  if (message.type == MessageType::kDispatch &&
       !is_canary(parse_header<DispatchHeader>(message).value_or(DispatchHeader{}))) {
-    check_delay(sender, receiver, "received");
+    check_delay(sender, receiver, network_.get_message_arrival_time(), "received");
   }
   const auto entry = corrupt_workers_.find(sender.get_index());
   if (message.type != MessageType::kResult || entry == corrupt_workers_.end() || entry->second.failure_time) {

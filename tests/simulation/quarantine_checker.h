@@ -32,7 +32,8 @@ class QuarantineChecker {
     std::optional<TimePoint> failure_time;
   };
 
-  void check_delay(const SimulatedRuntime& relay, const SimulatedRuntime& worker, std::string_view event);
+  void check_delay(const SimulatedRuntime& relay, const SimulatedRuntime& worker, TimePoint time,
+                   std::string_view event);
 
   const SimulatedNetwork& network_;
   ViolationLog& violations_;

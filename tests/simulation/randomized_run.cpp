@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
 
 namespace privacy_relay::simulation {
@@ -38,7 +39,8 @@ NetworkOptions draw_network_options(bench::Random& random) {
   return {.latency = draw_log_uniform(random, 20us, 2ms),
           .latency_jitter = draw_log_uniform(random, 20us, 3ms),
           .timer_jitter = draw_log_uniform(random, 1us, 1ms),
-          .socket_buffer_bytes = std::size_t{4096} << random.generate_below(8)};
+          .socket_buffer_bytes = std::size_t{4096} << random.generate_below(8),
+          .cpu_costs = kDefaultCpuCosts};
 }
 
 Config draw_config(bench::Random& random, const bench::Scenario& scenario) {
@@ -85,11 +87,14 @@ void RandomizedRun::create_creators(std::list<SimulatedCreator>& creators, doubl
   }
 }
 
-void RandomizedRun::run_all_phases() {
+void RandomizedRun::run_all_phases(bool checks_outages) {
   start_load();
   inject_faults();
   check_recovery();
   check_fault_masking();
+  if (checks_outages) {
+    check_controller_outage();
+  }
   check_shutdown();
 }
 
@@ -206,6 +211,18 @@ void RandomizedRun::check_fault_masking() {
   set_fault_active(fault, false);
   network_.run_for(kSettlingTime);
   expect_intact_streams(earlier_counts, "with the single fault " + format_fault(fault));
+}
+
+void RandomizedRun::check_controller_outage() {
+  const FrameCounts earlier_counts = context_.frame_counts;
+  const std::vector<ScheduledFault> faults = draw_controller_outage(random_, cluster_);
+  for (const bool is_active : {true, false}) {
+    for (const ScheduledFault& fault : faults) {
+      set_fault_active(fault, is_active);
+    }
+    network_.run_for(is_active ? faults.back().duration : 2 * kSettlingTime);
+  }
+  expect_intact_streams(earlier_counts, "with the controller outage " + format_fault(faults.back()));
 }
 
 void RandomizedRun::expect_intact_streams(FrameCounts earlier_counts, const std::string& situation) {

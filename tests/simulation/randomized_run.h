@@ -18,13 +18,14 @@ class RandomizedRun {
   ~RandomizedRun() { network_.set_send_interceptor({}); }
 
   // Runs all phases. Afterwards get_violations() is the verdict.
-  void run_all_phases();
+  void run_all_phases(bool checks_outages = false);
 
   // The phases, in order. Tests call them separately, to break a promise in between.
   void start_load();
   void inject_faults();
   void check_recovery();
   void check_fault_masking();
+  void check_controller_outage();
   void check_shutdown();
 
   // Makes the creators beyond the steady load go live at once, or end their streams.

@@ -7,7 +7,7 @@
 
 #include "bench/metric_samples.h"
 #include "bench/pause_schedule.h"
-#include "simulation/fault_schedule.h"
+#include "simulation/scheduled_fault.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -40,6 +40,16 @@ ScheduledFault create_fault(const bench::Event& event) {
 
 ScenarioRun::ScenarioRun(const bench::Scenario& scenario, const NetworkOptions& options)
     : scenario_(scenario), plan_(bench::create_load_plan(scenario)), network_(scenario.seed, options) {}
+
+void ScenarioRun::degrade_hosts(double slowdown, double max_stolen_fraction) {
+  bench::Random random{scenario_.seed};
+  for (const NodeKind kind : kSimulatedNodeKinds) {
+    for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
+      node.runtime->get_processor().set_slowdown(slowdown);
+      node.runtime->get_processor().set_stolen_fraction(max_stolen_fraction * random.generate_fraction());
+    }
+  }
+}
 
 bench::PartialReport ScenarioRun::run_scenario() {
   if (!faces_.register_creators(network_, scenario_, plan_.get_creator_count()) ||

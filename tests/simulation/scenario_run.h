@@ -20,6 +20,10 @@ class ScenarioRun {
   // Returns the measurements for bench::create_report().
   [[nodiscard]] bench::PartialReport run_scenario();
 
+  // Multiplies every CPU cost by `slowdown`. Each node also loses a random fraction of its busy time in
+  // stalls, up to `max_stolen_fraction`.
+  void degrade_hosts(double slowdown, double max_stolen_fraction);
+
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] const Metrics& get_metrics() const { return cluster_.get_metrics(); }
 

@@ -19,6 +19,9 @@ namespace privacy_relay::simulation {
 using bench::NodeKind;
 using bench::parse_node_index;
 
+inline constexpr std::array kSimulatedNodeKinds = {NodeKind::kWorker, NodeKind::kRelay,
+                                                   NodeKind::kController};
+
 struct NodeId {
   NodeKind kind = NodeKind::kWorker;
   std::uint32_t index = 0;

@@ -4,6 +4,7 @@
 
 #include "bench/load.h"
 #include "registry/registry.h"
+#include "simulation/cpu_costs.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -46,6 +47,7 @@ bool SimulatedFaceClient::register_creators(SimulatedNetwork& network, const ben
   constexpr Duration kBatchTimeout = 30s;
   const auto acknowledged_count = std::make_shared<std::uint32_t>(0);
   for (std::uint32_t index = 0; index < creator_count;) {
+    is_importing_ = true;
     for (const std::uint32_t end_index = std::min(creator_count, index + kBatchSize); index < end_index;
          ++index) {
       write_face(bench::get_creator_id(index), bench::get_initial_reference(scenario, index), std::nullopt,
@@ -53,6 +55,7 @@ bool SimulatedFaceClient::register_creators(SimulatedNetwork& network, const ben
                    *acknowledged_count += result.status == FaceStatus::kOk ? 1 : 0;
                  });
     }
+    is_importing_ = false;
     if (!network.run_until([&] { return *acknowledged_count == index; }, kBatchTimeout)) {
       return false;
     }
@@ -61,6 +64,7 @@ bool SimulatedFaceClient::register_creators(SimulatedNetwork& network, const ben
 }
 
 void SimulatedFaceClient::start_call(Call call) {
+  call.cpu_cost = is_importing_ ? Duration{} : kFaceRequestCost;
   call.controller_index = cluster_.get_driver().generate_random() % bench::kControllerCount;
   start_attempt(std::make_shared<Call>(std::move(call)));
 }
@@ -74,6 +78,7 @@ void SimulatedFaceClient::start_attempt(const std::shared_ptr<Call>& call) {
     if (!node.controller) {
       return;
     }
+    node.runtime->get_processor().consume_cpu_time(call->cpu_cost);
     call->execute(node.controller->get_registry(), [this, call, attempt_count](FaceResult result) {
       if (result.status == FaceStatus::kUnavailable) {
         schedule_retry(call, attempt_count, kRetryDelay);

@@ -35,6 +35,7 @@ class SimulatedFaceClient : public bench::FaceApi {
   struct Call {
     std::function<void(Registry&, FaceResultCallback)> execute;
     FaceResultCallback on_result;  // Null once the call has completed.
+    Duration cpu_cost{};
     std::uint32_t controller_index = 0;
     std::uint32_t attempt_count = 0;
   };
@@ -46,6 +47,7 @@ class SimulatedFaceClient : public bench::FaceApi {
   SimulatedCluster& cluster_;
   absl::flat_hash_map<CreatorId, FaceVersion> acknowledged_versions_;
   std::uint64_t write_count_ = 0;
+  bool is_importing_ = false;  // An import carries many faces in one request.
 };
 
 }  // namespace privacy_relay::simulation

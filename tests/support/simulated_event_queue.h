@@ -16,6 +16,11 @@ class EventTarget : public std::enable_shared_from_this<EventTarget> {
  public:
   virtual ~EventTarget() = default;
   virtual void handle_event() = 0;
+
+ private:
+  friend class SimulatedProcessor;
+
+  bool is_waiting_for_cpu_ = false;
 };
 
 // Runs events in the order of time, priority and insertion. An event keeps its target alive.

@@ -29,9 +29,10 @@ struct NetworkOptions {
   Duration connect_timeout = 2s;
   // Undelivered bytes beyond this count are reported by Connection::get_queued_bytes().
   std::size_t socket_buffer_bytes = std::size_t{256} << 10U;
+  CpuCosts cpu_costs;  // Of every host except clients.
 };
 
-// Must outlive every Connection, Timer and Listener of its nodes. Callbacks take no simulated time.
+// Must outlive every Connection, Timer and Listener of its nodes.
 class SimulatedNetwork {
  public:
   using MessageObserver =
@@ -71,6 +72,8 @@ class SimulatedNetwork {
   // A hash of the time, receiver, type and size of every message delivered so far.
   [[nodiscard]] std::uint64_t get_trace_hash() const { return trace_hash_; }
   [[nodiscard]] std::uint64_t get_event_count() const { return events_.get_event_count(); }
+  // For a message observer: when the message reached the receiver's host, which may be before it is read.
+  [[nodiscard]] TimePoint get_message_arrival_time() const { return message_arrival_time_; }
   // The node whose callback is running or ran last, or null. For log prefixes.
   [[nodiscard]] const SimulatedRuntime* get_active_node() const { return active_node_; }
 
@@ -104,6 +107,7 @@ class SimulatedNetwork {
   SendInterceptor send_interceptor_;
   std::function<void()> event_observer_;
   const SimulatedRuntime* active_node_ = nullptr;
+  TimePoint message_arrival_time_;
   std::uint64_t socket_count_ = 0;
   std::uint64_t trace_hash_ = 0;
 };

@@ -49,7 +49,8 @@ class SimulatedRuntime::TimerState : public EventTarget {
 
   void handle_event() override {
     const TimePoint now = node_.network_.now();
-    if (now != event_time_ || !node_.is_process_alive(process_id_)) {
+    if ((now != event_time_ && !node_.processor_->is_running(*this)) ||
+        !node_.is_process_alive(process_id_)) {
       return;
     }
     event_time_ = kNever;
@@ -57,7 +58,8 @@ class SimulatedRuntime::TimerState : public EventTarget {
       schedule_event();
     } else if (!node_.is_running()) {
       node_.paused_timers_.push_back(std::static_pointer_cast<TimerState>(shared_from_this()));
-    } else {
+    } else if (node_.processor_->acquire_cpu(*this, EventPriority::kTimer)) {
+      node_.processor_->consume_cpu_time(node_.costs_.timer);
       cancel();
       node_.network_.active_node_ = &node_;
       ++node_.callback_count_;
@@ -115,6 +117,8 @@ SimulatedRuntime::SimulatedRuntime(SimulatedNetwork& network, std::string name, 
       role_(role),
       index_(network.nodes_.size()),
       clock_offset_(clock_offset),
+      costs_(role == Role::kClient ? CpuCosts{} : network.options_.cpu_costs),
+      processor_(std::make_shared<SimulatedProcessor>(network.events_, network.random_)),
       name_(std::move(name)) {}
 
 TimePoint SimulatedRuntime::now() const {
@@ -122,7 +126,7 @@ TimePoint SimulatedRuntime::now() const {
 }
 
 Duration SimulatedRuntime::get_idle_time() const {
-  return now().time_since_epoch() - paused_duration_;
+  return now().time_since_epoch() - paused_duration_ - processor_->get_busy_time();
 }
 
 std::uint64_t SimulatedRuntime::generate_random() {
@@ -146,6 +150,11 @@ std::unique_ptr<Listener> SimulatedRuntime::listen(const std::string& address, A
   }
   bound = {.node = this, .process_id = process_id_, .on_accept = std::move(on_accept)};
   return std::make_unique<SimulatedListener>(*this, address);
+}
+
+std::size_t SimulatedRuntime::count_connections(Role peer_role) const {
+  return std::ranges::count_if(
+      sockets_, [peer_role](const auto& entry) { return entry.second->get_peer_role() == peer_role; });
 }
 
 void SimulatedRuntime::post_task(Duration delay, std::function<void()> task) {
@@ -190,7 +199,6 @@ void SimulatedRuntime::resume() {
     return;
   }
   state_ = State::kRunning;
-  last_resume_time_ = network_.now();
   paused_duration_ += now() - pause_time_;
   network_.retry_blocked_sockets();
   for (const auto& timer : std::exchange(paused_timers_, {})) {

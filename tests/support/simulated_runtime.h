@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/runtime.h"
-#include "support/simulated_event_queue.h"
+#include "support/simulated_processor.h"
 
 namespace privacy_relay {
 
@@ -20,7 +20,7 @@ class SimulatedRuntime : public Runtime {
   SimulatedRuntime(SimulatedNetwork& network, std::string name, Role role, Duration clock_offset);
 
   [[nodiscard]] TimePoint now() const override;
-  // Callbacks take no time, so the process is idle unless it is paused.
+  // The process is idle unless it is paused or its processor is busy.
   [[nodiscard]] Duration get_idle_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;
@@ -55,13 +55,13 @@ class SimulatedRuntime : public Runtime {
   // Nodes are numbered from 0 in the order of their creation.
   [[nodiscard]] std::size_t get_index() const { return index_; }
   [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size(); }
+  [[nodiscard]] std::size_t count_connections(Role peer_role) const;
   // Calls of connect() so far, each of which stands for a TLS handshake.
   [[nodiscard]] std::uint64_t get_connect_count() const { return connect_count_; }
   // Timer expiries and delivered messages so far.
   [[nodiscard]] std::uint64_t get_callback_count() const { return callback_count_; }
   [[nodiscard]] bool is_running() const { return state_ == State::kRunning; }
-  // On the network's clock.
-  [[nodiscard]] TimePoint get_last_resume_time() const { return last_resume_time_; }
+  [[nodiscard]] SimulatedProcessor& get_processor() const { return *processor_; }
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
 
  private:
@@ -89,9 +89,10 @@ class SimulatedRuntime : public Runtime {
   std::size_t index_;
   Duration clock_offset_;
   Duration extra_latency_{};
-  TimePoint last_resume_time_;
   TimePoint pause_time_;
   Duration paused_duration_{};
+  CpuCosts costs_;
+  std::shared_ptr<SimulatedProcessor> processor_;
   std::string name_;
   std::map<std::uint64_t, SimulatedSocket*> sockets_;  // Open sockets by ID.
   std::vector<std::shared_ptr<TimerState>> paused_timers_;

@@ -111,7 +111,7 @@ void SimulatedSocket::send_packet(PacketKind kind, Message message) {
   }
   Duration latency = network_.options_.latency + network_.draw_duration(network_.options_.latency_jitter);
   if (node_ != nullptr && peer_node_ != nullptr) {
-    latency += node_->extra_latency_ + peer_node_->extra_latency_;
+    latency += node_->extra_latency_ + peer_node_->extra_latency_ + node_->processor_->get_backlog();
   }
   peer_->enqueue_packet(kind, std::move(message), latency);
   ++later_packet_count_;
@@ -148,7 +148,23 @@ bool SimulatedSocket::discard_blocked_output() {
   return true;
 }
 
+void SimulatedSocket::charge_message(MessageType type, std::size_t byte_count, bool is_received) {
+  const CpuCosts& costs = node_->costs_;
+  SimulatedProcessor& processor = *node_->processor_;
+  const MessageGroup group = get_message_group(type);
+  const bool is_parsed = is_received && group != MessageGroup::kClient && group != MessageGroup::kWorker;
+  const double byte_nanoseconds = costs.byte_nanoseconds + (is_parsed ? costs.control_byte_nanoseconds : 0);
+  Duration cost =
+      costs.message + Duration(static_cast<std::int64_t>(static_cast<double>(byte_count) * byte_nanoseconds));
+  if (!is_received &&
+      std::exchange(write_iteration_, processor.get_iteration_count()) != processor.get_iteration_count()) {
+    cost += costs.write;
+  }
+  processor.consume_cpu_time(cost);
+}
+
 void SimulatedSocket::send_message(MessageType type, ByteView head, const Buffer& payload) {
+  charge_message(type, head.size() + payload.size(), /*is_received=*/false);
   if (is_peer_lost_) {
     // The segment is retransmitted until the restarted host answers with a reset.
     if (unacknowledged_bytes_ == 0) {
@@ -284,6 +300,10 @@ bool SimulatedSocket::accept_connection() {
     close_socket();
     return false;
   }
+  if (!node->processor_->acquire_cpu(*this, EventPriority::kInputOutput)) {
+    return false;
+  }
+  node->processor_->consume_cpu_time(node->costs_.handshake);
   state_ = State::kOpen;
   peer_->peer_node_ = node;
   if (peer_role_ == Role::kClient) {
@@ -331,11 +351,16 @@ bool SimulatedSocket::deliver_next_packet() {
     return false;
   }
   if (std::exchange(is_held_by_partition_, false)) {
-    reception_resume_time_ = network_.now();
+    reception_resume_time_ = partition_end_time_ = network_.now();
+  }
+  if (!node_->processor_->acquire_cpu(*this, EventPriority::kInputOutput, read_packet_count_ > 0)) {
+    return false;
   }
   if (read_packet_count_ == 0) {
+    node_->processor_->consume_cpu_time(node_->costs_.read);
     start_read();
   }
+  network_.message_arrival_time_ = std::max(incoming_.front().arrival_time, partition_end_time_);
   --read_packet_count_;
   Message message = std::move(incoming_.front().message);
   message.arrival_time = std::min(node_->now(), read_arrival_time_);
@@ -348,6 +373,7 @@ bool SimulatedSocket::deliver_next_packet() {
     case PacketKind::kConnect:
       break;
     case PacketKind::kAccept:
+      node_->processor_->consume_cpu_time(node_->costs_.handshake);
       state_ = State::kOpen;
       handler_->on_connected(*connection_);
       break;
@@ -377,6 +403,7 @@ void SimulatedSocket::deliver_message(const Message& message) {
     return;
   }
   ++node_->callback_count_;
+  charge_message(message.type, message.body.size(), /*is_received=*/true);
   network_.record_delivery(*peer_node_, *node_, message);
   handler_->on_message(*connection_, message);
 }

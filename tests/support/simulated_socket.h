@@ -29,6 +29,7 @@ class SimulatedSocket : public EventTarget {
   void reset_both_ends();
   void retry_delivery();
   void handle_event() override;
+  [[nodiscard]] Role get_peer_role() const { return peer_role_; }
 
  private:
   class Handle;
@@ -48,6 +49,7 @@ class SimulatedSocket : public EventTarget {
   void enqueue_packet(PacketKind kind, Message message, Duration latency);
   void send_packet(PacketKind kind, Message message = {});
   void send_message(MessageType type, ByteView head, const Buffer& payload);
+  void charge_message(MessageType type, std::size_t byte_count, bool is_received);
   void wait_for_unblocking();
   void start_read();
   [[nodiscard]] bool deliver_next_packet();
@@ -73,6 +75,8 @@ class SimulatedSocket : public EventTarget {
   TimePoint read_arrival_time_;        // On the node's clock.
   // On the network's clock: the end of the last partition or full receive window that delayed packets.
   TimePoint reception_resume_time_;
+  TimePoint partition_end_time_;
+  std::uint64_t write_iteration_ = 0;  // The last loop iteration that wrote to this socket.
   bool is_held_by_partition_ = false;
   std::size_t max_message_bytes_ = kMaxMessageBytes;
   State state_ = State::kListening;

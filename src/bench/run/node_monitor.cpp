@@ -105,6 +105,13 @@ void NodeMonitor::sample_process(std::size_t node_id, Duration time) {
   const std::string role_name(get_role_name(node.role));
   const ResourceUsage usage = context_.cluster.get_resource_usage(node_id);
   record_cpu_time(role_name, time, usage.cpu_time - std::exchange(state.cpu_time, usage.cpu_time));
+  if (time == context_.scenario.warmup) {
+    state.warmup_cpu_time = state.cpu_time;
+  } else if (time == context_.scenario.duration) {
+    context_.report.record_maximum(
+        "roles/" + role_name + "/busiest_process_cpu_cores",
+        to_seconds(state.cpu_time - state.warmup_cpu_time) / to_seconds(time - context_.scenario.warmup));
+  }
   context_.report.record_maximum("roles/" + role_name + "/peak_rss_bytes",
                                  static_cast<double>(usage.peak_rss_bytes));
   const Duration socket_sample_time = context_.scenario.duration - kSampleInterval;
@@ -195,16 +202,22 @@ void NodeMonitor::record_worker_statistics(std::size_t node_id, Duration time,
 
 void NodeMonitor::record_metrics(std::size_t node_id, Duration time, const std::string& text) {
   std::map<std::string, double> values;
+  double suspension_count = 0;
   for (MetricSample& sample : parse_metric_samples(text)) {
     if (sample.name.ends_with("_total")) {
       values[get_counter_name(sample)] += sample.value;
     }
-    if (sample.name == kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
+    if (sample.name == kWorkerSuspensionsMetric) {
+      suspension_count += sample.value;
+    } else if (sample.name == kWorkerConnectionsMetric) {
+      context_.report.record_maximum(kWorkerConnectionsMaximum, sample.value);
+    } else if (sample.name == kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
       context_.quarantines.record_sample(fmt::format("{}/{}", nodes_[node_id].pid, sample.labels["loop"]),
                                          sample.labels["worker"], sample.value,
                                          time > context_.scenario.warmup);
     }
   }
+  record_counter(node_id, time, kSuspensionsSum, suspension_count);
   constexpr std::string_view kBlackPrefix = "black_frames_total{reason=";
   const std::string_view role_name = get_role_name(context_.get_node(node_id).role);
   for (const auto& [name, value] : values) {

@@ -25,6 +25,7 @@ class NodeMonitor {
     bool has_crashed = false;
     int active_call_count = 0;
     Duration cpu_time{};
+    Duration warmup_cpu_time{};
     std::map<std::string, double> counters;  // The last values of the process `pid`.
   };
 

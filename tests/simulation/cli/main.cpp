@@ -9,6 +9,7 @@
 
 #include "bench/report.h"
 #include "simulation/callback_profiler.h"
+#include "simulation/cpu_costs.h"
 #include "simulation/randomized_run.h"
 #include "simulation/scenario_run.h"
 
@@ -22,6 +23,9 @@ struct Arguments {
   std::optional<double> frame_bytes;
   double scale = 1;
   double latency_ms = 0.1;
+  double cpu_slowdown = 1;
+  double max_stolen_fraction = 0;
+  bool checks_outages = false;
   std::string report_path;
   std::string metrics_path;
   std::string log_level = "off";
@@ -77,7 +81,9 @@ bool run_scenario_file(const Arguments& arguments) {
     group.mean_frame_bytes = arguments.frame_bytes.value_or(group.mean_frame_bytes);
   }
   const Duration latency = from_seconds(arguments.latency_ms / 1e3);
-  ScenarioRun run(scenario, {.latency = latency, .latency_jitter = latency / 2});
+  ScenarioRun run(scenario,
+                  {.latency = latency, .latency_jitter = latency / 2, .cpu_costs = kDefaultCpuCosts});
+  run.degrade_hosts(arguments.cpu_slowdown, arguments.max_stolen_fraction);
   const ScopedLogging logging(run.get_network(), arguments.log_level);
   const auto profiler =
       arguments.is_profiling ? std::make_unique<CallbackProfiler>(run.get_network()) : nullptr;
@@ -99,7 +105,7 @@ bool run_random_seeds(const Arguments& arguments) {
     std::cout << "seed " << seed << ": " << std::flush;
     RandomizedRun run(seed);
     const ScopedLogging logging(run.get_network(), arguments.log_level);
-    run.run_all_phases();
+    run.run_all_phases(arguments.checks_outages);
     const std::string violations = run.get_violations().format_violations();
     std::cout << fmt::format("{} verified={} blank={} events={} trace={:016x}\n{}",
                              violations.empty() ? "PASSED" : "FAILED", run.get_frame_counts().verified,
@@ -127,6 +133,15 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--latency-ms", arguments.latency_ms, "One-way latency; jitter adds up to half of it")
       ->check(CLI::PositiveNumber)
       ->needs(scenario);
+  app.add_option("--cpu-slowdown", arguments.cpu_slowdown, "Multiplies every CPU cost")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(scenario);
+  app.add_option("--max-stolen-fraction", arguments.max_stolen_fraction,
+                 "Each node loses up to this fraction of its busy time in stalls")
+      ->check(CLI::Range(0.0, 0.99))
+      ->needs(scenario);
+  app.add_flag("--outages", arguments.checks_outages, "Also requires that controller outages blank no frame")
+      ->excludes(scenario);
   app.add_option("--report", arguments.report_path, "Writes the JSON report")->needs(scenario);
   app.add_flag("--profile", arguments.is_profiling, "Logs the CPU time of each role at the info level")
       ->needs(scenario);
