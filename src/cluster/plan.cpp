@@ -28,6 +28,7 @@ class PlanBuilder {
     plan_.config.key_directory = options.config.key_directory.empty()
                                      ? directory_ / "keys"
                                      : std::filesystem::absolute(options.config.key_directory);
+    plan_.config.state_directory = directory_ / "data";
     add_nodes(Role::kStore, options.store_count, 0);
     add_nodes(Role::kController, options.controller_count, options.store_count);
     add_nodes(Role::kRelay, options.relay_count, 0);

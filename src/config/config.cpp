@@ -1,5 +1,6 @@
 #include "config/config.h"
 
+#include <cstdlib>
 #include <sstream>
 
 #include "base/read_file.h"
@@ -16,6 +17,7 @@ constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
 void visit_config(auto& root, auto& config) {
   root.visit_path("key_directory", config.key_directory);
+  root.visit_path("state_directory", config.state_directory);
   root.visit_choice("verifier", config.verifier, kVerifierKindNames);
   root.visit_strings("transforms", config.transforms);
   root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
@@ -93,6 +95,10 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   Config config;
   visit_config(reader, config);
   reader.finish();
+  if (config.state_directory.empty()) {
+    const char* service_directory = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+    config.state_directory = directory / (service_directory != nullptr ? service_directory : "data");
+  }
   if (config.verifier == VerifierKind::kRegions && !root.has_key("transforms")) {
     config.transforms = {"dlib"};
   }

@@ -83,6 +83,9 @@ struct VideoConfig {
 struct Config {
   // Relative paths in the file are resolved against the file's directory.
   std::filesystem::path key_directory;
+  // For controllers' change records and relays' audit logs. The default is systemd's $STATE_DIRECTORY, or
+  // "data".
+  std::filesystem::path state_directory;
   VerifierKind verifier = VerifierKind::kChecker;
   // Built-in names or plugin paths. A worker runs the first; a relay verifies all of them.
   std::vector<std::string> transforms = {"stand-in"};
