@@ -19,7 +19,6 @@ struct Sample {
   Buffer input;
   Verification verification;
   Buffer output;
-  Buffer output_hash;
 };
 
 template <typename Step>
@@ -57,9 +56,10 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
     sample.verification = verifier->prepare_frame({}, {}, sample.input, face, ++seed);
     sample.output = Buffer::allocate(sample.verification.payload.size());
     process_sample(sample);
-    const Hash128 hash = compute_hash(sample.output.view());
-    sample.output_hash = Buffer::copy_from({reinterpret_cast<const std::uint8_t*>(&hash), sizeof(hash)});
   }
+  // The witness verifier releases no frame before a canary has passed.
+  Verification canary = verifier->prepare_canary({}, {}, face, ++seed);
+  (void)verifier->verify_result(canary, {canary.binding, canary.expected_output});
   measure_step("relay: validate input", samples,
                [](Sample& sample) { return validate_frame(sample.input.view()).has_value(); });
   measure_step("relay: prepare frame", samples, [&](Sample& sample) {
@@ -68,8 +68,9 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
   measure_step("relay: verify results", samples, [&](Sample& sample) {
     Verification& state = sample.verification;
     state.votes.clear();
-    return verifier->verify_result(state, state.binding, sample.output, false, {1, 1}).frame ||
-           verifier->verify_result(state, state.binding, sample.output_hash, true, {2, 2}).frame;
+    return verifier->verify_result(state, {state.binding, sample.output, {1, 1}}).frame ||
+           verifier->verify_result(state, {state.binding, sample.output, {2, 2}}).frame ||
+           verifier->release_frame(state, {}, true);
   });
   measure_step("relay: prepare canary", samples, [&](Sample& /*sample*/) {
     return !verifier->prepare_canary({}, {}, face, ++seed).payload.empty();

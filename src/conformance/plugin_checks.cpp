@@ -81,7 +81,8 @@ class PluginChecks {
       const Buffer input = create_noisy_frame(dimensions);
       const Decoys decoys(transform_, dimensions, reference_, random_.generate());
       const Buffer output = process(face_, decoys.insert_into(input.view()));
-      require(decoys.are_correct_in(output.view()), "a decoy's output depends on its position or neighbors");
+      require(decoys.check_output(output.view()) == DecoyOutcome::kCorrect,
+              "a decoy's output depends on its position or neighbors");
       require(are_equal(decoys.remove_from(output.view()), process(face_, input)),
               "decoys change the output of the other tiles of a {} x {} frame", dimensions.column_count,
               dimensions.row_count);

@@ -44,7 +44,7 @@ class WorkerChecks {
     const Decoys decoys(transform_, kCheckedDimensions.back(), face_.reference, runtime_.generate_random());
     const Buffer input = decoys.insert_into(frame.input.view());
     const Buffer output = require_status(create_header(input), input, ResultStatus::kOk);
-    require(output.size() == input.size() && decoys.are_correct_in(output.view()) &&
+    require(output.size() == input.size() && decoys.check_output(output.view()) == DecoyOutcome::kCorrect &&
                 are_equal(decoys.remove_from(output.view()), frame.expected_output),
             "the output differs from the known answer");
   }
@@ -58,18 +58,6 @@ class WorkerChecks {
             "the local transform rejects its own known frame");
     face_ = {face_.creator, FaceVersion{2}, {}};
     require_correct_output({input, expected_output});
-  }
-
-  void check_hash_only() {
-    probe_.load_face(face_);
-    const KnownFrame frame = create_frame();
-    DispatchHeader header = create_header(frame.input);
-    header.flags |= kDispatchHashOnly;
-    const Buffer output = require_status(header, frame.input, ResultStatus::kOk);
-    const Hash128 expected_hash = compute_hash(frame.expected_output.view());
-    require(
-        output.size() == sizeof(Hash128) && std::memcmp(output.data(), &expected_hash, output.size()) == 0,
-        "the {}-byte payload is not the XXH3-128 of the known answer", output.size());
   }
 
   void check_face_versions() {
@@ -183,7 +171,6 @@ std::vector<CheckResult> check_worker(Runtime& runtime, const RunUntilFunction& 
         {"output matches known answers", &WorkerChecks::check_known_answers},
         {"largest frame with decoys is processed", &WorkerChecks::check_largest_frame_with_decoys},
         {"every face is blurred without a reference", &WorkerChecks::check_no_reference},
-        {"hash-only attempt returns the hash", &WorkerChecks::check_hash_only},
         {"only the loaded face version is used", &WorkerChecks::check_face_versions},
         {"attempt waits for its face", &WorkerChecks::check_attempt_waits_for_load},
         {"invalid input is refused", &WorkerChecks::check_invalid_input},

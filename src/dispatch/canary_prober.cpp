@@ -182,7 +182,7 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
   Probe& probe = entry->second;
   const TimePoint now = runtime_.now();
   if (header.status == ResultStatus::kOk &&
-      Verifier::is_canary_correct(*probe.canary, header.binding, output)) {
+      link.get_verifier().is_canary_correct(*probe.canary, header.binding, output)) {
     const Duration latency = now - probe.send_time;
     const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
     link.load.record_service(now, latency - wait, pool_.get_averages());

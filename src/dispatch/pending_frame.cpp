@@ -6,6 +6,45 @@
 
 namespace privacy_relay {
 
+void PendingFrame::start(StreamContext& owner, SequenceNumber frame_sequence, Buffer frame_input,
+                         TimePoint frame_deadline, double max_unfinished_count) {
+  stream = &owner;
+  sequence = frame_sequence;
+  input = std::move(frame_input);
+  deadline = frame_deadline;
+  is_canary = false;
+  is_excess = stream->unfinished_count++ >= max_unfinished_count;
+  stream->unfinished_excess_count += is_excess ? 1 : 0;
+  // A later frame cannot be emitted before the excess frames, so it must not overtake them at a worker.
+  is_burst = stream->unfinished_excess_count > 0;
+  working_set.clear();
+  working_set.add_range(stream, sizeof(StreamContext));
+  working_set.add_range(input.get_reference_count_address(), 1);
+  working_set.add_range(input.data(), kFrameHeaderBytes);
+  if (const FacePointer& face = stream->workers.get_face()) {
+    working_set.add_object(*face);
+    working_set.add_range(face->reference.data(), 1);
+  }
+  stream->sink.list_outcome_working_set(working_set);
+}
+
+void PendingFrame::start_canary(StreamContext& owner, TimePoint now) {
+  stream = &owner;
+  deadline = now + kFrameDeadline;
+  next_check_time = now;
+  is_canary = true;
+  is_excess = is_burst = false;
+  working_set.clear();
+}
+
+std::uint32_t PendingFrame::count_remaining_attempts() const {
+  if (attempts.size() == kMaxAttemptCount || count_attempts(&SentAttempt::is_wrong) > kMaxWrongCount) {
+    return 0;
+  }
+  const std::uint32_t max_count = get_demand().quorum_size + kMaxExtraAttemptCount;
+  return max_count - std::min(max_count, count_attempts(&SentAttempt::is_executed));
+}
+
 void PendingFrame::add_attempt(const SentAttempt& attempt) {
   attempts.push_back(attempt);
   ++attempt.link->pending_count;
@@ -35,18 +74,6 @@ void PendingFrame::allow_wait(Duration wait) {
   }
 }
 
-void PendingFrame::update_working_set() {
-  working_set.clear();
-  working_set.add_range(stream, sizeof(StreamContext));
-  working_set.add_range(input.get_reference_count_address(), 1);
-  working_set.add_range(input.data(), kFrameHeaderBytes);
-  if (const FacePointer& face = stream->workers.get_face()) {
-    working_set.add_object(*face);
-    working_set.add_range(face->reference.data(), 1);
-  }
-  stream->sink.list_outcome_working_set(working_set);
-}
-
 void PendingFrame::cancel_attempts() {
   for (std::size_t attempt_index = 0; attempt_index < attempts.size(); ++attempt_index) {
     SentAttempt& attempt = attempts[attempt_index];
@@ -58,7 +85,7 @@ void PendingFrame::cancel_attempts() {
 
 void PendingFrame::finish() {
   cancel_attempts();
-  --stream->unfinished_count;
+  stream->unfinished_count -= is_canary ? 0 : 1;
   stream->unfinished_excess_count -= is_excess ? 1 : 0;
   stream = nullptr;
   input = {};

@@ -32,6 +32,13 @@ struct SentAttempt {
 
   [[nodiscard]] bool is_held_by_link() const { return state == State::kPending || state == State::kOverdue; }
   [[nodiscard]] bool is_unanswered() const { return is_held_by_link() || state == State::kTimedOut; }
+  [[nodiscard]] bool is_awaited() const { return is_unanswered() && !is_obsolete; }
+  [[nodiscard]] bool is_executed() const { return state != State::kRefused && !is_obsolete; }
+  [[nodiscard]] bool has_vote() const { return state == State::kVoted && !is_obsolete; }
+  [[nodiscard]] bool is_wrong() const { return state == State::kWrong; }
+  [[nodiscard]] bool is_from(const WorkerLink& other) const {
+    return source.worker_incarnation == other.get_source().worker_incarnation;
+  }
 
   WorkerLink* link = nullptr;  // Valid only while is_held_by_link().
   ResultSource source;
@@ -40,7 +47,6 @@ struct SentAttempt {
   TimePoint overdue_time;
   Duration allowed_wait;  // The queueing time that hedge_time allows for.
   State state = State::kPending;
-  bool is_hash_only = false;
   bool is_cold = false;      // Sent before the face was loaded.
   bool is_obsolete = false;  // Its result is no longer needed, or belongs to an earlier Verification.
 };
@@ -48,10 +54,25 @@ struct SentAttempt {
 struct PendingFrame {
   // Includes refused attempts.
   static constexpr std::size_t kMaxAttemptCount = 8;
+  // Executed attempts beyond the quorum.
+  static constexpr std::uint32_t kMaxExtraAttemptCount = 3;
+  // Wrong results beyond which the input, not a worker, is suspected.
+  static constexpr std::uint32_t kMaxWrongCount = 2;
+
+  // The frame is part of a burst if `owner` already has `max_unfinished_count` unfinished frames.
+  void start(StreamContext& owner, SequenceNumber frame_sequence, Buffer frame_input,
+             TimePoint frame_deadline, double max_unfinished_count);
+  // A canary uses the workers of `owner`, and has no outcome.
+  void start_canary(StreamContext& owner, TimePoint now);
+
+  [[nodiscard]] Demand get_demand() const {
+    return verifier == nullptr ? Demand{} : verifier->get_demand(verification);
+  }
+  [[nodiscard]] std::uint32_t count_remaining_attempts() const;
 
   template <typename Predicate>
   [[nodiscard]] std::uint32_t count_attempts(Predicate predicate) const {
-    return static_cast<std::uint32_t>(std::count_if(attempts.begin(), attempts.end(), predicate));
+    return static_cast<std::uint32_t>(std::ranges::count_if(attempts, predicate));
   }
 
   // Bits 0 to 2 are `attempt_index`, 3 to 31 the frame's index and 32 to 62 its generation.
@@ -65,8 +86,6 @@ struct PendingFrame {
 
   // Postpones the hedge and overdue times of each attempt that allows for less queueing than `wait`.
   void allow_wait(Duration wait);
-  // Records what a result will access. Requires `stream`.
-  void update_working_set();
 
   // Makes every attempt obsolete. Links stay charged with them until the workers respond.
   void cancel_attempts();
@@ -80,12 +99,13 @@ struct PendingFrame {
   TimePoint next_check_time;
   bool is_excess = false;  // Beyond the unfinished frames that the frame rate explains.
   bool is_burst = false;
+  bool is_canary = false;
   std::uint32_t index = 0;       // In the scheduler's table.
   std::uint32_t generation = 0;  // Distinguishes successive frames at one index.
   SequenceNumber sequence{};
   Buffer input;
   Verifier* verifier = nullptr;  // Null until the first attempt.
-  WorkingSet working_set;
+  WorkingSet working_set;        // What a result will access.
   Verification verification;
   absl::InlinedVector<SentAttempt, kMaxAttemptCount> attempts;
 };

@@ -35,8 +35,6 @@ struct Binding {
 
 // The creator has no reference face, so no kLoadFace precedes the attempt.
 inline constexpr std::uint32_t kDispatchNoReference = 1U << 0U;
-// The worker returns the XXH3-128 of its output, as 16 bytes, instead of the output.
-inline constexpr std::uint32_t kDispatchHashOnly = 1U << 1U;
 // Part of one stream's burst: it starts only while no attempt without this flag is queued.
 inline constexpr std::uint32_t kDispatchBurst = 1U << 2U;
 

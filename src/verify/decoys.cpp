@@ -9,7 +9,7 @@ namespace privacy_relay {
 
 Decoys::Decoys(const Transform& transform, Dimensions dimensions, std::string_view reference,
                std::uint64_t seed)
-    : dimensions_(dimensions) {
+    : transform_(transform), reference_(reference), dimensions_(dimensions) {
   SeededRandom random(seed);
   std::array<std::size_t, kDecoyCount> preceding_real_tile_counts{};
   for (std::size_t& count : preceding_real_tile_counts) {
@@ -20,8 +20,8 @@ Decoys::Decoys(const Transform& transform, Dimensions dimensions, std::string_vi
   for (std::size_t index = 0; index < kDecoyCount; ++index) {
     Decoy& decoy = decoys_[index];
     decoy.tile_index = preceding_real_tile_counts[index] + index;
-    const auto kind = index == creator_index ? PRIVACY_RELAY_TILE_CREATOR : PRIVACY_RELAY_TILE_STRANGER;
-    transform.create_known_tile(random.generate(), kind, reference, decoy.input, decoy.expected_output);
+    decoy.kind = index == creator_index ? PRIVACY_RELAY_TILE_CREATOR : PRIVACY_RELAY_TILE_STRANGER;
+    decoy.seed = random.generate();
   }
 }
 
@@ -44,17 +44,32 @@ Buffer Decoys::insert_into(ByteView input) const {
   visit_real_tiles([&](std::size_t real_offset, std::size_t shifted_offset, std::size_t byte_count) {
     std::memcpy(bytes.data() + shifted_offset, input.data() + real_offset, byte_count);
   });
+  std::array<std::uint8_t, kTileBytes> expected_tile{};
   for (const Decoy& decoy : decoys_) {
-    std::ranges::copy(decoy.input, get_tile(bytes, decoy.tile_index).begin());
+    transform_.create_known_tile(decoy.seed, decoy.kind, reference_, get_tile(bytes, decoy.tile_index),
+                                 expected_tile);
   }
   write_frame_header(bytes, dimensions);
   return frame;
 }
 
-bool Decoys::are_correct_in(ByteView output) const {
-  return std::ranges::all_of(decoys_, [&](const Decoy& decoy) {
-    return to_string_view(get_tile(output, decoy.tile_index)) == to_string_view(decoy.expected_output);
-  });
+DecoyOutcome Decoys::check_output(ByteView output) const {
+  std::array<std::uint8_t, kTileBytes> input_tile{};
+  std::array<std::uint8_t, kTileBytes> expected_tile{};
+  std::size_t wrong_stranger_count = 0;
+  bool is_creator_wrong = false;
+  for (const Decoy& decoy : decoys_) {
+    transform_.create_known_tile(decoy.seed, decoy.kind, reference_, input_tile, expected_tile);
+    if (to_string_view(get_tile(output, decoy.tile_index)) != to_string_view(expected_tile)) {
+      is_creator_wrong |= decoy.kind == PRIVACY_RELAY_TILE_CREATOR;
+      wrong_stranger_count += decoy.kind == PRIVACY_RELAY_TILE_STRANGER ? 1 : 0;
+    }
+  }
+  if (wrong_stranger_count == 0) {
+    return is_creator_wrong ? DecoyOutcome::kSystematicFault : DecoyOutcome::kCorrect;
+  }
+  return wrong_stranger_count == kDecoyCount - 1 ? DecoyOutcome::kSystematicFault
+                                                 : DecoyOutcome::kSubtleFault;
 }
 
 Buffer Decoys::remove_from(ByteView output) const {

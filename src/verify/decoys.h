@@ -15,29 +15,40 @@ namespace privacy_relay {
 inline constexpr std::size_t kDecoyCount = 8;
 static_assert(kMaxTileCount + kDecoyCount <= kMaxDispatchedTileCount);
 
+enum class DecoyOutcome : std::uint8_t {
+  kCorrect,
+  // Some strangers are wrong. On another frame, the same fault may hit only real tiles.
+  kSubtleFault,
+  // Every stranger or only the creator is wrong, as with an echo or another reference face.
+  kSystematicFault,
+};
+
 // The decoys of one frame. They are a function of the arguments, so they are recomputed, not stored.
 class Decoys {
  public:
   // `dimensions` are those of the frame without decoys.
+  // `transform` and `reference` must outlive it.
   Decoys(const Transform& transform, Dimensions dimensions, std::string_view reference, std::uint64_t seed);
 
   // Returns a frame of one row that has the tiles of `input`, in order, and the decoys between them.
   [[nodiscard]] Buffer insert_into(ByteView input) const;
   // Both require that `output` has the size of the result of insert_into().
-  [[nodiscard]] bool are_correct_in(ByteView output) const;
+  [[nodiscard]] DecoyOutcome check_output(ByteView output) const;
   [[nodiscard]] Buffer remove_from(ByteView output) const;
 
  private:
   struct Decoy {
     std::size_t tile_index;  // In the frame with decoys.
-    std::array<std::uint8_t, kTileBytes> input;
-    std::array<std::uint8_t, kTileBytes> expected_output;
+    PrivacyRelayTileKind kind;
+    std::uint64_t seed;
   };
 
   // Invokes visit(offset without decoys, offset with decoys, byte_count) for each run of real tiles.
   template <typename Visit>
   void visit_real_tiles(Visit visit) const;
 
+  const Transform& transform_;
+  std::string_view reference_;
   Dimensions dimensions_;
   std::array<Decoy, kDecoyCount> decoys_;  // In increasing order of tile_index.
 };

@@ -24,8 +24,9 @@ class TransformVerifier : public Verifier {
                                           FacePointer face) const;
   // True if `output` is a valid frame with the dimensions of the valid frame `payload`.
   [[nodiscard]] static bool has_valid_format(const Buffer& payload, const Buffer& output);
-  [[nodiscard]] static Judgment reject_result(const ResultSource& source) {
-    return {.wrong_worker_incarnations = {source.worker_incarnation}};
+  // Requires Transform::has_checker() and has_valid_format().
+  [[nodiscard]] bool is_postcondition_met(const Verification& verification, const Buffer& output) const {
+    return transform_.check_tiles(verification.face->reference, verification.payload.view(), output.view());
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/face.h"
 #include "verify/verified_frame.h"
@@ -17,36 +18,52 @@ struct ResultSource {
   std::uint64_t failure_domain_hash = 0;
 };
 
-// A result that is plausible alone and awaits the agreement of another worker.
-struct Vote {
+// One worker's answer to an attempt.
+struct AttemptResult {
+  Binding binding;  // As the worker repeated it.
+  Buffer output;
   ResultSource source;
-  Hash128 output_hash;
-  Buffer output;  // Empty for a hash-only result.
+  TimePoint start_time;  // When the attempt got a slot, on the relay's clock.
 };
 
-// The verification state of one frame or canary. Dispatch reads `binding`, `payload` and `face`.
+// A result that is plausible alone and awaits the agreement of other workers.
+struct Vote {
+  ResultSource source;
+  TimePoint start_time;
+  Buffer output;
+  std::uint8_t group = 0;  // The index of the first vote with an equal output.
+  bool is_outvoted = false;
+};
+
+// The verification state of one frame or canary. Dispatch reads `binding`, `payload` and `face`; the other
+// fields belong to the verifier.
 struct Verification {
   Binding binding;
-  Buffer payload;  // What workers receive: the input, with decoys if the verifier adds them.
+  Buffer payload;  // What workers receive, such as the input with decoys.
   FacePointer face;
-  Dimensions input_dimensions;    // For the witness verifier: of the input without decoys.
-  Hash128 input_hash;             // For the witness verifier: of the input without decoys.
+  Buffer input;                   // The published frame, if `payload` differs from it.
+  Hash128 input_hash;             // Of `input`.
   std::uint64_t secret_seed = 0;  // Determines decoys and canary content.
+  std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
 };
 
-// The results that a frame still needs, if all of them are correct.
+// What a frame still needs, if all further results are correct.
 struct Demand {
+  // 0 if no result would help. Dispatch then polls release_frame() until the deadline.
   std::uint32_t result_count = 1;
-  bool needs_output = true;  // At least one must carry the output, not only its hash.
+  // The results that the frame needs in all if none is wrong. They are exempt from the retry budget.
+  std::uint32_t quorum_size = 1;
+  // The frame may stay held until a canary that starts after its attempts has passed verify_result().
+  bool needs_canary = false;
 };
 
-struct Judgment {
+struct Verdict {
   std::optional<VerifiedFrame> frame;
   // Workers now known to have returned a wrong result for this frame: the source of this result, or
   // earlier ones that are outvoted.
-  absl::InlinedVector<std::uint64_t, 2> wrong_worker_incarnations;
+  std::vector<std::uint64_t> wrong_worker_incarnations;
 };
 
 // Verifies the results of one transform version. One instance belongs to one thread.
@@ -59,12 +76,16 @@ class Verifier {
   // `input` must be a valid frame. `secret_seed` must be unpredictable to workers.
   [[nodiscard]] virtual Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                                    FacePointer face, std::uint64_t secret_seed) = 0;
-  // Results that count together must come from different failure domains.
+  // Results that count together must come from at least two failure domains.
   [[nodiscard]] virtual Demand get_demand(const Verification& verification) const = 0;
-  // `claimed` is the binding in the result; `is_hash_only` is what the attempt requested.
-  [[nodiscard]] virtual Judgment verify_result(Verification& verification, const Binding& claimed,
-                                               const Buffer& output, bool is_hash_only,
-                                               const ResultSource& source) = 0;
+  [[nodiscard]] virtual Verdict verify_result(Verification& verification, const AttemptResult& result) = 0;
+  // Returns a frame that verify_result() held back, once it may be emitted.
+  // `is_near_deadline` waives waiting times but no evidence.
+  [[nodiscard]] virtual std::optional<VerifiedFrame> release_frame(const Verification& /*verification*/,
+                                                                   TimePoint /*now*/,
+                                                                   bool /*is_near_deadline*/) {
+    return std::nullopt;
+  }
 
   // True if a frame without a reference face would not reveal a worker that uses another one.
   [[nodiscard]] virtual bool needs_reference() const { return false; }
@@ -74,12 +95,16 @@ class Verifier {
   // Creates a random frame with a known answer that shows `face` and strangers.
   [[nodiscard]] virtual Verification prepare_canary(StreamId stream, SequenceNumber sequence,
                                                     FacePointer face, std::uint64_t secret_seed) = 0;
-  [[nodiscard]] static bool is_canary_correct(const Verification& canary, const Binding& claimed,
-                                              const Buffer& output);
+  // By default the output must equal `canary.expected_output`.
+  [[nodiscard]] virtual bool is_canary_correct(const Verification& canary, const Binding& claimed,
+                                               const Buffer& output) const;
 
  protected:
   [[nodiscard]] static VerifiedFrame accept_output(const Binding& binding, Buffer output) {
     return {binding, std::move(output)};
+  }
+  [[nodiscard]] static Verdict reject_result(const AttemptResult& result) {
+    return {.wrong_worker_incarnations = {result.source.worker_incarnation}};
   }
 };
 

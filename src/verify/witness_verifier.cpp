@@ -1,39 +1,25 @@
 #include "verify/witness_verifier.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace privacy_relay {
 namespace {
 
-bool is_independent(const ResultSource& first, const ResultSource& second) {
-  return first.failure_domain_hash != second.failure_domain_hash;
-}
-
-// Returns a vote with an output whose hash an independent worker has also returned, or null.
-const Vote* find_confirmed_vote(const Verification& verification) {
-  for (const Vote& vote : verification.votes) {
-    for (const Vote& witness : verification.votes) {
-      if (!vote.output.empty() && witness.output_hash == vote.output_hash &&
-          is_independent(witness.source, vote.source)) {
-        return &vote;
-      }
-    }
-  }
-  return nullptr;
+bool is_canary(const Verification& verification) {
+  return !verification.expected_output.empty();
 }
 
 }  // namespace
 
 Verification WitnessVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                             FacePointer face, std::uint64_t secret_seed) {
-  const Dimensions dimensions = parse_dimensions(input.view()).value();
-  const Decoys decoys(get_transform(), dimensions, face->reference, secret_seed);
+  const Decoys decoys(get_transform(), parse_dimensions(input.view()).value(), face->reference, secret_seed);
   Verification verification =
       bind_payload(stream, sequence, decoys.insert_into(input.view()), std::move(face));
-  verification.input_dimensions = dimensions;
   verification.input_hash = compute_hash(input.view());
+  verification.input = std::move(input);
   verification.secret_seed = secret_seed;
+  verification.start_index = monitor_.get_result_count();
   return verification;
 }
 
@@ -42,62 +28,129 @@ Dimensions WitnessVerifier::get_canary_dimensions(Dimensions dimensions) const {
   return {static_cast<std::uint16_t>(get_tile_count(dimensions)), 1};
 }
 
-Demand WitnessVerifier::get_demand(const Verification& verification) const {
-  if (verification.votes.empty()) {
-    return {.result_count = 2, .needs_output = true};
-  }
-  // The next result may agree with any earlier vote, so a hash suffices only if each of them has an output.
-  const auto is_hash_only = [](const Vote& vote) { return vote.output.empty(); };
-  return {.result_count = 1, .needs_output = std::ranges::any_of(verification.votes, is_hash_only)};
+Decoys WitnessVerifier::create_decoys(const Verification& verification) const {
+  return {get_transform(), parse_dimensions(verification.input.view()).value(), verification.face->reference,
+          verification.secret_seed};
 }
 
-Judgment WitnessVerifier::verify_result(Verification& verification, const Binding& claimed,
-                                        const Buffer& output, bool is_hash_only, const ResultSource& source) {
-  if (claimed != verification.binding) {
-    return reject_result(source);
+Demand WitnessVerifier::get_demand(const Verification& verification) const {
+  if (is_canary(verification)) {
+    return {.result_count = verification.votes.empty() ? 1U : 0U};
   }
-  std::optional<Vote> new_vote = create_vote(verification, output, is_hash_only, source);
-  if (!new_vote) {
-    return reject_result(source);
+  const Tally tally = count_votes(verification);
+  if (tally.quorum_size == FaultMonitor::kNoSafeQuorum) {
+    // The frame will be black. Its first results still measure the fault rate.
+    const auto vote_count = std::min<std::uint32_t>(verification.votes.size(), FaultMonitor::kMinQuorumSize);
+    return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
-  verification.votes.push_back(std::move(*new_vote));
-  const Vote* confirmed = find_confirmed_vote(verification);
-  if (confirmed == nullptr) {
+  return {tally.missing_count, tally.quorum_size, !onset_guard_.has_canary_after(tally.start_time)};
+}
+
+// The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
+WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verification) const {
+  const std::uint32_t quorum_size = monitor_.get_quorum_size(verification.start_index);
+  Tally best{quorum_size, verification.votes.empty() ? quorum_size : UINT32_MAX};
+  for (std::size_t group = 0; group < verification.votes.size(); ++group) {
+    if (verification.votes[group].group != group) {
+      continue;
+    }
+    Tally tally{.quorum_size = quorum_size, .group = static_cast<std::uint8_t>(group)};
+    auto missing_count = static_cast<int>(quorum_size);
+    std::optional<std::uint64_t> first_domain;
+    bool has_two_domains = false;
+    for (const Vote& vote : verification.votes) {
+      if (vote.group != group) {
+        ++missing_count;
+      } else if (!monitor_.has_fault_since(vote.source, verification.start_index)) {
+        --missing_count;
+        first_domain = first_domain.value_or(vote.source.failure_domain_hash);
+        has_two_domains |= first_domain != vote.source.failure_domain_hash;
+        tally.start_time = std::min(tally.start_time, vote.start_time);
+      }
+    }
+    tally.missing_count = std::max(missing_count, has_two_domains ? 0 : 1);
+    best = tally.missing_count < best.missing_count ? tally : best;
+  }
+  return best;
+}
+
+Verdict WitnessVerifier::verify_result(Verification& verification, const AttemptResult& result) {
+  // The faults that these checks find never leak, whatever their rate, so FaultMonitor ignores them.
+  if (result.binding != verification.binding || !has_valid_format(verification.payload, result.output) ||
+      (get_transform().has_checker() && !is_postcondition_met(verification, result.output))) {
+    return reject_result(result);
+  }
+  if (is_canary(verification)) {
+    return verify_canary(verification, result);
+  }
+  const DecoyOutcome outcome = create_decoys(verification).check_output(result.output.view());
+  if (outcome == DecoyOutcome::kSystematicFault) {
+    return reject_result(result);
+  }
+  monitor_.record_result();
+  if (outcome == DecoyOutcome::kSubtleFault) {
+    monitor_.record_fault(result.source);
+    return reject_result(result);
+  }
+  return add_vote(verification, result);
+}
+
+Verdict WitnessVerifier::verify_canary(Verification& canary, const AttemptResult& result) {
+  monitor_.record_result();
+  if (!is_canary_correct(canary, result.binding, result.output)) {
+    monitor_.record_fault(result.source);
+    return reject_result(result);
+  }
+  canary.votes.push_back({result.source});
+  onset_guard_.record_passed_canary(result.start_time);
+  return {};
+}
+
+Verdict WitnessVerifier::add_vote(Verification& verification, const AttemptResult& result) {
+  auto& votes = verification.votes;
+  if (std::ranges::any_of(votes, [&](const Vote& vote) {
+        return vote.source.worker_incarnation == result.source.worker_incarnation;
+      })) {
     return {};
+  }
+  const auto* equal_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
+    return to_string_view(vote.output.view()) == to_string_view(result.output.view());
+  });
+  if (equal_vote == votes.end() && !votes.empty()) {
+    monitor_.record_disagreement(votes.front().source, result.source);
+  }
+  const bool was_confirmed = count_votes(verification).is_confirmed();
+  const auto group = static_cast<std::uint8_t>(equal_vote - votes.begin());
+  votes.push_back({result.source, result.start_time, result.output, group});
+
+  const Tally tally = count_votes(verification);
+  if (!tally.is_confirmed()) {
+    return {};
+  }
+  if (!was_confirmed) {
+    onset_guard_.record_confirmed_frame(tally.start_time);
+  }
+  Verdict verdict;
+  for (Vote& vote : votes) {
+    if (vote.group != tally.group && !std::exchange(vote.is_outvoted, true)) {
+      monitor_.record_fault(vote.source);
+      verdict.wrong_worker_incarnations.push_back(vote.source.worker_incarnation);
+    }
+  }
+  return verdict;
+}
+
+std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& verification, TimePoint now,
+                                                            bool is_near_deadline) {
+  const Tally tally = count_votes(verification);
+  if (!tally.is_confirmed() || !onset_guard_.can_release(tally.start_time, now, is_near_deadline)) {
+    return std::nullopt;
   }
   // Egress sees the hash of the published frame, not that of the frame with decoys.
   Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
-  Judgment judgment{.frame = accept_output(binding, confirmed->output)};
-  for (const Vote& vote : verification.votes) {
-    if (vote.output_hash != confirmed->output_hash) {
-      judgment.wrong_worker_incarnations.push_back(vote.source.worker_incarnation);
-    }
-  }
-  return judgment;
-}
-
-std::optional<Vote> WitnessVerifier::create_vote(const Verification& verification, const Buffer& output,
-                                                 bool is_hash_only, const ResultSource& source) const {
-  Vote vote{.source = source};
-  if (is_hash_only) {
-    if (output.size() != sizeof(Hash128)) {
-      return std::nullopt;
-    }
-    std::memcpy(static_cast<void*>(&vote.output_hash), output.data(), sizeof(Hash128));
-    return vote;
-  }
-  if (!has_valid_format(verification.payload, output)) {
-    return std::nullopt;
-  }
-  const Decoys decoys(get_transform(), verification.input_dimensions, verification.face->reference,
-                      verification.secret_seed);
-  if (!decoys.are_correct_in(output.view())) {
-    return std::nullopt;
-  }
-  vote.output_hash = compute_hash(output.view());
-  vote.output = decoys.remove_from(output.view());
-  return vote;
+  return accept_output(
+      binding, create_decoys(verification).remove_from(verification.votes[tally.group].output.view()));
 }
 
 }  // namespace privacy_relay

@@ -1,11 +1,14 @@
 #pragma once
 
 #include "verify/decoys.h"
+#include "verify/fault_monitor.h"
+#include "verify/onset_guard.h"
 #include "verify/transform_verifier.h"
 
 namespace privacy_relay {
 
-// Accepts an output whose decoys are correct and whose hash two failure domains agree on.
+// Accepts an output whose decoys are correct and on which a quorum of workers in at least two failure domains
+// agrees, once later results have shown no common fault. Each dissent needs one more agreeing worker.
 class WitnessVerifier final : public TransformVerifier {
  public:
   using TransformVerifier::TransformVerifier;
@@ -13,17 +16,33 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) override;
   [[nodiscard]] Demand get_demand(const Verification& verification) const override;
-  [[nodiscard]] Judgment verify_result(Verification& verification, const Binding& claimed,
-                                       const Buffer& output, bool is_hash_only,
-                                       const ResultSource& source) override;
+  [[nodiscard]] Verdict verify_result(Verification& verification, const AttemptResult& result) override;
+  [[nodiscard]] std::optional<VerifiedFrame> release_frame(const Verification& verification, TimePoint now,
+                                                           bool is_near_deadline) override;
   // Without a reference, no decoy has to stay visible.
   [[nodiscard]] bool needs_reference() const override { return true; }
 
  private:
+  // The votes for the output that is closest to being confirmed.
+  struct Tally {
+    std::uint32_t quorum_size = 0;
+    std::uint32_t missing_count = 0;
+    std::uint8_t group = 0;
+    TimePoint start_time = TimePoint::max();  // Of the earliest of these votes.
+
+    [[nodiscard]] bool is_confirmed() const {
+      return missing_count == 0 && quorum_size != FaultMonitor::kNoSafeQuorum;
+    }
+  };
+
   [[nodiscard]] Dimensions get_canary_dimensions(Dimensions dimensions) const override;
-  // Returns nullopt if the result is wrong regardless of other results.
-  [[nodiscard]] std::optional<Vote> create_vote(const Verification& verification, const Buffer& output,
-                                                bool is_hash_only, const ResultSource& source) const;
+  [[nodiscard]] Decoys create_decoys(const Verification& verification) const;
+  [[nodiscard]] Tally count_votes(const Verification& verification) const;
+  [[nodiscard]] Verdict verify_canary(Verification& canary, const AttemptResult& result);
+  [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result);
+
+  FaultMonitor monitor_;
+  OnsetGuard onset_guard_;
 };
 
 }  // namespace privacy_relay

@@ -282,10 +282,6 @@ void Scheduler::finish_attempt(Job& job, FaultMode fault_mode, TimePoint now) {
 
   BoundOutput output{attempt.header.binding, std::move(job.output)};
   fault_injector_.corrupt_output(fault_mode, attempt.input, output);
-  if ((attempt.header.flags & kDispatchHashOnly) != 0) {
-    const Hash128 hash = compute_hash(output.frame.view());
-    output.frame = Buffer::copy_from({reinterpret_cast<const std::uint8_t*>(&hash), sizeof(hash)});
-  }
   send_result(attempt, ResultStatus::kOk, output, job.start_time);
 }
 

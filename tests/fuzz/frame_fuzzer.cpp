@@ -41,16 +41,22 @@ void fuzz_verifier(VerifierKind kind, ByteView bytes) {
   Buffer resealed = Buffer::copy_from(modified.view());
   write_frame_header(resealed.mutable_view(), parse_dimensions(correct.view()).value());
 
-  // The faulty worker has failure domain 1, and each correct worker has its own.
+  Verification canary = verifier->prepare_canary({}, {}, face, 4);
+  (void)verifier->verify_result(canary, {canary.binding, canary.expected_output});
+
+  // The faulty workers have failure domain 1, and each correct worker has its own.
   bool is_accepted = false;
   std::uint64_t index = 0;
   for (const Buffer& output : {Buffer::copy_from(bytes), modified, resealed, correct, correct}) {
     ++index;
-    const Judgment judgment =
-        verifier->verify_result(verification, verification.binding, output, output.size() == sizeof(Hash128),
-                                {index, index <= 3 ? 1 : index});
-    if (judgment.frame) {
-      require_true(std::ranges::equal(judgment.frame->get_payload().view(), frame.expected_output.view()));
+    std::optional<VerifiedFrame> verified =
+        verifier->verify_result(verification, {verification.binding, output, {index, index <= 3 ? 1 : index}})
+            .frame;
+    if (!verified) {
+      verified = verifier->release_frame(verification, {}, true);
+    }
+    if (verified) {
+      require_true(std::ranges::equal(verified->get_payload().view(), frame.expected_output.view()));
       is_accepted = true;
     }
   }

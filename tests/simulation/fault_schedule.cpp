@@ -175,18 +175,11 @@ class ScheduleGenerator {
     }
   }
 
-  // The witness verifier assumes that two workers in different failure domains do not miss the same face.
-  [[nodiscard]] bool is_within_fault_model(const ScheduledFault& fault) const {
-    const bench::Scenario& scenario = cluster_.get_scenario();
-    return scenario.verifier == VerifierKind::kChecker || fault.worker_fault.mode < FaultMode::kSkipFace ||
-           scenario.get_failure_domain(fault.node.index) == 0;
-  }
-
   void add_fault(ScheduledFault fault) {
     fault.duration = std::min(fault.duration, duration_ - fault.start);
     const char* const shared_target = fault.action == FaultAction::kSplit ? "network" : "store";
     Duration& free_time = free_times_[fault.host == nullptr ? shared_target : fault.host->get_name()];
-    if (fault.start > free_time && fault.duration > Duration::zero() && is_within_fault_model(fault) &&
+    if (fault.start > free_time && fault.duration > Duration::zero() &&
         (fault.peer == nullptr || fault.peer != fault.host)) {
       free_time = fault.start + fault.duration;
       faults_.push_back(fault);

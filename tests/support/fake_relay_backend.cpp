@@ -31,13 +31,13 @@ class FakeRoute : public Route {
  private:
   void complete_frame(SequenceNumber sequence, const Buffer& input, bool fails) {
     Buffer output = Buffer::allocate(input.size());
-    Judgment judgment;
+    Verdict verdict;
     if (!fails && Transform::load("stand-in").process_frame(nullptr, input.view(), output.mutable_view())) {
       Verification verification = verifier_.prepare_frame(stream_, sequence, input, face_, 0);
-      judgment = verifier_.verify_result(verification, verification.binding, output, false, {});
+      verdict = verifier_.verify_result(verification, {verification.binding, output});
     }
-    if (judgment.frame) {
-      sink_.on_frame_verified(*judgment.frame, "fake-worker");
+    if (verdict.frame) {
+      sink_.on_frame_verified(*verdict.frame, "fake-worker");
     } else {
       sink_.on_frame_failed(sequence, BlackReason::kDeadline);
     }

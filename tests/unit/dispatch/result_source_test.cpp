@@ -46,11 +46,7 @@ class ResultSourceTest : public DispatchTest {
       Buffer output = Buffer::allocate(input.size());
       ASSERT_TRUE(
           transform_.process_frame(faces_[header.creator].get(), input.view(), output.mutable_view()));
-      if ((header.flags & kDispatchHashOnly) != 0) {
-        const Hash128 hash = compute_hash(output.view());
-        output = Buffer::copy_from({reinterpret_cast<const std::uint8_t*>(&hash), sizeof(hash)});
-      }
-      const bool is_canary = is_canary_id(header.creator);
+      const bool is_canary = is_canary_id(header.binding.stream);
       send_header(is_canary ? connection : *peers_[responder_index].get_connections().back().connection,
                   MessageType::kResult, ResultHeader{header.attempt_id, header.binding}, output);
     }

@@ -16,7 +16,7 @@ class CanaryTest : public testing::TestWithParam<std::pair<VerifierKind, std::st
   }
 
   [[nodiscard]] bool is_correct(const BoundOutput& result) const {
-    return Verifier::is_canary_correct(verification, result.binding, result.frame);
+    return verifier->is_canary_correct(verification, result.binding, result.frame);
   }
 };
 

@@ -10,10 +10,9 @@ class CheckerVerifierTest : public testing::Test, public VerifierFixture {
 
 TEST_F(CheckerVerifierTest, AcceptsOneCorrectResult) {
   EXPECT_EQ(verifier->get_demand(verification).result_count, 1U);
-  EXPECT_TRUE(verifier->get_demand(verification).needs_output);
-  const Judgment judgment = submit_output(compute_result());
-  EXPECT_TRUE(has_expected_frame(judgment));
-  EXPECT_TRUE(judgment.wrong_worker_incarnations.empty());
+  const Verdict verdict = submit_output(compute_result());
+  EXPECT_TRUE(has_expected_frame(verdict));
+  EXPECT_TRUE(verdict.wrong_worker_incarnations.empty());
 }
 
 TEST_F(CheckerVerifierTest, RejectsEachWrongBindingField) {
@@ -26,10 +25,6 @@ TEST_F(CheckerVerifierTest, RejectsCorrectTilesInAWrongFormat) {
   for (const Buffer& output : create_wrong_formats(frame.expected_output)) {
     EXPECT_TRUE(is_rejection_of(submit_output({verification.binding, output}), kFirstWorker));
   }
-}
-
-TEST_F(CheckerVerifierTest, RejectsAHash) {
-  EXPECT_TRUE(is_rejection_of(submit_hash(compute_result(), kFirstWorker), kFirstWorker));
 }
 
 TEST_F(CheckerVerifierTest, RejectsEveryFaultModeAndAcceptsTheRetry) {

@@ -14,6 +14,7 @@ namespace privacy_relay {
 inline constexpr ResultSource kFirstWorker{.worker_incarnation = 1, .failure_domain_hash = 10};
 inline constexpr ResultSource kSecondWorker{.worker_incarnation = 2, .failure_domain_hash = 20};
 inline constexpr ResultSource kThirdWorker{.worker_incarnation = 3, .failure_domain_hash = 30};
+inline constexpr ResultSource kFourthWorker{.worker_incarnation = 4, .failure_domain_hash = 40};
 
 inline constexpr auto kWrongResultModes =
     std::to_array({FaultMode::kEcho, FaultMode::kStale, FaultMode::kGarbage, FaultMode::kBitFlip,
@@ -30,6 +31,7 @@ class VerifierFixture {
 
   // Starts the verification of a new frame.
   void prepare_frame(Dimensions dimensions = {6, 4}) {
+    now += 1s;
     frame = create_known_frame(transform, dimensions, face->reference, random.generate());
     verification = verifier->prepare_frame(StreamId{3}, SequenceNumber{++frame_count_}, frame.input, face,
                                            random.generate());
@@ -45,27 +47,22 @@ class VerifierFixture {
     return result;
   }
 
-  Judgment submit_output(const BoundOutput& result, const ResultSource& source = kFirstWorker) {
-    return verifier->verify_result(verification, result.binding, result.frame, false, source);
+  Verdict submit_output(const BoundOutput& result, const ResultSource& source = kFirstWorker) {
+    return verifier->verify_result(verification, {result.binding, result.frame, source, now});
   }
 
-  Judgment submit_hash(const BoundOutput& result, const ResultSource& source) {
-    const Hash128 hash = compute_hash(result.frame.view());
-    const Buffer payload = Buffer::copy_from({reinterpret_cast<const std::uint8_t*>(&hash), sizeof(hash)});
-    return verifier->verify_result(verification, result.binding, payload, true, source);
-  }
-
-  [[nodiscard]] bool has_expected_frame(const Judgment& judgment) const {
+  [[nodiscard]] bool has_expected_frame(const Verdict& verdict) const {
     const Binding expected_binding{StreamId{3}, SequenceNumber{frame_count_},
                                    compute_hash(frame.input.view()), face->version, transform.get_version()};
-    return judgment.frame && judgment.frame->get_binding() == expected_binding &&
-           std::ranges::equal(judgment.frame->get_payload().view(), frame.expected_output.view());
+    return verdict.frame && verdict.frame->get_binding() == expected_binding &&
+           std::ranges::equal(verdict.frame->get_payload().view(), frame.expected_output.view());
   }
 
   Transform transform;
   std::unique_ptr<Verifier> verifier;
   FacePointer face;
   SeededRandom random{1};
+  TimePoint now;
   KnownFrame frame;
   Verification verification;
 
@@ -74,9 +71,9 @@ class VerifierFixture {
   std::uint64_t frame_count_ = 0;
 };
 
-inline bool is_rejection_of(const Judgment& judgment, const ResultSource& source) {
-  return !judgment.frame && judgment.wrong_worker_incarnations.size() == 1 &&
-         judgment.wrong_worker_incarnations[0] == source.worker_incarnation;
+inline bool is_rejection_of(const Verdict& verdict, const ResultSource& source) {
+  return !verdict.frame && verdict.wrong_worker_incarnations.size() == 1 &&
+         verdict.wrong_worker_incarnations[0] == source.worker_incarnation;
 }
 
 // Copies of `binding`, each with one field changed.

@@ -9,9 +9,12 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class WitnessVerifierTest : public testing::TestWithParam<std::string>, public VerifierFixture {
+class WitnessFixture : public VerifierFixture {
  protected:
-  WitnessVerifierTest() : VerifierFixture(VerifierKind::kWitness, GetParam()) { prepare_frame(); }
+  explicit WitnessFixture(const std::string& transform_name)
+      : VerifierFixture(VerifierKind::kWitness, transform_name) {
+    prepare_frame();
+  }
 
   // Returns whether each tile of the dispatched frame is a decoy.
   [[nodiscard]] std::vector<bool> find_decoys() const {
@@ -38,62 +41,162 @@ class WitnessVerifierTest : public testing::TestWithParam<std::string>, public V
                                           is_decoy.begin());
   }
 
-  [[nodiscard]] std::pair<std::uint32_t, bool> get_demand() const {
-    const Demand demand = verifier->get_demand(verification);
-    return {demand.result_count, demand.needs_output};
+  [[nodiscard]] std::uint32_t count_missing_results() const {
+    return verifier->get_demand(verification).result_count;
+  }
+
+  // Returns the verdict on a canary that starts at `now`.
+  Verdict submit_canary(FaultMode mode = FaultMode::kNone, const ResultSource& source = {9, 90}) {
+    const Verification held =
+        std::exchange(verification, verifier->prepare_canary({}, {}, face, random.generate()));
+    Verdict verdict = submit_output(compute_result(mode), source);
+    verification = held;
+    return verdict;
+  }
+
+  // Confirms other frames, which start `delay` after the current one.
+  void confirm_other_frames(int frame_count, Duration delay) {
+    for (int index = 0; index < frame_count; ++index) {
+      Verification other = verifier->prepare_frame({}, {}, frame.input, face, verification.secret_seed);
+      for (const ResultSource& source : {kThirdWorker, kFourthWorker}) {
+        (void)verifier->verify_result(other, {other.binding, compute_result().frame, source, now + delay});
+      }
+    }
+  }
+
+  Verdict release_frame(Duration delay = 40ms) {
+    return {verifier->release_frame(verification, now + delay, false)};
+  }
+
+  // Returns the frame if only the hold kept it back.
+  Verdict release_after_canary() {
+    (void)submit_canary();
+    return release_frame();
+  }
+
+  void submit_correct_results(std::initializer_list<ResultSource> sources) {
+    for (const ResultSource& source : sources) {
+      EXPECT_FALSE(submit_output(compute_result(), source).frame);
+    }
   }
 };
 
-TEST_P(WitnessVerifierTest, AcceptsAnOutputAndThenItsHash) {
+class WitnessVerifierTest : public testing::TestWithParam<std::string>, public WitnessFixture {
+ protected:
+  WitnessVerifierTest() : WitnessFixture(GetParam()) {}
+};
+
+// Without a checker, a wrong real tile shows only in the votes.
+class OpaqueWitnessTest : public testing::Test, public WitnessFixture {
+ protected:
+  OpaqueWitnessTest() : WitnessFixture(kOpaqueV1Path) {}
+};
+
+TEST_P(WitnessVerifierTest, AcceptsTwoEqualResults) {
   for (const Dimensions dimensions : {Dimensions{1, 1}, {6, 4}, {1, 9}, {128, 128}}) {
     prepare_frame(dimensions);
-    EXPECT_EQ(get_demand(), std::pair(2U, true));
-    EXPECT_FALSE(submit_output(compute_result()).frame);
-    EXPECT_EQ(get_demand(), std::pair(1U, false));
-    const Judgment judgment = submit_hash(compute_result(), kSecondWorker);
-    EXPECT_TRUE(has_expected_frame(judgment));
-    EXPECT_THAT(judgment.wrong_worker_incarnations, IsEmpty());
+    EXPECT_EQ(count_missing_results(), 2U);
+    submit_correct_results({kFirstWorker});
+    EXPECT_EQ(count_missing_results(), 1U);
+    EXPECT_FALSE(release_after_canary().frame);
+    EXPECT_THAT(submit_output(compute_result(), kSecondWorker).wrong_worker_incarnations, IsEmpty());
+    EXPECT_EQ(count_missing_results(), 0U);
+    EXPECT_TRUE(has_expected_frame(release_frame()));
   }
 }
 
-TEST_P(WitnessVerifierTest, WaitsForAnOutputAfterAgreeingHashes) {
-  EXPECT_FALSE(submit_hash(compute_result(), kSecondWorker).frame);
-  EXPECT_FALSE(submit_hash(compute_result(), kThirdWorker).frame);
-  EXPECT_EQ(get_demand(), std::pair(1U, true));
-  EXPECT_TRUE(has_expected_frame(submit_output(compute_result())));
-}
-
 TEST_P(WitnessVerifierTest, IgnoresAgreementWithinAFailureDomain) {
-  EXPECT_FALSE(submit_output(compute_result()).frame);
-  EXPECT_FALSE(submit_output(compute_result()).frame);
-  EXPECT_FALSE(submit_hash(compute_result(), {4, kFirstWorker.failure_domain_hash}).frame);
-  EXPECT_TRUE(has_expected_frame(submit_hash(compute_result(), kSecondWorker)));
+  submit_correct_results({kFirstWorker, kFirstWorker, {4, kFirstWorker.failure_domain_hash}});
+  EXPECT_FALSE(release_after_canary().frame);
+  submit_correct_results({kSecondWorker});
+  EXPECT_TRUE(has_expected_frame(release_frame()));
 }
 
-TEST_P(WitnessVerifierTest, ThirdWorkerOutvotesAWrongOutput) {
-  EXPECT_FALSE(submit_output(compute_plausible_wrong_result()).frame);
-  const Judgment disagreement = submit_hash(compute_result(), kSecondWorker);
-  EXPECT_FALSE(disagreement.frame);
-  EXPECT_THAT(disagreement.wrong_worker_incarnations, IsEmpty());
-  EXPECT_EQ(get_demand(), std::pair(1U, true));
-  const Judgment judgment = submit_output(compute_result(), kThirdWorker);
-  EXPECT_TRUE(has_expected_frame(judgment));
-  EXPECT_THAT(judgment.wrong_worker_incarnations, ElementsAre(kFirstWorker.worker_incarnation));
+TEST_P(WitnessVerifierTest, HoldsAFrameUntilALaterCanaryPassesAndTheHoldTimeEnds) {
+  (void)submit_canary();
+  prepare_frame();
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  EXPECT_FALSE(submit_canary(FaultMode::kSkipFace).wrong_worker_incarnations.empty());
+  EXPECT_TRUE(verifier->get_demand(verification).needs_canary);
+  EXPECT_FALSE(verifier->release_frame(verification, now + 1s, true));
+  (void)submit_canary();
+  EXPECT_FALSE(verifier->get_demand(verification).needs_canary);
+  EXPECT_FALSE(release_frame(39ms).frame);
+  EXPECT_TRUE(verifier->release_frame(verification, now, true));
+  EXPECT_TRUE(has_expected_frame(release_frame(40ms)));
 }
 
-TEST_P(WitnessVerifierTest, ThirdWorkerOutvotesAWrongHash) {
-  EXPECT_FALSE(submit_output(compute_result()).frame);
-  EXPECT_FALSE(submit_hash(compute_result(FaultMode::kEcho), kSecondWorker).frame);
-  const Judgment judgment = submit_output(compute_result(), kThirdWorker);
-  EXPECT_TRUE(has_expected_frame(judgment));
-  EXPECT_THAT(judgment.wrong_worker_incarnations, ElementsAre(kSecondWorker.worker_incarnation));
+TEST_P(WitnessVerifierTest, HoldsAFrameUntil32LaterFramesAreConfirmed) {
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  confirm_other_frames(40, -1ms);
+  confirm_other_frames(31, 1ms);
+  EXPECT_FALSE(release_frame().frame);
+  confirm_other_frames(1, 1ms);
+  EXPECT_TRUE(has_expected_frame(release_frame(0ms)));
+}
+
+TEST_F(OpaqueWitnessTest, DiscardsTheVoteOfAWorkerThatIsWrongDuringTheHold) {
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  (void)submit_canary(FaultMode::kSkipFace, kFirstWorker);
+  EXPECT_FALSE(release_after_canary().frame);
+  submit_correct_results({kThirdWorker});
+  EXPECT_TRUE(has_expected_frame(release_frame()));
+}
+
+TEST_F(OpaqueWitnessTest, BareMajorityNeitherOutvotesNorReportsACorrectWorker) {
+  const BoundOutput wrong_result = compute_plausible_wrong_result();
+  submit_correct_results({kFirstWorker});
+  for (const ResultSource& source : {kSecondWorker, kThirdWorker}) {
+    EXPECT_THAT(submit_output(wrong_result, source).wrong_worker_incarnations, IsEmpty());
+  }
+  EXPECT_FALSE(release_after_canary().frame);
+}
+
+TEST_F(OpaqueWitnessTest, ThreeWorkersOutvoteOne) {
+  (void)submit_output(compute_plausible_wrong_result());
+  submit_correct_results({kSecondWorker});
+  EXPECT_EQ(count_missing_results(), 2U);
+  submit_correct_results({kThirdWorker});
+  EXPECT_THAT(submit_output(compute_result(), kFourthWorker).wrong_worker_incarnations,
+              ElementsAre(kFirstWorker.worker_incarnation));
+  EXPECT_TRUE(has_expected_frame(release_after_canary()));
+}
+
+TEST_F(OpaqueWitnessTest, FaultsDuringTheHoldRaiseTheQuorumAndThenBlankTheFrame) {
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  std::uint64_t incarnation = 100;
+  const auto submit_faults = [&](int fault_count) {
+    for (int index = 0; index < fault_count; ++index, ++incarnation) {
+      confirm_other_frames(5, 1ms);
+      (void)submit_canary(FaultMode::kSkipFace, {incarnation, incarnation});
+    }
+  };
+  submit_faults(2);
+  EXPECT_EQ(count_missing_results(), 1U);
+  EXPECT_FALSE(release_after_canary().frame);
+  submit_faults(40);
+  submit_correct_results({kThirdWorker, kFourthWorker, {5, 50}});
+  confirm_other_frames(1000, 1ms);
+  EXPECT_FALSE(release_after_canary().frame);
+  prepare_frame();
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  EXPECT_TRUE(has_expected_frame(release_after_canary()));
+}
+
+TEST_F(OpaqueWitnessTest, FaultsThatDecoysAlwaysExposeDoNotRaiseTheQuorum) {
+  std::uint64_t incarnation = 100;
+  for (const FaultMode mode : {FaultMode::kEcho, FaultMode::kGarbage, FaultMode::kWrongReference}) {
+    for (int index = 0; index < 20; ++index, ++incarnation) {
+      (void)submit_output(compute_result(mode), {incarnation, incarnation});
+    }
+  }
+  EXPECT_EQ(count_missing_results(), 2U);
 }
 
 TEST_P(WitnessVerifierTest, RejectsEachWrongBindingField) {
   const Buffer output = compute_result().frame;
   for (const Binding& binding : create_wrong_bindings(verification.binding)) {
     EXPECT_TRUE(is_rejection_of(submit_output({binding, output}), kFirstWorker));
-    EXPECT_TRUE(is_rejection_of(submit_hash({binding, output}, kSecondWorker), kSecondWorker));
   }
 }
 
@@ -103,21 +206,12 @@ TEST_P(WitnessVerifierTest, RejectsCorrectTilesInAWrongFormat) {
   }
 }
 
-TEST_P(WitnessVerifierTest, RejectsAHashOfTheWrongSize) {
-  for (const std::size_t size : {0, 15, 17}) {
-    const Buffer payload = verification.payload.slice(0, size);
-    EXPECT_TRUE(is_rejection_of(
-        verifier->verify_result(verification, verification.binding, payload, true, kFirstWorker),
-        kFirstWorker));
-  }
-}
-
-TEST_P(WitnessVerifierTest, ChecksEveryDecoy) {
+TEST_P(WitnessVerifierTest, ChecksEveryDecoyAndRunsTheChecker) {
   const std::vector<bool> is_decoy = find_decoys();
   ASSERT_EQ(std::count(is_decoy.begin(), is_decoy.end(), true), kDecoyCount);
   for (std::size_t index = 0; index < is_decoy.size(); ++index) {
     EXPECT_EQ(is_rejection_of(submit_output(compute_result_with_wrong_tile(index)), kFirstWorker),
-              is_decoy[index]);
+              is_decoy[index] || transform.has_checker());
   }
 }
 
@@ -141,7 +235,7 @@ TEST_P(WitnessVerifierTest, DecoysCatchTwoWorkersThatFailWholesaleInTheSameWay) 
     for (int index = 0; index < 100; ++index) {
       prepare_frame();
       const BoundOutput result = compute_result(mode);
-      ASSERT_FALSE(submit_hash(result, kSecondWorker).frame);
+      ASSERT_TRUE(is_rejection_of(submit_output(result, kSecondWorker), kSecondWorker));
       ASSERT_TRUE(is_rejection_of(submit_output(result), kFirstWorker)) << kFaultModeNames[to_integer(mode)];
     }
   }
@@ -151,24 +245,23 @@ TEST_P(WitnessVerifierTest, OneFaultyWorkerNeverCausesAWrongFrameOrAFalseAccusat
   for (int index = 0; index < 2000; ++index) {
     prepare_frame();
     const FaultMode mode = kWrongResultModes[index % kWrongResultModes.size()];
-    const std::uint64_t faulty_incarnation = 1 + random.generate_below(3);
-    Judgment judgment;
-    for (std::uint64_t incarnation = 1; !judgment.frame; ++incarnation) {
-      ASSERT_LE(incarnation, 3U);
-      const BoundOutput result = compute_result(incarnation == faulty_incarnation ? mode : FaultMode::kNone);
-      const ResultSource source{incarnation, incarnation};
-      judgment = incarnation == 2 ? submit_hash(result, source) : submit_output(result, source);
-      ASSERT_THAT(judgment.wrong_worker_incarnations, testing::Each(faulty_incarnation));
+    const std::uint64_t faulty_rank = 1 + random.generate_below(3);
+    for (std::uint64_t rank = 1; count_missing_results() > 0; ++rank) {
+      ASSERT_LE(rank, 4U);
+      const bool is_faulty = rank == faulty_rank;
+      const Verdict verdict = submit_output(compute_result(is_faulty ? mode : FaultMode::kNone),
+                                            is_faulty ? ResultSource{7, 7} : ResultSource{rank, rank});
+      ASSERT_THAT(verdict.wrong_worker_incarnations, testing::Each(7U));
     }
-    ASSERT_TRUE(has_expected_frame(judgment)) << kFaultModeNames[to_integer(mode)];
+    ASSERT_TRUE(has_expected_frame(release_after_canary())) << kFaultModeNames[to_integer(mode)];
   }
 }
 
 TEST_P(WitnessVerifierTest, AcceptsFramesOfACreatorWithoutAReferenceFace) {
   face = std::make_shared<Face>(Face{face->creator, FaceVersion{7}, {}});
   prepare_frame();
-  EXPECT_FALSE(submit_output(compute_result()).frame);
-  EXPECT_TRUE(has_expected_frame(submit_hash(compute_result(), kSecondWorker)));
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  EXPECT_TRUE(has_expected_frame(release_after_canary()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Transforms, WitnessVerifierTest, testing::Values(kStandInName, kOpaqueV1Path));

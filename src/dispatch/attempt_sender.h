@@ -1,0 +1,27 @@
+#pragma once
+
+#include "dispatch/scheduler_context.h"
+#include "dispatch/worker_selection.h"
+
+namespace privacy_relay {
+
+// Starts one more attempt of a frame, if a worker, the remaining time and the retry budget allow it.
+class AttemptSender {
+ public:
+  explicit AttemptSender(SchedulerContext& context) : context_(context) {}
+
+  [[nodiscard]] bool try_start_attempt(PendingFrame& frame, TimePoint now);
+  // Makes `canary` a known frame with the face and verifier of `frame`, and sends it to a worker of `frame`.
+  void start_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now);
+  void run_maintenance(Duration elapsed, std::size_t stream_count);
+
+ private:
+  [[nodiscard]] bool should_keep_previous_face(const PendingFrame& frame, TimePoint now) const;
+  [[nodiscard]] WorkerChoice select_and_prepare(PendingFrame& frame, TimePoint now);
+  void send_attempt(PendingFrame& frame, const WorkerChoice& selection, bool is_first_attempt, TimePoint now);
+
+  SchedulerContext& context_;
+  RetryBudget budget_;
+};
+
+}  // namespace privacy_relay

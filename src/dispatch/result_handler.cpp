@@ -1,0 +1,118 @@
+#include "dispatch/result_handler.h"
+
+#include <algorithm>
+
+namespace privacy_relay {
+
+using State = SentAttempt::State;
+
+std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, SentAttempt& attempt,
+                                                          WorkerLink& link, const ResultHeader& header,
+                                                          const Buffer& body, TimePoint now) {
+  // A result counts once, and only from the connection that the attempt was sent on:
+  // FrameScheduler::on_link_failed() has ended every attempt of an earlier connection.
+  if (!attempt.is_unanswered() || !attempt.is_from(link)) {
+    return std::nullopt;
+  }
+  if (header.status == ResultStatus::kOk) {
+    frame.set_attempt_state(attempt, State::kVoted);
+    return handle_output(frame, attempt, link, header, body, now);
+  }
+  const bool was_overdue = attempt.state == State::kOverdue;
+  frame.set_attempt_state(attempt,
+                          header.status == ResultStatus::kInvalidInput ? State::kWrong : State::kRefused);
+  handle_refusal(frame, link, header.status);
+  if (was_overdue && !frame.is_burst) {
+    // The attempt never got a slot. Unblocking the link now would send frames into the same queue.
+    context_.prober.suspect_worker(link);
+  }
+  return std::nullopt;
+}
+
+std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, SentAttempt& attempt,
+                                                          WorkerLink& link, const ResultHeader& header,
+                                                          const Buffer& body, TimePoint now) {
+  const Duration latency = now - attempt.send_time;
+  const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
+  const Duration service = latency - wait;
+  if (attempt.is_obsolete) {
+    link.load.record_service_lower_bound(now, service, context_.pool.get_averages());
+    return std::nullopt;
+  }
+  Verdict verdict = frame.verifier->verify_result(
+      frame.verification, {header.binding, body, attempt.source, attempt.send_time + wait});
+  for (const std::uint64_t incarnation : verdict.wrong_worker_incarnations) {
+    mark_wrong(frame, incarnation);
+  }
+  if (!attempt.is_wrong()) {
+    link.load.record_service(now, service, context_.pool.get_averages());
+    context_.results.record_result(service, wait);
+    if (!attempt.is_cold && !frame.is_burst) {
+      context_.pool_wait.record_wait(wait);
+      context_.timing.record_latency(latency);
+    }
+  }
+  return std::move(verdict.frame);
+}
+
+void ResultHandler::handle_refusal(PendingFrame& frame, WorkerLink& link, ResultStatus status) {
+  if (status != ResultStatus::kCancelled) {
+    context_.counters.refusals.Increment();
+  }
+  if (status == ResultStatus::kDraining) {
+    link.is_draining = true;
+    context_.pool.update_eligibility(link);
+  } else if (status == ResultStatus::kFaceMissing && frame.stream != nullptr) {
+    for (const AffinitySet::Member& member : frame.stream->workers.get_members()) {
+      if (member.link == &link) {
+        member.hold->state = FaceHold::State::kAbsent;
+      }
+    }
+  }
+}
+
+void ResultHandler::mark_wrong(PendingFrame& frame, std::uint64_t worker_incarnation) {
+  context_.counters.wrong_results.Increment();
+  for (SentAttempt& attempt : frame.attempts) {
+    if (attempt.source.worker_incarnation == worker_incarnation && attempt.has_vote()) {
+      attempt.state = State::kWrong;
+    }
+  }
+  WorkerLink* link = context_.pool.find_link(worker_incarnation);
+  if (link != nullptr && !frame.stream->is_input_suspect) {
+    context_.prober.suspect_worker(*link);
+  }
+}
+
+void ResultHandler::expire_attempts(PendingFrame& frame, TimePoint now) {
+  const Duration overdue_delay = context_.timing.get_overdue_delay();
+  for (SentAttempt& attempt : frame.attempts) {
+    if (attempt.state == State::kPending && now >= attempt.overdue_time) {
+      frame.set_attempt_state(attempt, State::kOverdue);
+    }
+    if (attempt.state == State::kOverdue && now >= attempt.overdue_time + overdue_delay) {
+      WorkerLink& link = *attempt.link;
+      frame.set_attempt_state(attempt, State::kTimedOut);
+      context_.counters.timeouts.Increment();
+      link.load.record_service_lower_bound(now, 2 * overdue_delay, context_.pool.get_averages());
+      if (!link.is_suspect) {
+        context_.health.add_evidence(attempt.source.worker_incarnation, wire::FRAME_TIMEOUT);
+        context_.prober.suspect_worker(link);
+      }
+    }
+  }
+}
+
+void ResultHandler::report_wrong_workers(const PendingFrame& frame) {
+  for (const SentAttempt& attempt : frame.attempts) {
+    WorkerLink* link =
+        attempt.is_wrong() ? context_.pool.find_link(attempt.source.worker_incarnation) : nullptr;
+    if (link != nullptr) {
+      context_.health.add_evidence(attempt.source.worker_incarnation, wire::FRAME_WRONG,
+                                   frame.stream->workers.get_creator());
+      context_.prober.suspect_worker(*link);
+    }
+  }
+}
+
+}  // namespace privacy_relay
