@@ -25,9 +25,9 @@ add_module(net protocol security OpenSSL::SSL PkgConfig::libevent ${ipsec_mb_lib
 add_module(http net CURL::libcurl)
 add_module(frame base PkgConfig::isal)
 add_module(transform frame ${CMAKE_DL_LIBS})
-add_module(verify transform protocol config)
+add_module(verify transform protocol config detect)
 add_module(dispatch verify)
-add_module(worker transform protocol config)
+add_module(worker transform protocol config detect)
 add_module(process base)
 add_module(conformance verify)
 add_module(store http config)
@@ -49,6 +49,8 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(privacy-relay ${cli_sources})
 target_compile_definitions(privacy-relay PRIVATE PRIVACY_RELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(privacy-relay PRIVATE all_modules CLI11::CLI11 absl::time)
+
+include(cmake/video.cmake)
 
 add_subdirectory(examples/opaque_transform)
 # Only for the compilation database, which clang-tidy reads.

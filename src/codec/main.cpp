@@ -1,0 +1,78 @@
+// privacy-relay-codec converts between video and concatenated pictures. `publish`, `subscribe` and `face
+// register` run it as a child process, so that no other process loads libav. Its command line is internal:
+//   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND   writes pictures to standard output
+//   encode URL                                    reads pictures from standard input
+#include <csignal>
+#include <cstdio>
+#include <system_error>
+#include <vector>
+
+#include "codec/decoder.h"
+#include "codec/encoder.h"
+
+namespace privacy_relay {
+namespace {
+
+void write_picture(const Buffer& picture) {
+  if (std::fwrite(picture.data(), picture.size(), 1, stdout) != 1 || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write a picture");
+  }
+}
+
+// Returns false at the end of the input.
+bool read_picture(std::vector<std::uint8_t>& picture) {
+  std::array<std::uint8_t, kFrameHeaderBytes> prefix{};
+  if (std::fread(prefix.data(), prefix.size(), 1, stdin) != 1) {
+    return false;
+  }
+  picture.resize(parse_frame_bytes(prefix).value_or(prefix.size()));
+  std::ranges::copy(prefix, picture.begin());
+  if (std::fread(picture.data() + prefix.size(), picture.size() - prefix.size(), 1, stdin) != 1 ||
+      !parse_picture_header(picture)) {
+    throw std::runtime_error("standard input has an invalid or truncated picture");
+  }
+  return true;
+}
+
+// The output is opened only for the first picture, so that a failed subscription does not truncate a
+// recording.
+void encode_video(const std::string& url) {
+  std::vector<std::uint8_t> picture;
+  if (!read_picture(picture)) {
+    return;
+  }
+  Encoder encoder(url, parse_picture_header(picture).value());
+  do {
+    encoder.encode_picture(picture);
+  } while (read_picture(picture));
+  encoder.finish();
+}
+
+void run_command(const std::vector<std::string>& arguments) {
+  if (arguments.size() == 4 && arguments[0] == "decode") {
+    decode_video({arguments[1], std::stoi(arguments[2]), std::stod(arguments[3])}, write_picture);
+  } else if (arguments.size() == 2 && arguments[0] == "encode") {
+    encode_video(arguments[1]);
+  } else {
+    throw std::invalid_argument("this program is internal; use privacy-relay publish or subscribe");
+  }
+}
+
+}  // namespace
+}  // namespace privacy_relay
+
+int main(int argument_count, char** arguments) {
+  // A terminal or service manager signals the parent too, which then ends the input, so that the output is
+  // complete.
+  std::signal(SIGINT, SIG_IGN);
+  std::signal(SIGTERM, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+  av_log_set_level(AV_LOG_ERROR);
+  try {
+    privacy_relay::run_command({arguments + 1, arguments + argument_count});
+    return 0;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "privacy-relay-codec: {}\n", error.what());
+    return 1;
+  }
+}

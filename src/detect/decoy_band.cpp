@@ -1,0 +1,79 @@
+#include "detect/decoy_band.h"
+
+#include "detect/portraits.h"
+#include "picture/drawing.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr int kSlotCount = 6;
+// Its face has 80 pixels, the least that a detector must find, and six slots fit below a 640-pixel scene.
+constexpr int kSlotSide = 106;
+constexpr int kMinPayloadWidth = 3 * kSlotSide;
+
+int get_slots_per_row(int width) {
+  return std::max(width, kMinPayloadWidth) / kSlotSide;
+}
+
+int get_band_height(int width) {
+  return (kSlotCount + get_slots_per_row(width) - 1) / get_slots_per_row(width) * kSlotSide;
+}
+
+Box get_slot(PictureSize scene_size, int index) {
+  const int slots_per_row = get_slots_per_row(scene_size.width);
+  return {index % slots_per_row * kSlotSide, scene_size.height + index / slots_per_row * kSlotSide, kSlotSide,
+          kSlotSide};
+}
+
+bool has_decoy(DecoyPattern pattern, int index) {
+  return (to_integer(pattern) >> index & 1U) != 0;
+}
+
+}  // namespace
+
+// kDecoyPeriod is prime, so every step visits all of its residues.
+DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber sequence) {
+  static_assert(kDecoyPeriod < 1U << kSlotCount);
+  const std::uint64_t step = 1 + (stream_secret >> 32U) % (kDecoyPeriod - 1);
+  const std::uint64_t position = stream_secret % kDecoyPeriod + to_integer(sequence) % kDecoyPeriod * step;
+  return static_cast<DecoyPattern>(1 + position % kDecoyPeriod);
+}
+
+Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
+                      const std::function<void(const MutablePictureView&)>& draw_scene) {
+  const PictureSize size{std::max(scene_size.width, kMinPayloadWidth),
+                         scene_size.height + get_band_height(scene_size.width)};
+  return create_picture({.size = size}, [&](const MutablePictureView& payload) {
+    fill_picture(payload, kGray);
+    draw_scene(payload.crop({0, 0, scene_size.width, scene_size.height}));
+    for (int index = 0; index < kSlotCount; ++index) {
+      if (has_decoy(pattern, index)) {
+        draw_portrait(static_cast<Portrait>(index % 2), payload, get_slot(scene_size, index));
+      }
+    }
+  });
+}
+
+int get_scene_height(PictureSize payload_size) {
+  return payload_size.height - get_band_height(payload_size.width);
+}
+
+bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern) {
+  for (int index = 0; index < kSlotCount; ++index) {
+    const std::optional<std::size_t> match =
+        find_covering_face(regions, get_portrait_face(get_slot(scene_size, index)));
+    if (match.has_value() != has_decoy(pattern, index) ||
+        (match && regions.creator && regions.creator->face_index == *match)) {
+      return false;
+    }
+    if (match) {
+      regions.faces.erase(regions.faces.begin() + static_cast<std::ptrdiff_t>(*match));
+      if (regions.creator && regions.creator->face_index > *match) {
+        --regions.creator->face_index;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,31 @@
+// What a worker receives is a scene with a band of six slots below it. A secret subset of the slots holds
+// portraits. A result counts only if it has exactly those, so it comes from a model that has read this
+// picture.
+#pragma once
+
+#include <functional>
+
+#include "detect/regions.h"
+#include "picture/picture_view.h"
+
+namespace privacy_relay {
+
+// Bit i is set if slot i holds a portrait. It is never 0.
+enum class DecoyPattern : std::uint8_t {};
+
+// The patterns of this many consecutive frames of a stream differ, so that stale regions are always wrong.
+inline constexpr std::uint64_t kDecoyPeriod = 61;
+
+[[nodiscard]] DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber sequence);
+
+// Returns a picture whose top left corner is the scene, of which `draw_scene` must write every sample.
+[[nodiscard]] Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
+                                    const std::function<void(const MutablePictureView&)>& draw_scene);
+
+[[nodiscard]] int get_scene_height(PictureSize payload_size);
+
+// Removes the decoys from `regions`. Returns false if one is missing or is called the creator, or if an empty
+// slot has a face.
+[[nodiscard]] bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern);
+
+}  // namespace privacy_relay

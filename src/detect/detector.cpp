@@ -1,0 +1,111 @@
+#include "detect/detector.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "base/component_path.h"
+#include "picture/picture_view.h"
+
+namespace privacy_relay {
+namespace {
+
+PrivacyRelayPicture to_plugin_picture(ByteView picture) {
+  const auto [y, u, v] = view_picture(picture).planes;
+  return {y.data, u.data, v.data, y.width, y.height};
+}
+
+}  // namespace
+
+const PrivacyRelayDetector& Detector::load_plugin(const std::string& name) {
+  // dlopen() would search the library path for a name without a slash.
+  if (name != "dlib" && name.find('/') == std::string::npos) {
+    throw std::runtime_error(fmt::format(
+        "{:?} cannot process pictures: expected \"dlib\" or the path of a detector plugin", name));
+  }
+  const std::string path = name == "dlib" ? get_component_path("dlib_detector.so").string() : name;
+  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  void* symbol = library != nullptr ? dlsym(library, "privacy_relay_get_detector") : nullptr;
+  if (symbol == nullptr) {
+    throw std::runtime_error(fmt::format("cannot load the detector plugin: {}", dlerror()));
+  }
+  const PrivacyRelayDetector* plugin = reinterpret_cast<decltype(&privacy_relay_get_detector)>(symbol)();
+  if (plugin == nullptr) {
+    throw std::runtime_error(fmt::format("privacy_relay_get_detector() of {} returned NULL", path));
+  }
+  return *plugin;
+}
+
+Detector::Detector(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory)
+    : plugin_(&plugin), instance_(nullptr, plugin.destroy_instance) {
+  if (plugin.abi_version != PRIVACY_RELAY_DETECTOR_ABI_VERSION) {
+    throw std::runtime_error(fmt::format("the detector plugin has abi_version {}, expected {}",
+                                         plugin.abi_version, int{PRIVACY_RELAY_DETECTOR_ABI_VERSION}));
+  }
+  if (plugin.create_instance == nullptr || plugin.destroy_instance == nullptr ||
+      plugin.detect_faces == nullptr) {
+    throw std::runtime_error("the detector plugin lacks create_instance, destroy_instance or detect_faces");
+  }
+  PrivacyRelayModelInfo info{};
+  std::array<char, 512> error{};
+  instance_.reset(plugin.create_instance(model_directory.c_str(), &info, error.data(), error.size() - 1));
+  if (!instance_) {
+    throw std::runtime_error(
+        fmt::format("the detector cannot load its models from video.model_directory {:?}: {}",
+                    model_directory.string(), error.data()));
+  }
+  if (info.version == nullptr || info.embedding_length > PRIVACY_RELAY_MAX_EMBEDDING_LENGTH ||
+      (info.embedding_length > 0 && plugin.compute_embedding == nullptr)) {
+    throw std::runtime_error(fmt::format(
+        "the detector lacks a version, or its embedding_length {} exceeds {} or lacks compute_embedding",
+        info.embedding_length, int{PRIVACY_RELAY_MAX_EMBEDDING_LENGTH}));
+  }
+  model_ = {info.version, info.embedding_length, info.match_distance};
+}
+
+std::optional<std::vector<Box>> Detector::detect_faces(ByteView picture) {
+  std::vector<PrivacyRelayBox> boxes(kMaxFaceCount);
+  const std::int32_t face_count =
+      plugin_->detect_faces(instance_.get(), to_plugin_picture(picture), boxes.data(), kMaxFaceCount);
+  if (face_count < 0) {
+    return std::nullopt;
+  }
+  std::vector<Box> faces(std::min<std::size_t>(face_count, kMaxFaceCount));
+  std::ranges::transform(std::span(boxes).first(faces.size()), faces.begin(),
+                         [](const PrivacyRelayBox& box) { return std::bit_cast<Box>(box); });
+  std::ranges::stable_sort(faces, std::greater(), &Box::get_area);
+  return faces;
+}
+
+std::optional<FaceDescription> Detector::describe_face(ByteView picture, const Box& face) {
+  Embedding embedding(model_.embedding_length);
+  PrivacyRelayBox outline{};
+  if (!plugin_->compute_embedding(instance_.get(), to_plugin_picture(picture),
+                                  std::bit_cast<PrivacyRelayBox>(face), embedding.data(), &outline)) {
+    return std::nullopt;
+  }
+  return FaceDescription{std::move(embedding), std::bit_cast<Box>(outline)};
+}
+
+std::string Detector::enroll_face(ByteView picture) {
+  if (model_.embedding_length == 0) {
+    throw std::runtime_error(fmt::format(
+        "the detector {} cannot recognize faces; set video.model_directory to its recognition model",
+        model_.version_name));
+  }
+  const std::optional<std::vector<Box>> faces = detect_faces(picture);
+  if (faces && faces->size() != 1) {
+    throw std::runtime_error(fmt::format(
+        "the photograph shows {} faces, expected exactly 1 that is frontal and at least 80 pixels wide",
+        faces->size()));
+  }
+  const std::optional<FaceDescription> description =
+      faces ? describe_face(picture, faces->front()) : std::nullopt;
+  if (!description) {
+    throw std::runtime_error(fmt::format("the detector {} failed on the photograph", model_.version_name));
+  }
+  return model_.encode_reference(description->embedding);
+}
+
+}  // namespace privacy_relay

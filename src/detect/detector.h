@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "detect/detector_plugin.h"
+#include "detect/face_model.h"
+#include "picture/box.h"
+
+namespace privacy_relay {
+
+// A picture with this many faces is obscured completely.
+inline constexpr std::size_t kMaxFaceCount = 128;
+
+struct FaceDescription {
+  Embedding embedding;
+  Box outline;
+};
+
+// One instance of a detector plugin. One thread at a time may use it. Every `picture` must be valid.
+class Detector {
+ public:
+  // `name` is "dlib" or the path of a shared library, which is never unloaded. Throws std::runtime_error that
+  // names the cause.
+  [[nodiscard]] static const PrivacyRelayDetector& load_plugin(const std::string& name);
+
+  // Throws std::runtime_error if the plugin is invalid or cannot load its models.
+  Detector(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory);
+
+  [[nodiscard]] const FaceModel& get_model() const { return model_; }
+
+  // Returns at most kMaxFaceCount boxes, the largest first, or nullopt if the plugin fails.
+  [[nodiscard]] std::optional<std::vector<Box>> detect_faces(ByteView picture);
+  // Requires get_model().embedding_length > 0.
+  [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
+
+  // Returns the reference face of the person in `picture`. Throws std::runtime_error unless it shows exactly
+  // one face and the model can recognize faces.
+  [[nodiscard]] std::string enroll_face(ByteView picture);
+
+ private:
+  const PrivacyRelayDetector* plugin_;
+  std::unique_ptr<void, void (*)(void*)> instance_;
+  FaceModel model_;
+};
+
+}  // namespace privacy_relay

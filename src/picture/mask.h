@@ -1,0 +1,22 @@
+// The only code that copies a publisher's pixels to an output picture. P1 depends on it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "picture/box.h"
+
+namespace privacy_relay {
+
+// In the pixels of the input picture. The default shows nothing.
+struct Mask {
+  bool shows_scene = false;       // If false, the scene is reduced to a few colors.
+  std::vector<Box> hidden_boxes;  // Each is filled with one color.
+  std::optional<Box> creator;     // The ellipse in this box is visible, also inside hidden_boxes.
+  std::vector<Box> strangers;     // These are excluded from that ellipse.
+};
+
+// Requires that `input` is a valid picture. The result has its size, timestamp and duration.
+[[nodiscard]] Buffer apply_mask(ByteView input, const Mask& mask);
+
+}  // namespace privacy_relay

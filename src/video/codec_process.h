@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+
+#include "base/buffer.h"
+#include "process/child_process.h"
+#include "process/pipe.h"
+
+namespace privacy_relay {
+
+// Returns the URL that makes libav use `location`: "scheme://..." and "pipe:N" as they are, and otherwise a
+// file.
+[[nodiscard]] std::string to_codec_url(const std::string& location);
+
+// A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
+class CodecProcess {
+ public:
+  // Both throw std::runtime_error if the process cannot be started.
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_decoder(const std::string& url, int max_height,
+                                                                   double max_frames_per_second);
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url);
+
+  // Opening this path gives the decoder's output or the encoder's input.
+  [[nodiscard]] std::filesystem::path get_pipe_path() const;
+  // Closes the pipe, which the caller must have closed too, and waits for the exit. Returns true for success.
+  [[nodiscard]] bool finish();
+
+ private:
+  void start_process(std::vector<std::string> arguments, bool is_decoder);
+
+  FileDescriptor descriptor_;
+  std::optional<ChildProcess> process_;
+};
+
+// Returns the image or the first frame at `location` as a picture. Throws std::runtime_error if it has none.
+[[nodiscard]] Buffer decode_photograph(const std::string& location);
+
+}  // namespace privacy_relay

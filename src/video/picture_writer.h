@@ -1,0 +1,40 @@
+#pragma once
+
+#include <ostream>
+
+#include "client/subscriber.h"
+#include "frame/picture.h"
+
+namespace privacy_relay {
+
+// Writes one picture for each output frame of a picture stream. The timestamps start at 0, increase, and keep
+// the publisher's intervals. A black frame has no timestamp, so it follows its predecessor by one nominal
+// duration.
+class PictureWriter {
+ public:
+  PictureWriter(std::ostream& output, double frames_per_second);
+
+  // Both throw std::runtime_error if the output fails, or if a verified frame is invalid.
+  void write_frame(const OutputFrame& frame);
+  // Writes the black frames that still wait for a size.
+  void finish();
+
+ private:
+  using Time = std::chrono::microseconds;
+
+  void write_waiting_black_frames();
+  // Writes the header of `picture`, which has size_, and then the picture.
+  void write_picture(Buffer picture, Time timestamp);
+  [[nodiscard]] Time get_next_nominal_time() const {
+    return last_time_ ? *last_time_ + duration_ : Time::zero();
+  }
+
+  std::ostream& output_;
+  Time duration_;
+  std::optional<PictureSize> size_;
+  std::optional<Time> last_time_;
+  std::optional<Time> time_offset_;  // From the publisher's timestamps to the written ones.
+  std::uint64_t waiting_black_count_ = 0;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,88 @@
+#include "picture/mask.h"
+
+#include <gtest/gtest.h>
+
+#include "picture/drawing.h"
+#include "transform/seeded_random.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr PictureSize kSize = {320, 180};
+
+// Noise in which no sample is near the mean, so that a copied sample differs from every obscured one.
+Buffer create_noise(PictureSize size = kSize) {
+  SeededRandom random(1);
+  return create_picture({.size = size, .timestamp = 7s, .duration = 40ms},
+                        [&](const MutablePictureView& picture) {
+                          for (const auto& plane : picture.planes) {
+                            std::generate_n(plane.data, plane.width * plane.height,
+                                            [&] { return random.generate_below(2) * 255; });
+                          }
+                        });
+}
+
+// Returns the share of the samples in `box`, of all planes, that `mask` copies from the input.
+double measure_visible_share(const Mask& mask, const Box& box) {
+  const Buffer input = create_noise();
+  const Buffer output = apply_mask(input.view(), mask);
+  const PictureView before = view_picture(input.view()).crop(box);
+  const PictureView after = view_picture(output.view()).crop(box);
+  double equal_count = 0;
+  for (std::size_t index = 0; index < before.planes.size(); ++index) {
+    for (int y = 0; y < before.planes[index].height; ++y) {
+      for (int x = 0; x < before.planes[index].width; ++x) {
+        equal_count += before.planes[index].get_row(y)[x] == after.planes[index].get_row(y)[x] ? 1 : 0;
+      }
+    }
+  }
+  return equal_count / (1.5 * before.get_size().width * before.get_size().height);
+}
+
+TEST(MaskTest, DefaultShowsNothing) {
+  EXPECT_EQ(measure_visible_share({}, {0, 0, 320, 180}), 0);
+}
+
+TEST(MaskTest, OnlyTheCreatorsEllipseIsVisible) {
+  const Mask mask{.creator = Box{100, 40, 80, 100}};
+  EXPECT_EQ(measure_visible_share(mask, {116, 60, 48, 60}), 1);
+  EXPECT_NEAR(measure_visible_share(mask, *mask.creator), std::numbers::pi / 4, 0.01);
+  EXPECT_NEAR(measure_visible_share(mask, {0, 0, 320, 180}) * 320 * 180,
+              measure_visible_share(mask, *mask.creator) * 80 * 100, 0.01);
+}
+
+TEST(MaskTest, StrangerInsideTheCreatorsEllipseStaysHidden) {
+  const Box stranger{131, 81, 19, 19};
+  const Mask mask{.creator = Box{100, 40, 80, 100}, .strangers = {stranger}};
+  EXPECT_EQ(measure_visible_share(mask, stranger), 0);
+  EXPECT_EQ(measure_visible_share(mask, {120, 60, 40, 20}), 1);
+}
+
+TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
+  const Mask mask{.shows_scene = true,
+                  .hidden_boxes = {{-11, -11, 40, 40}, {301, 161, 900, 900}, {999, 0, 9, 9}}};
+  EXPECT_EQ(measure_visible_share(mask, mask.hidden_boxes[0]), 0);
+  EXPECT_EQ(measure_visible_share(mask, mask.hidden_boxes[1]), 0);
+  EXPECT_EQ(measure_visible_share(mask, {30, 0, 270, 180}), 1);
+}
+
+TEST(MaskTest, OutputHasTheHeaderOfTheInputAtAnySize) {
+  for (const PictureSize size : {PictureSize{2, 2}, {4096, 2}, {2, 4096}, {6, 10}, {1080, 1920}}) {
+    const Buffer output = apply_mask(create_noise(size).view(), {.creator = Box{-5, -5, 50, 50}});
+    const PictureHeader header = validate_picture(output.view()).value();
+    EXPECT_EQ(header.size, size);
+    EXPECT_EQ(header.timestamp, 7s);
+    EXPECT_EQ(header.duration, 40ms);
+  }
+}
+
+TEST(DrawingTest, SizeIsLimitedByArea) {
+  EXPECT_EQ(limit_picture_size({1280, 720}, 360), (PictureSize{640, 360}));
+  EXPECT_EQ(limit_picture_size({1080, 1920}, 720), (PictureSize{720, 1280}));
+  EXPECT_EQ(limit_picture_size({1000, 1000}, 360), (PictureSize{480, 480}));
+  EXPECT_EQ(limit_picture_size({301, 1}, 360), (PictureSize{300, 2}));
+  EXPECT_EQ(limit_picture_size({16384, 8}, 1080), (PictureSize{4096, 2}));
+}
+
+}  // namespace
+}  // namespace privacy_relay
