@@ -74,6 +74,16 @@ class PublishJob : private PublisherHandler {
     fmt::print(stderr, "moved to {} with epoch {}\n", relay.address(), to_integer(epoch));
   }
 
+  void on_congested(double bytes_per_second) override {
+    fmt::print(stderr,
+               "the uplink carries only {:.0f} bytes/s, so some frames are black; lower the bit rate\n",
+               bytes_per_second);
+  }
+
+  void on_relay_unreachable(const std::string& address, const std::string& cause) override {
+    fmt::print(stderr, "cannot reach relay {}: {}; retrying\n", address, cause);
+  }
+
   void on_finished(const std::optional<wire::Error>& error) override {
     failure_ = error ? format_error(*error) : failure_;
     client_.loop.stop();

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "client/controller_session.h"
+#include "client/token_file.h"
 #include "config/config.h"
 #include "net/event_loop.h"
 #include "node/node.h"
@@ -22,6 +23,7 @@ struct StreamClientFlags {
   std::filesystem::path config_path;
   std::string creator;
   std::string token;
+  std::filesystem::path token_path;
   double frames_per_second = 30;
 };
 
@@ -30,7 +32,10 @@ inline void add_stream_client_flags(CLI::App& command, StreamClientFlags& flags)
   command.add_option("--creator", flags.creator, "Creator ID")->type_name("ID")->required();
   command.add_option("--token", flags.token, "Default: tokens are issued with the keys of the configuration")
       ->envname("PRIVACY_RELAY_TOKEN");
-
+  command
+      .add_option("--token-file", flags.token_path,
+                  "Replaces --token. Read for each request, so that the token can be refreshed")
+      ->check(CLI::ExistingFile);
   command.add_option("--fps", flags.frames_per_second, "Frames per second")
       ->capture_default_str()
       ->check(CLI::Range(0.01, 1000.0));
@@ -60,7 +65,9 @@ struct StreamClient {
     if (std::isnan(flags.frames_per_second)) {
       throw std::invalid_argument("--fps is not a number");
     }
-    if (flags.token.empty()) {
+    if (!flags.token_path.empty()) {
+      get_token = create_token_file_reader(flags.token_path);
+    } else if (flags.token.empty()) {
       get_token = [authority = TokenAuthority(config.key_directory, {action}), action](CreatorId subject) {
         return authority.issue_token(action, subject);
       };

@@ -14,6 +14,10 @@ namespace {
 
 // A request goes to the next controller after this much silence. A late answer is still accepted.
 constexpr Duration kAttemptTimeout = 500ms;
+// A handshake that takes longer than this means a long round trip or an overloaded controller. The request
+// then goes to all controllers at once, which costs the leader nothing, because it needs one handshake
+// anyway.
+constexpr Duration kFanOutDelay = 100ms;
 // The pause after each round over all controllers doubles, so that retries cannot keep them overloaded.
 constexpr Duration kMinRoundDelay = 50ms;
 constexpr Duration kMaxRoundDelay = 1s;
@@ -33,6 +37,7 @@ class ControllerSession::Link : private ConnectionHandler {
     if (!connection_ || now - unanswered_since_.value_or(now) > kLinkTimeout) {
       connection_ = session_.runtime_.connect(address_, Role::kController, *this);
       unanswered_since_.reset();
+      is_connected_ = false;
     }
     unanswered_since_ = unanswered_since_.value_or(now);
     connection_->send(type, {}, body);
@@ -40,7 +45,10 @@ class ControllerSession::Link : private ConnectionHandler {
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
 
+  [[nodiscard]] bool is_connecting() const { return connection_ && !is_connected_; }
+
  private:
+  void on_connected(Connection& /*connection*/) override { is_connected_ = true; }
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
 
@@ -48,6 +56,7 @@ class ControllerSession::Link : private ConnectionHandler {
   std::size_t index_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  bool is_connected_ = false;
   std::optional<TimePoint> unanswered_since_;
 };
 
@@ -66,6 +75,10 @@ class ControllerSession::PendingRequest : public PlacementRequest {
         is_single_attempt_(target_index.has_value()) {
     session_.requests_[request_id_] = this;
     send_attempt();
+    if (!is_single_attempt_ && session_.links_[controller_index_]->is_connecting()) {
+      fan_out_timer_ = session.runtime_.create_timer([this] { fan_out(); });
+      fan_out_timer_->arm_at(session.runtime_.now() + kFanOutDelay);
+    }
   }
   ~PendingRequest() override { session_.requests_.erase(request_id_); }
 
@@ -115,6 +128,17 @@ class ControllerSession::PendingRequest : public PlacementRequest {
                                       : std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
   }
 
+  void fan_out() {
+    if (!session_.links_[controller_index_]->is_connecting()) {
+      return;
+    }
+    for (std::size_t index = 0; index < session_.links_.size(); ++index) {
+      if (index != controller_index_) {
+        session_.links_[index]->send(type_, body_);
+      }
+    }
+  }
+
   void on_timer() {
     if (session_.runtime_.now() >= deadline_) {
       wire::PlacementResponse response;
@@ -132,6 +156,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   void complete(const wire::PlacementResponse& response) {
     session_.requests_.erase(request_id_);
     timer_->cancel();
+    fan_out_timer_.reset();
     // The callback may destroy this object.
     std::exchange(on_response_, nullptr)(response);
   }
@@ -143,6 +168,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   TimePoint deadline_;
   ResponseCallback on_response_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> fan_out_timer_;
   std::size_t controller_index_;
   bool is_single_attempt_;
   bool is_waiting_ = false;

@@ -19,6 +19,10 @@ constexpr Duration kEndPingPeriod = kFrameDeadline;
 constexpr Duration kMovePollPeriod = 50ms;
 // After this much silence the connection may be half open, so the same relay is tried on a new one.
 constexpr Duration kHalfOpenTimeout = 500ms;
+// After this much silence, frames are sent without their payloads. The backlog of a shorter stall fits in the
+// relay's burst allowance.
+constexpr Duration kOfflineTimeout = kBurstAllowance - 1s;
+constexpr Duration kCongestionReportPeriod = 1s;
 
 }  // namespace
 
@@ -52,6 +56,7 @@ class Publisher::Session : private ConnectionHandler {
     if (connection_ && silence_.record_send(now) && !is_update_due_ && !move_) {
       timer_->arm_at(silence_.get_deadline(kIdlePingPeriod));
     }
+    frames_.set_is_offline(silence_.get_silence(now) >= kOfflineTimeout);
     return frames_.append_frame(std::move(frame), now, connection_.get());
   }
 
@@ -89,7 +94,7 @@ class Publisher::Session : private ConnectionHandler {
     if (message.type == MessageType::kAcknowledgment) {
       const auto header = parse_header<AcknowledgmentHeader>(message);
       is_valid = header.has_value();
-      frames_.acknowledge(header.value_or(AcknowledgmentHeader{}).next_sequence);
+      handle_acknowledgment(header.value_or(AcknowledgmentHeader{}).next_sequence);
     } else if (message.type == MessageType::kPublishUpdate) {
       is_valid =
           handle_proto<wire::PublishUpdate>(message, [this](const auto& update) { handle_update(update); });
@@ -108,6 +113,24 @@ class Publisher::Session : private ConnectionHandler {
   void on_closed(Connection& connection, const std::string& /*reason*/) override {
     (&connection == connection_.get() ? connection_ : previous_connection_).reset();
     schedule_update();
+  }
+
+  void handle_acknowledgment(SequenceNumber next_sequence) {
+    const TimePoint now = runtime_.now();
+    frames_.acknowledge(next_sequence, now);
+    const UplinkController& uplink = frames_.get_uplink();
+    if (uplink.get_base_latency() > Duration{}) {
+      silence_.record_latency(uplink.get_base_latency());
+    }
+    if (uplink.has_excessive_queue()) {
+      schedule_update();
+    }
+    const std::optional<double> bytes_per_second = uplink.get_bytes_per_second();
+    if (bytes_per_second && now >= next_congestion_report_time_ &&
+        std::exchange(reported_drop_count_, frames_.get_dropped_count()) < frames_.get_dropped_count()) {
+      next_congestion_report_time_ = now + kCongestionReportPeriod;
+      handler_.on_congested(*bytes_per_second);
+    }
   }
 
   void handle_update(const wire::PublishUpdate& update) {
@@ -139,6 +162,10 @@ class Publisher::Session : private ConnectionHandler {
       return;
     }
     const TimePoint now = runtime_.now();
+    if (connection_ && frames_.get_uplink().has_excessive_queue()) {
+      connection_->limit_retransmission(kMovePollPeriod);  // Closing now discards the kernel's queue.
+      connection_.reset();
+    }
     const Duration idle_period = is_ending_ ? kEndPingPeriod : kIdlePingPeriod;
     if (connection_ && silence_.is_ping_due(now, idle_period)) {
       frames_.send_pending_frames(*connection_, now);
@@ -150,9 +177,7 @@ class Publisher::Session : private ConnectionHandler {
         redirect_ == wire::REDIRECT_IMMEDIATE || (redirect_ == wire::REDIRECT_GRACEFUL && !is_ending_);
     if (is_relay_responsive() && !is_redirected) {
       move_.reset();
-      if (!silence_.is_backed_off()) {
-        standby_.set_address(get_standby_address());
-      }
+      standby_.set_address(get_standby_address());
       timer_->arm_at(silence_.get_deadline(idle_period));
     } else {
       timer_->arm_at(now + kMovePollPeriod);
@@ -195,9 +220,14 @@ class Publisher::Session : private ConnectionHandler {
       const auto on_selected = [this](wire::RelayEndpoint relay, std::unique_ptr<Connection> connection) {
         open_stream(std::move(relay), std::move(connection));
       };
-      move_ =
-          std::make_unique<RelaySearch>(runtime_, controllers_, grant_, standby_,
-                                        RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }});
+      const auto on_unreachable = [this](const std::string& address, const std::string& cause) {
+        if (!is_relay_responsive()) {
+          handler_.on_relay_unreachable(address, cause);
+        }
+      };
+      move_ = std::make_unique<RelaySearch>(
+          runtime_, controllers_, grant_, standby_,
+          RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }, on_unreachable});
     }
     const bool is_relay_placed = candidates.size() < get_placement_relays(grant_.placement).size();
     if (is_relay_placed && (!connection_ || silence_.get_silence(now) >= kHalfOpenTimeout)) {
@@ -220,7 +250,7 @@ class Publisher::Session : private ConnectionHandler {
     }
     if (is_relay_responsive() && redirect_ == wire::REDIRECT_GRACEFUL) {
       frames_.send_pending_frames(*connection_, runtime_.now());
-      frames_.acknowledge(frames_.get_next_sequence());
+      frames_.forget_frames();
     }
     if (connection_) {
       // The relay closes this connection. Closing it here could reset it before the last frames are read.
@@ -239,8 +269,7 @@ class Publisher::Session : private ConnectionHandler {
     epoch_ = get_next_epoch();
     send_proto(*connection_, MessageType::kPublishOpen,
                grant_.create_open_message(epoch_, frames_.get_first_sequence()));
-    silence_.record_answer(now);
-    silence_.record_send(now);
+    silence_.record_open(now);
     frames_.resend_frames(*connection_, now);
     if (is_ending_) {
       send_end();
@@ -311,6 +340,8 @@ class Publisher::Session : private ConnectionHandler {
   bool is_epoch_confirmed_ = false;
   bool has_opened_ = false;
   SilenceDetector silence_;
+  std::uint64_t reported_drop_count_ = 0;
+  TimePoint next_congestion_report_time_ = TimePoint::min();
   wire::Redirect redirect_ = wire::REDIRECT_NONE;
   StandbyConnection standby_;
   std::unique_ptr<RelaySearch> move_;

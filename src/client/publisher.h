@@ -28,6 +28,12 @@ class PublisherHandler {
   virtual void on_opened() {}
   // The stream continues on another relay connection.
   virtual void on_moved(const wire::RelayEndpoint& /*relay*/, Epoch /*epoch*/) {}
+  // The uplink carries only `bytes_per_second`, so frames are being sent as black. The application should
+  // lower its bit rate. It repeats about every second while frames are dropped.
+  virtual void on_congested(double /*bytes_per_second*/) {}
+  // A connection to a relay has failed while the stream has no relay. It is called once for each relay
+  // during one search, which continues.
+  virtual void on_relay_unreachable(const std::string& /*address*/, const std::string& /*cause*/) {}
   // The last callback. `error` is empty if a relay confirmed finish(). Before on_admitted() it is the
   // refusal, such as NO_CAPACITY; later it is, for example, STREAM_REPLACED.
   virtual void on_finished(const std::optional<wire::Error>& error) = 0;

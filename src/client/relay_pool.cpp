@@ -10,10 +10,11 @@ namespace {
 
 constexpr Duration kLivenessPeriod = 100ms;
 // Silence before a ping, on a link that receives frames and on one that only watches.
-constexpr Duration kReceiverPingDelay = 300ms;
+constexpr Duration kReceiverPingDelay = 200ms;
 constexpr Duration kWatcherPingDelay = 2s;
-// Silence after a ping until the link counts as unresponsive, and until it is replaced.
-constexpr Duration kPongTimeout = 300ms;
+// Silence after a ping until the link counts as unresponsive, and until it is closed. The first is at least
+// the duration of the handshake, which is two round trips.
+constexpr Duration kMinPongTimeout = 300ms;
 constexpr Duration kReconnectTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kMaxReconnectDelay = 500ms;
@@ -23,6 +24,7 @@ constexpr Duration kMaxReconnectDelay = 500ms;
 RelayLink::RelayLink(RelayPool& pool, std::string address)
     : pool_(pool),
       address_(std::move(address)),
+      pong_timeout_(kMinPongTimeout),
       reconnect_delay_(kMinReconnectDelay),
       liveness_timer_(pool.runtime_, kLivenessPeriod, [this] { check_liveness(); }) {}
 
@@ -30,12 +32,18 @@ RelayLink::~RelayLink() {
   pool_.links_.erase(address_);
 }
 
+std::unique_ptr<Connection> RelayLink::connect() {
+  connect_time_ = pool_.runtime_.now();
+  std::unique_ptr<Connection> connection = pool_.runtime_.connect(address_, Role::kRelay, *this);
+  if (!pool_.is_reading_enabled_) {
+    connection->set_reading_enabled(false);
+  }
+  return connection;
+}
+
 std::uint32_t RelayLink::subscribe(wire::Subscribe request, LinkObserver& observer) {
   if (!connection_) {
-    connection_ = pool_.runtime_.connect(address_, Role::kRelay, *this);
-    if (!pool_.is_reading_enabled_) {
-      connection_->set_reading_enabled(false);
-    }
+    connection_ = connect();
   }
   request.set_subscription_id(++last_subscription_id_);
   subscriptions_[last_subscription_id_] = {&observer, request.is_watch()};
@@ -57,22 +65,36 @@ void RelayLink::unsubscribe(std::uint32_t subscription_id) {
 }
 
 void RelayLink::set_reading_enabled(bool is_enabled) {
+  replacement_.reset();
   if (connection_) {
     connection_->set_reading_enabled(is_enabled);
   }
 }
 
 bool RelayLink::is_responsive() const {
-  return connection_ && silence_ - ping_silence_.value_or(silence_) < kPongTimeout;
+  return connection_ && silence_ - ping_silence_.value_or(silence_) < pong_timeout_;
 }
 
 // Restarting a slow handshake would only move it to the end of an overloaded relay's queue.
-void RelayLink::on_connected(Connection& /*connection*/) {
+void RelayLink::on_connected(Connection& connection) {
+  if (&connection == replacement_.get()) {
+    send_proto(connection, MessageType::kPing, wire::Ping{});
+    return;
+  }
   is_connected_ = true;
+  pong_timeout_ = std::clamp(pool_.runtime_.now() - connect_time_, kMinPongTimeout, kReconnectTimeout / 2);
   silence_ = ping_silence_.value_or(silence_);
 }
 
-void RelayLink::on_message(Connection& /*connection*/, const Message& message) {
+void RelayLink::on_message(Connection& connection, const Message& message) {
+  if (&connection == replacement_.get()) {
+    std::unique_ptr<Connection> replacement = std::move(replacement_);
+    disconnect(std::nullopt);
+    connection_ = std::move(replacement);
+    is_connected_ = true;
+    return;
+  }
+  replacement_.reset();
   silence_ = {};
   ping_silence_.reset();
   reconnect_delay_ = kMinReconnectDelay;
@@ -95,8 +117,13 @@ void RelayLink::on_message(Connection& /*connection*/, const Message& message) {
   }
 }
 
-void RelayLink::on_closed(Connection& /*connection*/, const std::string& /*reason*/) {
-  disconnect(std::nullopt);
+void RelayLink::on_closed(Connection& connection, const std::string& reason) {
+  failure_cause_ = reason;
+  if (&connection == replacement_.get()) {
+    replacement_.reset();
+  } else {
+    disconnect(std::nullopt);
+  }
 }
 
 LinkObserver* RelayLink::find_observer(std::uint32_t subscription_id) const {
@@ -115,6 +142,9 @@ void RelayLink::check_liveness() {
   } else if (is_connected_ && silence_ - *ping_silence_ >= kReconnectTimeout) {
     disconnect(std::nullopt);
   } else if (was_responsive && !is_responsive()) {
+    if (is_connected_) {
+      replacement_ = connect();
+    }
     for (const auto& [subscription_id, entry] : subscriptions_) {
       entry.observer->on_link_silent();
     }
@@ -134,6 +164,7 @@ void RelayLink::ping_if_silent_for(Duration delay) {
 
 void RelayLink::disconnect(const std::optional<wire::Error>& error) {
   connection_.reset();
+  replacement_.reset();
   is_connected_ = false;
   silence_ = {};
   ping_silence_.reset();

@@ -44,6 +44,8 @@ class RelayLink : private ConnectionHandler {
   void check_liveness_early();
 
   [[nodiscard]] bool is_responsive() const;
+  // The address and the cause of the last failure, for an error message.
+  [[nodiscard]] std::string describe_failure() const { return address_ + ": " + failure_cause_; }
   // When subscriptions should be retried after a failure. They share it, so they share one attempt.
   [[nodiscard]] TimePoint get_reconnect_time() const { return reconnect_time_; }
 
@@ -57,6 +59,7 @@ class RelayLink : private ConnectionHandler {
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] LinkObserver* find_observer(std::uint32_t subscription_id) const;
+  [[nodiscard]] std::unique_ptr<Connection> connect();
   void check_liveness();
   void ping_if_silent_for(Duration delay);
   void disconnect(const std::optional<wire::Error>& error);
@@ -65,6 +68,12 @@ class RelayLink : private ConnectionHandler {
   std::string address_;
   std::unique_ptr<Connection> connection_;
   bool is_connected_ = false;
+  // Opened while connection_ is silent, which it stays for ever if this host's address has changed. The first
+  // of the two to receive a message is kept.
+  std::unique_ptr<Connection> replacement_;
+  TimePoint connect_time_;  // Of the newest connection.
+  Duration pong_timeout_;
+  std::string failure_cause_ = "no answer";
   absl::btree_map<std::uint32_t, Entry> subscriptions_;
   std::uint32_t last_subscription_id_ = 0;
   std::size_t receiver_count_ = 0;

@@ -43,9 +43,9 @@ std::optional<wire::Error> RelaySearch::advance(const std::vector<wire::RelayEnd
   const TimePoint now = runtime_.now();
   contact_time_ = is_current_relay_responsive ? now : contact_time_;
   if (now - contact_time_ >= kOutageTimeout) {
-    return make_error(wire::UNAVAILABLE,
-                      fmt::format("no relay of stream {} was reachable for {} s",
-                                  grant_.placement.stream_id(), to_seconds(kOutageTimeout)));
+    return make_error(wire::UNAVAILABLE, fmt::format("no relay of stream {} was reachable for {} s{}",
+                                                     grant_.placement.stream_id(), to_seconds(kOutageTimeout),
+                                                     selector_.describe_candidates()));
   }
   selector_.set_candidates(candidates, current_state);
   if (!resume_request_ && now >= next_resume_time_ &&

@@ -1,5 +1,7 @@
 #include "client/relay_selector.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -31,6 +33,15 @@ class RelaySelector::Probe : private ConnectionHandler {
     timer_->arm_at(selector.runtime_.now() + start_delay);
   }
 
+  Probe(const Probe&) = delete;
+  Probe& operator=(const Probe&) = delete;
+  ~Probe() override {
+    if (standby_connection_ || (connection_ && is_connected_)) {
+      selector_.standby_.offer_connection(relay_.address(),
+                                          std::move(standby_connection_ ? standby_connection_ : connection_));
+    }
+  }
+
   void send_ping() {
     if (!has_started()) {
       standby_connection_ = selector_.standby_.take_connection(relay_.address());
@@ -40,6 +51,7 @@ class RelaySelector::Probe : private ConnectionHandler {
       timer_->arm_at(selector_.runtime_.now() + kStandbyAnswerTime);
     } else if (!connection_ || is_waiting_) {
       connection_ = selector_.runtime_.connect(relay_.address(), Role::kRelay, *this);
+      is_connected_ = false;
       timer_->cancel();
     } else {
       timer_->arm_at(selector_.runtime_.now() + kProbeTimeout);
@@ -53,9 +65,11 @@ class RelaySelector::Probe : private ConnectionHandler {
   [[nodiscard]] const std::string& get_address() const { return relay_.address(); }
   [[nodiscard]] bool has_started() const { return is_waiting_ || has_failed_ || has_yielded_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] const std::string& get_outcome() const { return outcome_; }
 
  private:
   void on_connected(Connection& /*connection*/) override {
+    is_connected_ = true;
     timer_->arm_at(selector_.runtime_.now() + kProbeTimeout);
   }
 
@@ -65,6 +79,7 @@ class RelaySelector::Probe : private ConnectionHandler {
     }
     if (&connection == standby_connection_.get()) {
       connection_ = std::move(standby_connection_);
+      is_connected_ = true;
     }
     standby_connection_.reset();
     const auto pong = message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt;
@@ -72,6 +87,7 @@ class RelaySelector::Probe : private ConnectionHandler {
     // Any relay is better than none, but leaving a responsive relay pays only for a ready one.
     const bool requires_ready_relay = selector_.current_state_ == CurrentRelayState::kResponsive;
     if (!pong || !pong->has_stream() || (!pong->is_ready() && requires_ready_relay)) {
+      outcome_ = pong && pong->has_stream() ? "not ready" : "it does not have the stream";
       schedule_retry();
     } else if (selector_.current_state_ == CurrentRelayState::kSilent && !std::exchange(has_yielded_, true)) {
       // The publisher's own uplink may just have recovered from a stall, and this Ping overtaken its frames.
@@ -84,7 +100,7 @@ class RelaySelector::Probe : private ConnectionHandler {
     }
   }
 
-  void on_closed(Connection& connection, const std::string& /*reason*/) override {
+  void on_closed(Connection& connection, const std::string& reason) override {
     const bool is_standby_connection = &connection == standby_connection_.get();
     standby_connection_.reset();
     if (is_standby_connection) {
@@ -94,7 +110,11 @@ class RelaySelector::Probe : private ConnectionHandler {
       }
       return;
     }
+    outcome_ = reason;
     connection_.reset();
+    if (!std::exchange(has_reported_failure_, true)) {
+      selector_.callbacks_.on_unreachable(relay_.address(), outcome_);
+    }
     schedule_retry();
   }
 
@@ -113,6 +133,9 @@ class RelaySelector::Probe : private ConnectionHandler {
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Connection> standby_connection_;  // Until the first answer on either connection.
+  std::string outcome_ = "no answer";
+  bool is_connected_ = false;  // Of connection_.
+  bool has_reported_failure_ = false;
   bool is_waiting_ = false;
   bool has_failed_ = false;
   bool has_yielded_ = false;
@@ -144,6 +167,14 @@ void RelaySelector::set_candidates(const std::vector<wire::RelayEndpoint>& candi
 bool RelaySelector::have_all_failed() const {
   return !probes_.empty() &&
          std::all_of(probes_.begin(), probes_.end(), [](const auto& probe) { return probe->has_failed(); });
+}
+
+std::string RelaySelector::describe_candidates() const {
+  std::string description;
+  for (const auto& probe : probes_) {
+    description += fmt::format("; {}: {}", probe->get_address(), probe->get_outcome());
+  }
+  return description;
 }
 
 void RelaySelector::start_next_probe() {

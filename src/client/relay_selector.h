@@ -13,13 +13,16 @@ namespace privacy_relay {
 enum class CurrentRelayState : std::uint8_t { kLost, kSilent, kResponsive };
 
 // The first phase of a move: connects to candidate relays and pings them until one can take the stream.
-// It changes nothing on any relay, so destroying it abandons the move.
+// It changes nothing on any relay, so destroying it abandons the move. The standby then gets its
+// connection back.
 class RelaySelector {
  public:
-  // Either callback may destroy the selector.
+  // on_selected and on_progress may destroy the selector.
   struct Callbacks {
     std::function<void(wire::RelayEndpoint, std::unique_ptr<Connection>)> on_selected;
     std::function<void()> on_progress;
+    // The first failure of a connection to each candidate.
+    std::function<void(const std::string& address, const std::string& cause)> on_unreachable;
   };
 
   RelaySelector(Runtime& runtime, StreamId stream, StandbyConnection& standby, Callbacks callbacks);
@@ -30,6 +33,8 @@ class RelaySelector {
   void set_candidates(const std::vector<wire::RelayEndpoint>& candidates, CurrentRelayState current_state);
   // True if there are candidates, and the last attempt on each has failed. They are still retried.
   [[nodiscard]] bool have_all_failed() const;
+  // Lists each candidate with the outcome of its last attempt, for an error message.
+  [[nodiscard]] std::string describe_candidates() const;
 
  private:
   class Probe;

@@ -22,12 +22,12 @@ constexpr double kMaxBurstBytes = 1 << 30;
 ResendQueue::ResendQueue(double bytes_per_second)
     : max_queued_bytes_(kMaxMessageBytes +
                         static_cast<std::size_t>(std::min(
-                            kMaxBurstBytes, std::max(0.0, bytes_per_second * to_seconds(kBurstAllowance))))) {
-}
+                            kMaxBurstBytes, std::max(0.0, bytes_per_second * to_seconds(kBurstAllowance))))),
+      uplink_(bytes_per_second) {}
 
 SequenceNumber ResendQueue::append_frame(Buffer frame, TimePoint now, Connection* connection) {
   if (records_.size() == kMaxRecordCount) {
-    pop_record();
+    acknowledge(first_sequence_ + 1, now);  // Its bytes must not stay in flight for ever.
   }
   while (expired_count_ < records_.size() && now - records_[expired_count_].publish_time >= kFrameDeadline) {
     records_[expired_count_++].frame = {};
@@ -49,28 +49,47 @@ void ResendQueue::send_pending_frames(Connection& connection, TimePoint now) {
   }
 }
 
-void ResendQueue::acknowledge(SequenceNumber sequence) {
+void ResendQueue::acknowledge(SequenceNumber sequence, TimePoint now) {
+  std::optional<UplinkController::Transmission> newest;
   while (!records_.empty() && first_sequence_ < sequence) {
+    newest = records_[0].transmission ? records_[0].transmission : newest;
+    pop_record();
+  }
+  if (newest) {
+    uplink_.record_acknowledgment(*newest, now);
+  }
+}
+
+void ResendQueue::forget_frames() {
+  while (!records_.empty()) {
     pop_record();
   }
 }
 
 void ResendQueue::resend_frames(Connection& connection, TimePoint now) {
+  uplink_.reset_connection();
+  is_offline_ = false;
   unsent_count_ = records_.size();
   send_pending_frames(connection, now);
 }
 
-void ResendQueue::send_record(Connection& connection, std::size_t index, TimePoint now) const {
-  const Record& record = records_[index];
+void ResendQueue::send_record(Connection& connection, std::size_t index, TimePoint now) {
+  Record& record = records_[index];
+  record.transmission.reset();
   const std::size_t queued_bytes = connection.get_queued_bytes();
   if (queued_bytes > max_queued_bytes_ + kHeaderQueueBytes) {
     return;  // The relay sees a gap.
   }
   const bool is_queue_full = queued_bytes + record.frame.size() > max_queued_bytes_;
-  const Duration age = is_queue_full ? kFrameDeadline : now - record.publish_time;
+  const bool is_dropped = !omits_payloads_ && (is_queue_full || !uplink_.can_send_payload());
+  dropped_count_ += is_dropped ? 1 : 0;
+  const Duration age = is_dropped || is_offline_ ? kFrameDeadline : now - record.publish_time;
+  if (age < kFrameDeadline && !omits_payloads_) {
+    record.transmission = uplink_.record_payload(record.frame.size(), now);
+  }
   send_header(connection, MessageType::kInputFrame,
               InputFrameHeader{first_sequence_ + index, to_wire_microseconds(age), record.dimensions},
-              age < kFrameDeadline && !omits_payloads_ ? record.frame : Buffer{});
+              record.transmission ? record.frame : Buffer{});
 }
 
 void ResendQueue::pop_record() {

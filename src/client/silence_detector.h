@@ -15,6 +15,7 @@ namespace privacy_relay {
 //
 // Each silence doubles the timeout for a while. Otherwise every publisher of an overloaded relay would start
 // a TLS handshake several times a second, and the handshakes would sustain the overload.
+// The timeout is never below 1.5 times the shortest round trip of the connection.
 class SilenceDetector {
  public:
   static constexpr Duration kAcknowledgmentTimeout = 110ms;
@@ -30,10 +31,22 @@ class SilenceDetector {
     return is_first;
   }
   void record_ping(TimePoint now) { ping_time_ = now; }
-  // Also call it for a new connection.
+  // Call it when the first request is sent on a connection.
+  void record_open(TimePoint now) {
+    open_time_.reset();
+    record_answer(now);
+    record_send(now);
+    open_time_ = now;
+  }
+  // `latency` is the time that the relay took to answer some request, which bounds the round trip.
+  void record_latency(Duration latency) { round_trip_ = std::min(round_trip_, latency); }
   void record_answer(TimePoint now) {
+    if (open_time_) {
+      round_trip_ = std::min(now - *open_time_, kMaxPongTimeout);
+      open_time_.reset();
+    }
     if (get_silence(now) >= Duration{}) {
-      pong_timeout_ = std::min(2 * pong_timeout_, kMaxPongTimeout);
+      pong_timeout_ = std::min(2 * get_pong_timeout(), kMaxPongTimeout);
       timeout_change_time_ = now;
     } else if (now - timeout_change_time_ >= kRecoveryPeriod) {
       pong_timeout_ = std::max(pong_timeout_ / 2, kMinPongTimeout);
@@ -44,25 +57,27 @@ class SilenceDetector {
     answer_time_ = now;
   }
 
-  // True while a recent silence has raised the timeout.
-  [[nodiscard]] bool is_backed_off() const { return pong_timeout_ > kMinPongTimeout; }
   // `idle_period` is the time between pings while nothing else is sent.
   [[nodiscard]] bool is_ping_due(TimePoint now, Duration idle_period) const {
     return !ping_time_ && now >= get_deadline(idle_period);
   }
   // Negative until the relay counts as silent.
   [[nodiscard]] Duration get_silence(TimePoint now) const {
-    return now - ping_time_.value_or(now) - pong_timeout_;
+    return now - ping_time_.value_or(now) - get_pong_timeout();
   }
   // When a ping becomes due or, after a ping, when the relay becomes silent.
   [[nodiscard]] TimePoint get_deadline(Duration idle_period) const {
     if (ping_time_) {
-      return *ping_time_ + pong_timeout_;
+      return *ping_time_ + get_pong_timeout();
     }
     return unanswered_since_ ? *unanswered_since_ + kAcknowledgmentTimeout : answer_time_ + idle_period;
   }
 
  private:
+  [[nodiscard]] Duration get_pong_timeout() const { return std::max(pong_timeout_, round_trip_ * 3 / 2); }
+
+  std::optional<TimePoint> open_time_;  // Until the first answer on the connection.
+  Duration round_trip_{};
   std::optional<TimePoint> unanswered_since_;
   std::optional<TimePoint> ping_time_;
   TimePoint answer_time_;

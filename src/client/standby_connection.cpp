@@ -35,6 +35,15 @@ std::unique_ptr<Connection> StandbyConnection::take_connection(const std::string
   return state_ == State::kConnecting ? nullptr : std::move(connection);
 }
 
+void StandbyConnection::offer_connection(const std::string& address, std::unique_ptr<Connection> connection) {
+  if (address_.empty() || (address == address_ && !connection_)) {
+    address_ = address;
+    connection_ = std::move(connection);
+    connection_->set_handler(*this);
+    send_ping(grant_.get_token(grant_.creator));
+  }
+}
+
 // A slow handshake is left to the Runtime's timeout. With nothing queued, dropping the connection aborts it.
 void StandbyConnection::on_connected(Connection& /*connection*/) {
   send_ping(grant_.get_token(grant_.creator));

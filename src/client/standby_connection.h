@@ -20,6 +20,9 @@ class StandbyConnection : private ConnectionHandler {
   // caller must set its handler. A Pong may still arrive on it, and it may be half open. No new connection
   // to `address` is made until the next set_address().
   [[nodiscard]] std::unique_ptr<Connection> take_connection(const std::string& address);
+  // Keeps an established connection of an abandoned probe, unless it already has a connection or
+  // another address.
+  void offer_connection(const std::string& address, std::unique_ptr<Connection> connection);
   // True if the connection leads to `address`, whose relay has the stream and has answered every Ping.
   [[nodiscard]] bool is_confirmed(const std::string& address) const {
     return address == address_ && connection_ && state_ == State::kIdle && has_stream_;

@@ -28,7 +28,9 @@ constexpr Duration kLocateTimeout = 10s;
 constexpr Duration kUnknownStreamTimeout = 5s;
 // After this much stall, the remaining frames of an ended stream are delivered as black.
 constexpr Duration kLastFramesTimeout = 2s;
-constexpr Duration kOutageTimeout = 60s;
+constexpr Duration kFirstLocateTimeout = 60s;
+// Outlasts a publisher's attempts to resume, which end after 60 s.
+constexpr Duration kOutageTimeout = 70s;
 
 }  // namespace
 
@@ -130,9 +132,9 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
   request_.reset();
   location_time_ = runtime_.now();
   const bool is_first = placement_.stream_id() == 0;
-  // Streams continue without a leader, so a new subscription has the same timeout as a stalled one.
+  // Streams continue without a leader, so a new subscription waits for one.
   if (is_first && response.error().code() == wire::UNAVAILABLE &&
-      ++first_locate_timeout_count_ < kOutageTimeout / kLocateTimeout) {
+      ++first_locate_timeout_count_ < kFirstLocateTimeout / kLocateTimeout) {
     request_location();
     handler_.on_locate_retry(response.error());
     return;
@@ -287,8 +289,11 @@ void StreamCursor::check_progress(TimePoint now) {
     return;
   }
   if (stall_duration >= kOutageTimeout) {
-    error_ = make_error(wire::UNAVAILABLE, fmt::format("no relay served stream {} for {} s",
-                                                       placement_.stream_id(), to_seconds(kOutageTimeout)));
+    error_ = make_error(wire::UNAVAILABLE,
+                        fmt::format("no relay served stream {} for {} s; {}", placement_.stream_id(),
+                                    to_seconds(kOutageTimeout),
+                                    current_->status.is_superseded() ? "its publisher is offline"
+                                                                     : current_->link->describe_failure()));
     return;
   }
   // A standby that answers announces a move by itself. Without one, only the controllers can tell.

@@ -42,6 +42,15 @@ def test_invalid_frame_is_black_and_a_late_subscriber_receives_every_sequence_nu
     run_test(check_output())
 
 
+def test_frames_beyond_the_default_rate_raise_an_error(shared_cluster):
+    async def publish_large_frames():
+        async with create_client(client.Publisher, shared_cluster, 8) as publisher:
+            with pytest.raises(ValueError, match="bytes_per_second=27648360"):
+                for _ in range(5):
+                    publisher.publish_frame(client.encode_frame(80, 45, bytes(80 * 45 * 256)))
+    run_test(publish_large_frames())
+
+
 def test_payloads_are_omitted_while_the_relay_asks_for_it(shared_cluster):
     async def omit_payloads():
         async with run_stream(shared_cluster, 7) as stream:

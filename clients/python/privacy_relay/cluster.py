@@ -15,6 +15,7 @@ from .timing import Backoff, Clock
 Token = str | Callable[[], str]
 
 _RESPONSE_TIMEOUT = 0.5
+_FAN_OUT_DELAY = 0.1
 _RETRIED_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE)
 
 
@@ -99,6 +100,9 @@ class Cluster:
             send_request(current_index)
             while clock.now < timeout:
                 await clock.wait_for_tick()
+                if clock.now >= _FAN_OUT_DELAY and not connections[current_index].is_established():
+                    for index in set(range(controller_count)) - connections.keys():
+                        send_request(index)
                 for index in connections:
                     error = get_error(index)
                     if error and error.code not in _RETRIED_CODES:

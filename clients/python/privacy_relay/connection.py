@@ -1,6 +1,9 @@
 """A TLS connection that carries framed messages."""
 import asyncio
+import socket
 import ssl
+import struct
+import time
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -33,6 +36,8 @@ class Connection(asyncio.Protocol):
         self.address = address
         self.on_message = on_message
         self.error: RelayError | None = None
+        self.handshake_duration = 0.0
+        self._start_time = time.monotonic()
         self._role = role
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
@@ -68,6 +73,13 @@ class Connection(asyncio.Protocol):
         else:
             self._connect_task.cancel()
 
+    def discard(self) -> None:
+        """Close the connection without delivering what the kernel has queued."""
+        if self._transport and not self.error:
+            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER,
+                                                                struct.pack("ii", 1, 0))
+        self.close(self._create_error("the uplink's queue was too long"))
+
     def close_after(self, message: object) -> None:
         """Send a last message, and let the peer close first so that no reset discards earlier ones."""
         if not self.is_established():
@@ -81,6 +93,7 @@ class Connection(asyncio.Protocol):
         if self.error:
             transport.close()
             return
+        self.handshake_duration = time.monotonic() - self._start_time
         self._transport = cast(asyncio.Transport, transport)
         try:
             verify_role(transport.get_extra_info("peercert"), self._role)

@@ -1,4 +1,5 @@
 """Phase 1 of a move: finds a relay that would accept the stream, and changes nothing on any relay."""
+import logging
 import math
 import ssl
 
@@ -68,6 +69,10 @@ class Prober:
         self.have_all_failed = all(probe.has_failed for probe in self._probes.values())
         return None
 
+    def take_standby_connection(self) -> Connection | None:
+        connection, self._standby_probe.connection = self._standby_probe.connection, None
+        return connection
+
     def close(self) -> None:
         for probe in (self._standby_probe, *self._probes.values()):
             if probe.connection:
@@ -90,5 +95,7 @@ class Prober:
             # The publisher's own uplink may have stalled, in which case the current relay answers next.
             probe.is_confirming, probe.retry_time = True, now + _CONFIRMATION_DELAY
         elif pong or error:
+            if error and not probe.has_failed and not link.is_answering():
+                logging.getLogger(__package__).warning("%s; retrying", error)
             probe.has_failed, probe.retry_time = True, now + probe.backoff.draw_delay()
         return False

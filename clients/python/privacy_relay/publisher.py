@@ -15,6 +15,7 @@ from .probes import Prober
 from .publisher_link import PublisherLink
 from .standby import StandbyConnection
 from .timing import Backoff, Clock
+from .uplink import Transmission, UplinkController
 
 _FRAME_DEADLINE = 0.14
 _MAX_FRAME_BYTES = messages.MAX_BODY_BYTES - messages.INPUT_HEADER.size
@@ -22,6 +23,10 @@ _MAX_QUEUED_BYTES = 16 << 20
 _MAX_UNACKNOWLEDGED_COUNT = 1 << 16
 _RECONNECT_DELAY = 0.5
 _RESUME_DELAY = 1
+_OFFLINE_TIMEOUT = 4
+_DEFAULT_BYTES_PER_SECOND = 375_000
+_BURST_ALLOWANCE = 5
+_RATE_TOLERANCE = 1.1
 _ABORT_TIMEOUT = 2
 _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
 
@@ -32,14 +37,19 @@ class _RetainedFrame:
     publish_time: float
     dimensions: tuple[int, int]
     content: bytes | None  # None once the deadline has passed.
+    transmission: Transmission | None = None  # Of the content, on the current connection.
 
 
 class Publisher:
     """Use as `async with Publisher(...) as publisher`. Leaving the block ends the stream."""
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, frames_per_second: float = 30,
-                 bytes_per_second: float = 375_000, timeout: float = 60) -> None:
+                 bytes_per_second: float | None = None, timeout: float = 60) -> None:
         """The relay enforces the declared rates. `timeout` limits admission and each failover."""
+        # The time at which the default rate has paid for the frames so far. None if the caller declared one.
+        self._default_rate_time = -math.inf if bytes_per_second is None else None
+        bytes_per_second = _DEFAULT_BYTES_PER_SECOND if bytes_per_second is None else bytes_per_second
+        self._uplink = UplinkController(bytes_per_second)
         self._cluster = cluster
         self._creator_id = validate_creator_id(creator_id)
         self._token = token
@@ -70,6 +80,11 @@ class Publisher:
     def relay_address(self) -> str:
         """The address of the relay that currently receives the frames."""
         return self._link.connection.address
+
+    @property
+    def uplink_bytes_per_second(self) -> float | None:
+        """The uplink's measured rate while it limits the stream. Frames beyond it are sent as black."""
+        return self._uplink.bytes_per_second
 
     async def __aenter__(self) -> "Publisher":
         if self._task:
@@ -108,6 +123,7 @@ class Publisher:
             raise ValueError(f"frame has {len(frame)} bytes, the limit is {_MAX_FRAME_BYTES}")
         if len(self._unacknowledged) >= _MAX_UNACKNOWLEDGED_COUNT:
             raise RelayError(ErrorCode.UNAVAILABLE, f"{_MAX_UNACKNOWLEDGED_COUNT} frames are unacknowledged")
+        self._charge_default_rate(len(frame))
         content = bytes(frame)
         retained = _RetainedFrame(self._next_sequence, time.monotonic(), read_dimensions(content), content)
         self._next_sequence += 1
@@ -123,6 +139,17 @@ class Publisher:
             self._is_ending = True
             self._link.send_message(messages.PublishEnd(self._next_sequence))
         await self._task
+
+    def _charge_default_rate(self, byte_count: int) -> None:
+        if self._default_rate_time is None:
+            return
+        now = time.monotonic()
+        if self._default_rate_time - now > _BURST_ALLOWANCE:
+            raise ValueError(f"the frames exceed the default rate of {_DEFAULT_BYTES_PER_SECOND} bytes/s; "
+                             f"frames of {byte_count} bytes need Publisher(..., "
+                             f"bytes_per_second={math.ceil(byte_count * self._rates[0])})")
+        self._default_rate_time = (max(self._default_rate_time, now)
+                                   + byte_count / (_RATE_TOLERANCE * _DEFAULT_BYTES_PER_SECOND))
 
     async def _run_stream(self) -> None:
         address = self._placement.get_addresses()[0]
@@ -156,16 +183,22 @@ class Publisher:
     def _open_stream(self) -> None:
         self._link.send_message(self._create_open_message(self._next_sequence - len(self._unacknowledged)))
         self._epoch += 1
+        self._uplink.reset_connection()
         for frame in self._unacknowledged:
             self._send_frame(frame)
         if self._is_ending:
             self._link.send_message(messages.PublishEnd(self._next_sequence))
 
     def _send_frame(self, frame: _RetainedFrame) -> None:
-        age = time.monotonic() - frame.publish_time
+        now = time.monotonic()
+        age = now - frame.publish_time
         content = b"" if self._link.omits_payloads else frame.content or b""
-        if age >= _FRAME_DEADLINE or self._link.connection.get_queued_bytes() > _MAX_QUEUED_BYTES:
+        is_congested = (self._link.connection.get_queued_bytes() > _MAX_QUEUED_BYTES
+                        or not self._uplink.can_send_payload()
+                        or self._clock.now - self._link.silence_start_time >= _OFFLINE_TIMEOUT)
+        if age >= _FRAME_DEADLINE or is_congested:
             age, content = _FRAME_DEADLINE, b""
+        frame.transmission = self._uplink.record_payload(len(content), now) if content else None
         self._link.send_message(
             messages.InputFrame(frame.sequence, math.ceil(age * 1e6), *frame.dimensions, content))
 
@@ -180,8 +213,12 @@ class Publisher:
     def _handle_message(self, message: object) -> None:
         self._progress_time = self._clock.now
         if isinstance(message, messages.Acknowledgment):
+            newest = None
             while self._unacknowledged and self._unacknowledged[0].sequence < message.next_sequence:
-                self._unacknowledged.popleft()
+                newest = self._unacknowledged.popleft().transmission or newest
+            if newest:
+                self._uplink.record_acknowledgment(newest, time.monotonic())
+                self._link.round_trip = min(self._link.round_trip, self._uplink.base_latency)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
@@ -197,6 +234,8 @@ class Publisher:
 
     def _check_relay(self) -> None:
         link, now = self._link, self._clock.now
+        if self._uplink.has_excessive_queue:
+            link.connection.discard()
         error = link.connection.error
         if error and error.code not in _LOST_CODES:
             raise error
@@ -209,30 +248,38 @@ class Publisher:
         candidates = self._get_other_addresses()
         if link.is_answering() and not is_redirected:
             self._stop_probing()
-            if not link.is_backed_off():
-                self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
+            self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
             return
 
+        if error and candidates and self._standby.is_confirmed(candidates[0]):
+            # There is no relay to stay with, so a probe would only cost a round trip.
+            if connection := self._standby.take_connection():
+                self._move_stream(connection)
+                return
         self._prober = self._prober or Prober(self._cluster.tls_context, self.stream_id, now,
                                               self._standby.take_connection())
         is_placed = self.relay_address in self._placement.get_addresses()
         if is_placed and (error or now - link.silence_start_time >= _RECONNECT_DELAY):
             candidates.append(self.relay_address)
         if connection := self._prober.poll_candidates(candidates, link, now):
-            self._stop_probing()
             if link.is_answering() and is_graceful:
                 self._unacknowledged.clear()
-            link.connection.close_after(messages.PublishMoved())
-            self._link = PublisherLink(connection, self._clock, self._handle_message, link.pong_timeout)
-            self._open_stream()
+            self._move_stream(connection)
         elif self._resume_task:
             if self._resume_task.done():
                 self._resume_task.result()
         elif self._prober.have_all_failed or now - self._prober.start_time >= _RESUME_DELAY:
             self._resume_task = asyncio.create_task(self._resume_stream())
 
+    def _move_stream(self, connection: Connection) -> None:
+        self._stop_probing()
+        self._link.connection.close_after(messages.PublishMoved())
+        self._link = PublisherLink(connection, self._clock, self._handle_message, self._link.pong_timeout)
+        self._open_stream()
+
     def _stop_probing(self) -> None:
         if self._prober:
+            self._standby.offer_connection(self._prober.take_standby_connection(), self._clock.now)
             self._prober.close()
         if self._resume_task and not self._resume_task.cancel():
             self._resume_task.exception()  # The relays decide from here on.

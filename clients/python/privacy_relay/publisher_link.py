@@ -19,6 +19,8 @@ class PublisherLink:
                  pong_timeout: float = _MIN_PONG_TIMEOUT) -> None:
         self.connection = connection
         self.pong_timeout = pong_timeout
+        self.round_trip = 0.0  # An upper bound, once the relay has answered.
+        self._open_time: float | None = clock.now
         self.redirect = REDIRECT_NONE
         self.omits_payloads = False
         self.silence_start_time = math.inf
@@ -30,9 +32,6 @@ class PublisherLink:
 
     def is_answering(self) -> bool:
         return not self.connection.error and self.silence_start_time == math.inf
-
-    def is_backed_off(self) -> bool:
-        return self.pong_timeout > _MIN_PONG_TIMEOUT
 
     def send_message(self, message: object) -> None:
         """Send a message after which the relay is expected to send one."""
@@ -46,7 +45,7 @@ class PublisherLink:
             if now >= min(self._unanswered_send_time + _REPLY_TIMEOUT, self._receive_time + interval):
                 self._ping_time = now
                 self.connection.send_message(Ping())
-        elif self.is_answering() and now - self._ping_time >= self.pong_timeout:
+        elif self.is_answering() and now - self._ping_time >= max(self.pong_timeout, 1.5 * self.round_trip):
             self.silence_start_time = self._decay_time = now
             self.pong_timeout = min(2 * self.pong_timeout, _MAX_PONG_TIMEOUT)
         if self.is_answering() and now - self._decay_time >= _DECAY_INTERVAL:
@@ -55,5 +54,7 @@ class PublisherLink:
 
     def _receive_message(self, message: object) -> None:
         self._receive_time = self._clock.now
+        if self._open_time is not None:
+            self.round_trip, self._open_time = min(self._clock.now - self._open_time, _MAX_PONG_TIMEOUT), None
         self._unanswered_send_time = self._ping_time = self.silence_start_time = math.inf
         self._on_message(message)

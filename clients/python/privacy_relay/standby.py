@@ -5,7 +5,7 @@ import ssl
 
 from .cluster import Token, resolve_token
 from .connection import Connection
-from .messages import Ping
+from .messages import Ping, Pong
 
 _PING_INTERVAL = 4
 
@@ -18,6 +18,7 @@ class StandbyConnection:
         self._connection: Connection | None = None
         self._due_time = math.inf  # Of the next connection attempt or Ping.
         self._awaits_pong = False
+        self._has_stream = False
 
     def maintain_connection(self, address: str | None, stream_id: int, now: float) -> None:
         if address != self._address:
@@ -34,6 +35,10 @@ class StandbyConnection:
         self._connection.send_message(ping)
         self._awaits_pong, self._due_time = True, now + _PING_INTERVAL
 
+    def is_confirmed(self, address: str) -> bool:
+        """Return whether the relay at `address` has the stream and has answered every Ping."""
+        return address == self._address and self._has_stream and not self._awaits_pong
+
     def take_connection(self, address: str | None = None) -> Connection | None:
         """The caller then owns the connection, which may be half open. `address` defaults to any."""
         if address not in (None, self._address):
@@ -41,9 +46,18 @@ class StandbyConnection:
         connection, self._connection, self._address = self._connection, None, None
         return connection if connection and not connection.error else None
 
+    def offer_connection(self, connection: Connection | None, now: float) -> None:
+        """Take back the connection of an abandoned probe."""
+        if connection:
+            self.close()
+            connection.on_message = self._record_pong
+            self._address, self._connection = connection.address, connection
+            self._awaits_pong, self._due_time = False, now
+
     def close(self) -> None:
         if connection := self.take_connection():
             connection.close()
 
-    def _record_pong(self, _: object) -> None:
+    def _record_pong(self, message: object) -> None:
         self._awaits_pong = False
+        self._has_stream = isinstance(message, Pong) and message.has_stream

@@ -28,7 +28,7 @@ class Subscriber:
     """
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, first_sequence: int | None = None,
-                 timeout: float = 60) -> None:
+                 timeout: float = 70) -> None:
         """`first_sequence` defaults to the next frame. `timeout` limits the lookup and each failover."""
         if first_sequence is not None and not 0 <= first_sequence < 1 << 64:
             raise ValueError(f"first_sequence is {first_sequence}, expected 0 to 2^64 - 1")
@@ -119,7 +119,7 @@ class Subscriber:
                 raise self._create_replaced_error()
         finally:
             for link in self._links.values():
-                link.connection.close()
+                link.close()
             locate_task.cancel()
             await asyncio.gather(locate_task, return_exceptions=True)
 
@@ -148,7 +148,7 @@ class Subscriber:
                 self._add_link(address)
         for link in list(self._links.values()):
             if link is not self._current and link.address not in addresses:
-                self._links.pop(link.address).connection.close()
+                self._links.pop(link.address).close()
                 continue
             link.check_connection()
             if link is self._current and link.error and link.retry_time != math.inf:

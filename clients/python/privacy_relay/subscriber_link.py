@@ -10,7 +10,7 @@ from .connection import Connection
 from .errors import RelayError
 from .timing import Backoff, Clock
 
-_PING_INTERVAL = 0.3
+_PING_INTERVAL = 0.2
 _WATCH_PING_INTERVAL = 2
 _PONG_TIMEOUT = 0.3
 _RECONNECT_TIMEOUT = 3
@@ -34,9 +34,15 @@ class SubscriberLink:
         self._receive_time = clock.now
         self._ping_time = math.inf
         self.connection = self._connect()
+        # Opened while `connection` is silent, which it stays for ever if this host's address has changed.
+        self._replacement: Connection | None = None
+
+    def close(self) -> None:
+        self.connection.close()
+        self._close_replacement()
 
     def is_answering(self) -> bool:
-        return not self.error and self._clock.now - self._ping_time < _PONG_TIMEOUT
+        return not self.error and not self._is_silent()
 
     def subscribe(self, request: messages.Subscribe) -> None:
         """Replace the subscription, if there is one. This assigns request.subscription_id."""
@@ -55,11 +61,32 @@ class SubscriberLink:
         if self._ping_time == math.inf and now - self._receive_time >= interval:
             self._ping_time = now
             self.connection.send_message(messages.Ping())
+        if self._is_silent() and self.connection.is_established() and not self._replacement:
+            self._replacement = self._connect()
+            self._replacement.on_message = self._adopt_replacement
+            self._replacement.send_message(messages.Ping())
         # A handshake has its own, longer timeout.
         if now - self._ping_time >= _RECONNECT_TIMEOUT and self.connection.is_established():
-            self.connection.close()
+            self.close()
         if self.connection.error and self.retry_time == math.inf:
             self._record_failure(self.connection.error)
+
+    def _is_silent(self) -> bool:
+        timeout = min(max(_PONG_TIMEOUT, self.connection.handshake_duration), _RECONNECT_TIMEOUT / 2)
+        return self._clock.now - self._ping_time >= timeout
+
+    def _close_replacement(self) -> None:
+        if self._replacement:
+            self._replacement.close()
+        self._replacement = None
+
+    def _adopt_replacement(self, _: object) -> None:
+        assert self._replacement
+        self.connection.close()
+        self.connection, self._replacement = self._replacement, None
+        self.connection.on_message = self._receive_message
+        self._receive_time, self._ping_time = self._clock.now, math.inf
+        self.update, self.retry_time = None, self._clock.now
 
     def _connect(self) -> Connection:
         return Connection(self._tls_context, self.address, "relay", self._receive_message)
@@ -70,6 +97,7 @@ class SubscriberLink:
 
     def _receive_message(self, message: object) -> None:
         self._receive_time, self._ping_time = self._clock.now, math.inf
+        self._close_replacement()
         if not isinstance(message, (messages.OutputFrame, messages.SubscriptionUpdate)):
             return
         if message.subscription_id != self.request.subscription_id:

@@ -74,6 +74,19 @@ TEST_F(ControllerSessionTest, SkipsPausedAndKilledControllers) {
   EXPECT_LT(latency, 600ms);
 }
 
+TEST_F(ControllerSessionTest, FindsTheLeaderWithOneHandshakeOverALongRoundTrip) {
+  client.set_extra_latency(200ms);
+  first.code = wire::ERROR_UNSPECIFIED;
+  EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
+  const Duration direct_latency = latency;
+  client.reset_connections();
+  network.run_for(1s);
+  first.code = wire::NOT_LEADER;
+  third.code = wire::ERROR_UNSPECIFIED;
+  EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
+  EXPECT_LT(latency, direct_latency + 110ms);
+}
+
 class EndNotifierTest : public ControllerSessionTest {
  protected:
   EndNotifierTest() { first.code = wire::ERROR_UNSPECIFIED; }

@@ -208,6 +208,24 @@ TEST_P(FailoverTest, CrashBlanksNothingForAPublisherWithAn80MillisecondRoundTrip
   EXPECT_EQ(finish_stream(), 0);
 }
 
+TEST_P(FailoverTest, PublisherKeepsItsStandbyConnectionWithALongRoundTripAndStalls) {
+  publisher.runtime.set_extra_latency(125ms);
+  network.run_for(4s);
+  const std::uint64_t connect_count = publisher.runtime.get_connect_count();
+  network.partition(publisher.runtime, relays[0].runtime);
+  network.partition(publisher.runtime, relays[1].runtime);
+  network.run_for(400ms);
+  network.heal_all();
+  network.run_for(1500ms);
+  const std::uint64_t stall_connect_count = publisher.runtime.get_connect_count();
+  EXPECT_LE(stall_connect_count, connect_count + 1);
+  relays[0].runtime.kill();
+  network.run_for(200ms);
+  EXPECT_EQ(publisher.runtime.get_connect_count(), stall_connect_count);
+  finish_stream();
+  EXPECT_LE(subscriber.count_black_frames(), 9);
+}
+
 TEST_P(FailoverTest, CrashWithAPausedStandbyContinuesOnAThirdRelay) {
   network.run_for(3s);
   relays[1].runtime.pause();

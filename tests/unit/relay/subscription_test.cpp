@@ -182,6 +182,14 @@ TEST(SubscriptionTest, PublisherOverItsRateHarmsOnlyItself) {
   const TestPublisher other(cluster, 2);
   const TestSubscriber other_subscriber(cluster, other);
   greedy.frame_period = kFramePeriod / 10;
+  // Without the latency of acknowledgments, the publisher sends every payload to a relay that throttles it.
+  cluster.network.set_send_interceptor(
+      [&greedy](const SimulatedRuntime&, const SimulatedRuntime& receiver, Message& message) {
+        if (&receiver == &greedy.runtime && message.type == MessageType::kAcknowledgment) {
+          message = {MessageType::kPong, {}};
+        }
+        return true;
+      });
   cluster.network.run_for(10s);
   // 10 s of the declared rate and 5 s of burst allowance, with the tolerance, beside the other stream.
   EXPECT_LE(cluster.relays[0].backend.submitted_count - other.publish_times.size(), 15 * 31);
@@ -193,6 +201,7 @@ TEST(SubscriptionTest, PublisherOverItsRateHarmsOnlyItself) {
   ASSERT_TRUE(cluster.network.run_until([&] { return greedy_subscriber.is_finished; }, 60s));
   EXPECT_EQ(greedy_subscriber.frames.size(), greedy.publish_times.size());
   EXPECT_GT(greedy_subscriber.count_black_frames(), 0);
+  cluster.network.set_send_interceptor({});
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+"""Bounds the delay on a slow uplink: "A slow uplink" in docs/protocol.md."""
+import math
+from dataclasses import dataclass
+
+_TARGET_DELAY = 0.25
+_INTERVAL = 0.5
+_MAX_DELAY = 2
+_PROBE_FACTOR = 1.25
+_UNLIMITED_RATE_FACTOR = 2
+
+
+@dataclass
+class Transmission:
+    """The state when a payload was sent. Offsets count payload bytes."""
+
+    send_time: float
+    start_offset: int
+    end_offset: int
+    acknowledged_offset: int
+
+
+class UplinkController:
+    def __init__(self, declared_bytes_per_second: float) -> None:
+        self.bytes_per_second: float | None = None  # The measured rate, while the uplink is the bottleneck.
+        self._declared_bytes_per_second = declared_bytes_per_second
+        self._sent_offset = 0
+        self.reset_connection()
+
+    def reset_connection(self) -> None:
+        self.has_excessive_queue = False
+        self.base_latency = math.inf
+        self._acknowledged_offset = self._sent_offset
+        self._queue_start_time = math.inf
+
+    def can_send_payload(self) -> bool:
+        if self.bytes_per_second is None:
+            return True
+        window = 2 * _TARGET_DELAY + (self.base_latency if math.isfinite(self.base_latency) else 0)
+        return self._sent_offset - self._acknowledged_offset <= self.bytes_per_second * window
+
+    def record_payload(self, byte_count: int, now: float) -> Transmission:
+        self._sent_offset += byte_count
+        return Transmission(now, self._sent_offset - byte_count, self._sent_offset, self._acknowledged_offset)
+
+    def record_acknowledgment(self, newest: Transmission, now: float) -> None:
+        latency = now - newest.send_time
+        is_path_sample = newest.start_offset == newest.acknowledged_offset
+        self.base_latency = latency if is_path_sample else min(self.base_latency, latency)
+        self._acknowledged_offset = newest.end_offset
+        queue_delay = latency - self.base_latency
+        if queue_delay <= (2 * _TARGET_DELAY if self.bytes_per_second is None else _TARGET_DELAY):
+            self._queue_start_time = math.inf
+            if self.bytes_per_second is not None:
+                self.bytes_per_second *= _PROBE_FACTOR
+                if self.bytes_per_second >= _UNLIMITED_RATE_FACTOR * self._declared_bytes_per_second:
+                    self.bytes_per_second = None
+            return
+        self._queue_start_time = min(self._queue_start_time, now)
+        is_standing = now - self._queue_start_time >= _INTERVAL + 2 * self.base_latency
+        if is_standing or self.bytes_per_second is not None:
+            self.bytes_per_second = (newest.end_offset - newest.acknowledged_offset) / latency
+            self.has_excessive_queue = is_standing and queue_delay > _MAX_DELAY

@@ -1,0 +1,62 @@
+#include "client/uplink_controller.h"
+
+#include <algorithm>
+
+namespace privacy_relay {
+namespace {
+
+// Each acknowledgment without a queue raises the rate by this factor, until it no longer limits the stream.
+constexpr double kProbeFactor = 1.25;
+constexpr double kUnlimitedRateFactor = 2;
+
+}  // namespace
+
+// The window holds twice the target, so that a saturated uplink keeps a measurable queue.
+bool UplinkController::can_send_payload() const {
+  return !bytes_per_second_ || static_cast<double>(sent_offset_ - acknowledged_offset_) <=
+                                   *bytes_per_second_ * to_seconds(base_latency_ + 2 * kTargetDelay);
+}
+
+UplinkController::Transmission UplinkController::record_payload(std::size_t byte_count, TimePoint now) {
+  const std::uint64_t start_offset = sent_offset_;
+  sent_offset_ += byte_count;
+  return {now, start_offset, sent_offset_, acknowledged_offset_};
+}
+
+void UplinkController::record_acknowledgment(const Transmission& newest, TimePoint now) {
+  const Duration latency = now - newest.send_time;
+  // Without earlier bytes in flight, a higher latency is that of the path.
+  const bool is_path_sample =
+      newest.start_offset == newest.acknowledged_offset || base_latency_ == Duration{};
+  base_latency_ = is_path_sample ? latency : std::min(base_latency_, latency);
+  acknowledged_offset_ = newest.end_offset;
+  const Duration queue_delay = latency - base_latency_;
+  // A delay that stays within the window may be a longer path, so it starts no limit.
+  if (queue_delay <= (bytes_per_second_ ? kTargetDelay : 2 * kTargetDelay)) {
+    queue_start_time_.reset();
+    const double probed_rate = kProbeFactor * bytes_per_second_.value_or(0);
+    if (bytes_per_second_) {
+      bytes_per_second_ = probed_rate < kUnlimitedRateFactor * declared_bytes_per_second_
+                              ? std::optional(probed_rate)
+                              : std::nullopt;
+    }
+    return;
+  }
+  queue_start_time_ = queue_start_time_.value_or(now);
+  // TCP needs some round trips to clear the backlog of a stall.
+  const bool is_standing = now - *queue_start_time_ >= kInterval + 2 * base_latency_;
+  if (bytes_per_second_ || is_standing) {
+    bytes_per_second_ =
+        static_cast<double>(newest.end_offset - newest.acknowledged_offset) / to_seconds(latency);
+    has_excessive_queue_ = is_standing && queue_delay > kMaxDelay;
+  }
+}
+
+void UplinkController::reset_connection() {
+  acknowledged_offset_ = sent_offset_;
+  base_latency_ = {};
+  queue_start_time_.reset();
+  has_excessive_queue_ = false;
+}
+
+}  // namespace privacy_relay
