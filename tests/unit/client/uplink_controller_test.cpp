@@ -44,6 +44,7 @@ class UplinkControllerTest : public testing::Test {
 };
 
 TEST_F(UplinkControllerTest, SlowLinkIsFilledWithABoundedDelayAndTheLimitEndsWithIt) {
+  EXPECT_LT(run_stream(250'000, 4).max_queue_delay, UplinkController::kMaxDelay);
   const Outcome outcome = run_stream(250'000, 30);
   EXPECT_LT(outcome.max_queue_delay, 1s);
   EXPECT_NEAR(outcome.dropped_count, 300, 30);
