@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "config/config.h"
 #include "conformance/conformance.h"
+#include "conformance/detector_checks.h"
 #include "net/event_loop.h"
 #include "node/node_flags.h"
 
@@ -16,6 +17,7 @@ struct ConformanceFlags {
   std::uint64_t seed = 1;
   std::filesystem::path config_path;
   std::string worker_address;
+  std::filesystem::path model_directory;
 };
 
 void print_results(const std::vector<CheckResult>& results) {
@@ -41,6 +43,13 @@ void run_plugin_checks(const ConformanceFlags& flags) {
   print_results(check_plugin(transform, flags.seed));
 }
 
+void run_detector_checks(const ConformanceFlags& flags) {
+  Detector detector(Detector::load_plugin(flags.transform_name), flags.model_directory);
+  fmt::print("detector {}, {} recognition\n", detector.get_model().version_name,
+             detector.get_model().embedding_length > 0 ? "with" : "without");
+  print_results(check_detector(detector, flags.seed));
+}
+
 void run_worker_checks(const ConformanceFlags& flags) {
   const Config config = load_config(flags.config_path);
   const Transform transform =
@@ -54,13 +63,21 @@ void run_worker_checks(const ConformanceFlags& flags) {
 
 void add_conformance_command(CLI::App& app) {
   auto flags = std::make_shared<ConformanceFlags>();
-  CLI::App* command = app.add_subcommand("conformance", "Test a transform plugin or a worker");
+  CLI::App* command =
+      app.add_subcommand("conformance", "Test a transform plugin, a face detector or a worker");
   command->require_subcommand(1);
 
   CLI::App* plugin = command->add_subcommand("plugin", "Test a plugin in this process");
   plugin->add_option("transform", flags->transform_name, "\"stand-in\" or the path of a plugin")->required();
   plugin->add_option("--seed", flags->seed, "Seed of the test frames");
   plugin->callback([flags] { run_plugin_checks(*flags); });
+
+  CLI::App* detector = command->add_subcommand("detector", "Test a face detector in this process");
+  detector->add_option("detector", flags->transform_name, "\"dlib\" or the path of a detector plugin")
+      ->required();
+  detector->add_option("--model-directory", flags->model_directory, "As video.model_directory");
+  detector->add_option("--seed", flags->seed, "Seed of the test pictures");
+  detector->callback([flags] { run_detector_checks(*flags); });
 
   CLI::App* worker = command->add_subcommand(
       "worker", "Test a worker with the relay certificate; it is overloaded briefly, so use an idle one");

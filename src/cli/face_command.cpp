@@ -9,8 +9,10 @@
 #include "base/read_file.h"
 #include "cli/command.h"
 #include "config/config.h"
+#include "detect/detector.h"
 #include "node/node_flags.h"
 #include "security/tokens.h"
+#include "video/codec_process.h"
 
 namespace privacy_relay {
 namespace {
@@ -35,7 +37,14 @@ std::uint64_t parse_number(std::string_view flag, const std::string& text) {
   return to_integer(*number);
 }
 
-std::string read_reference(const std::string& path) {
+// Of a photograph, only the embedding leaves this process.
+std::string read_reference(const FaceFlags& flags) {
+  const std::string& path = flags.reference_path;
+  if (const Config config = load_config(flags.config_path); config.verifier == VerifierKind::kRegions) {
+    const Buffer photograph = decode_photograph(path);
+    return Detector(Detector::load_plugin(config.transforms.at(0)), config.video.model_directory)
+        .enroll_face(photograph.view());
+  }
   std::string reference =
       path == "-" ? read_standard_input(kMaxReferenceBytes) : read_file(path, kMaxReferenceBytes);
   if (const std::optional<std::string> error = find_reference_error(reference)) {
@@ -130,9 +139,12 @@ void add_face_command(CLI::App& app) {
   face.require_subcommand(1);
 
   CLI::App& register_command = add_face_subcommand(face, "register", "Register or replace a face", *flags);
-  register_command.add_option("file", flags->reference_path, "The reference face; '-' reads standard input")
+  register_command
+      .add_option(
+          "file", flags->reference_path,
+          "The reference face, or a photograph for a cluster that carries video; '-' reads standard input")
       ->required();
-  register_command.callback([flags] { write_face(*flags, read_reference(flags->reference_path)); });
+  register_command.callback([flags] { write_face(*flags, read_reference(*flags)); });
 
   CLI::App& get_command =
       add_face_subcommand(face, "get", "Print a face's version; exit with 3 if there is no face", *flags);

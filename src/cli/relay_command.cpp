@@ -57,8 +57,8 @@ class RelayThread {
     }
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {
-        Relay relay(loop_, options, create_verifiers(config.verifier, config.transforms), authorizer,
-                    metrics);
+        Relay relay(loop_, options, create_verifiers(config.verifier, config.transforms, config.video),
+                    authorizer, metrics);
         relay_ = &relay;
         const PeriodicTimer readiness_timer(loop_, 50ms, [&] { is_ready_ = relay.is_ready(); });
         loop_.run();

@@ -18,7 +18,7 @@ class Controller::Implementation {
                  const ControllerOptions& options, const Metrics& metrics)
       : runtime_(runtime),
         metrics_(metrics),
-        dispatches_per_frame_(config.verifier == VerifierKind::kWitness ? 2 : 1),
+        dispatches_per_frame_(config.verifier == VerifierKind::kChecker ? 1 : 2),
         overrides_(runtime, store, [this](bool has_changed) { apply_overrides(has_changed); }),
         health_(runtime, overrides_, metrics),
         registry_(runtime, store,

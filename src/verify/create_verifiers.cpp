@@ -5,30 +5,45 @@
 #include <stdexcept>
 
 #include "verify/checker_verifier.h"
+#include "verify/region_verifier.h"
 #include "verify/witness_verifier.h"
 
 namespace privacy_relay {
+namespace {
+
+// Also returns the name of the transform's version.
+std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(VerifierKind kind, const std::string& name,
+                                                                  const VideoConfig& video) {
+  if (kind == VerifierKind::kRegions) {
+    Detector detector(Detector::load_plugin(name), video.model_directory);
+    return {std::make_unique<RegionVerifier>(detector, video), detector.get_model().version_name};
+  }
+  const Transform transform = Transform::load(name);
+  if (kind == VerifierKind::kWitness) {
+    return {std::make_unique<WitnessVerifier>(transform), std::string(transform.get_version_name())};
+  }
+  if (!transform.has_checker()) {
+    throw std::runtime_error(
+        fmt::format("transform \"{}\" has no checker, so it requires verifier = \"witness\"", name));
+  }
+  return {std::make_unique<CheckerVerifier>(transform), std::string(transform.get_version_name())};
+}
+
+}  // namespace
 
 std::vector<std::unique_ptr<Verifier>> create_verifiers(VerifierKind kind,
-                                                        const std::vector<std::string>& transform_names) {
+                                                        const std::vector<std::string>& transform_names,
+                                                        const VideoConfig& video) {
   std::vector<std::unique_ptr<Verifier>> verifiers;
   for (const std::string& name : transform_names) {
-    const Transform transform = Transform::load(name);
+    auto [added, version_name] = create_verifier(kind, name, video);
     for (const auto& verifier : verifiers) {
-      if (verifier->get_transform_version() == transform.get_version()) {
-        throw std::runtime_error(
-            fmt::format("transform \"{}\" has the version \"{}\" of an earlier transform", name,
-                        transform.get_version_name()));
+      if (verifier->get_transform_version() == added->get_transform_version()) {
+        throw std::runtime_error(fmt::format(
+            "transform \"{}\" has the version \"{}\" of an earlier transform", name, version_name));
       }
     }
-    if (kind == VerifierKind::kWitness) {
-      verifiers.push_back(std::make_unique<WitnessVerifier>(transform));
-    } else if (transform.has_checker()) {
-      verifiers.push_back(std::make_unique<CheckerVerifier>(transform));
-    } else {
-      throw std::runtime_error(
-          fmt::format("transform \"{}\" has no checker, so it requires verifier = \"witness\"", name));
-    }
+    verifiers.push_back(std::move(added));
   }
   return verifiers;
 }

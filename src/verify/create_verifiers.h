@@ -12,11 +12,11 @@ namespace privacy_relay {
 // Returns one verifier for each of Config::transforms, for use on one thread. Throws std::runtime_error
 // if a transform cannot be loaded, if two have the same version, or if one lacks the checker `kind` needs.
 [[nodiscard]] std::vector<std::unique_ptr<Verifier>> create_verifiers(
-    VerifierKind kind, const std::vector<std::string>& transform_names);
+    VerifierKind kind, const std::vector<std::string>& transform_names, const VideoConfig& video = {});
 
 // The number of results that a frame needs without faults.
 [[nodiscard]] constexpr std::uint32_t get_dispatches_per_frame(VerifierKind kind) {
-  return kind == VerifierKind::kWitness ? 2 : 1;
+  return kind == VerifierKind::kChecker ? 1 : 2;
 }
 
 }  // namespace privacy_relay

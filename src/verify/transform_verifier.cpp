@@ -19,16 +19,6 @@ Verification TransformVerifier::prepare_canary(StreamId stream, SequenceNumber s
   return canary;
 }
 
-Verification TransformVerifier::bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,
-                                             FacePointer face) const {
-  const Binding binding{.stream = stream,
-                        .sequence = sequence,
-                        .input_hash = compute_hash(payload.view()),
-                        .face_version = face->version,
-                        .transform_version = transform_.get_version()};
-  return {.binding = binding, .payload = std::move(payload), .face = std::move(face)};
-}
-
 bool TransformVerifier::has_valid_format(const Buffer& payload, const Buffer& output) {
   const std::optional<Dimensions> dimensions = validate_frame(output.view(), kMaxDispatchedTileCount);
   return dimensions && dimensions == parse_dimensions(payload.view(), kMaxDispatchedTileCount);

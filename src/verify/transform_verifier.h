@@ -19,9 +19,6 @@ class TransformVerifier : public Verifier {
 
  protected:
   [[nodiscard]] const Transform& get_transform() const { return transform_; }
-  // Returns a Verification whose `binding`, `payload` and `face` are set.
-  [[nodiscard]] Verification bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,
-                                          FacePointer face) const;
   // True if `output` is a valid frame with the dimensions of the valid frame `payload`.
   [[nodiscard]] static bool has_valid_format(const Buffer& payload, const Buffer& output);
   // Requires Transform::has_checker() and has_valid_format().

@@ -100,6 +100,9 @@ class Verifier {
                                                const Buffer& output) const;
 
  protected:
+  // Returns a Verification whose `binding`, `payload` and `face` are set.
+  [[nodiscard]] Verification bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,
+                                          FacePointer face) const;
   [[nodiscard]] static VerifiedFrame accept_output(const Binding& binding, Buffer output) {
     return {binding, std::move(output)};
   }

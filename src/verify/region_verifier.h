@@ -1,0 +1,51 @@
+#pragma once
+
+#include "config/config.h"
+#include "detect/region_history.h"
+#include "detect/regions.h"
+#include "verify/verifier.h"
+
+namespace privacy_relay {
+
+// Verifies pictures. Workers receive a reduced copy with decoys and return only regions. Once workers in two
+// failure domains have found the decoys, this class masks the input, so no pixel of a worker reaches the
+// output.
+class RegionVerifier final : public Verifier {
+ public:
+  // It uses `detector` only during construction. Throws std::runtime_error if that cannot enroll the creator
+  // of the canaries.
+  RegionVerifier(Detector& detector, const VideoConfig& config);
+
+  [[nodiscard]] TransformVersion get_transform_version() const override { return version_; }
+  [[nodiscard]] Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
+                                           FacePointer face, std::uint64_t secret_seed) override;
+  [[nodiscard]] Demand get_demand(const Verification& verification) const override;
+  [[nodiscard]] Verdict verify_result(Verification& verification, const AttemptResult& result) override;
+
+  [[nodiscard]] std::string create_canary_reference(std::uint64_t /*seed*/) override {
+    return canary_reference_;
+  }
+  [[nodiscard]] Verification prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
+                                            std::uint64_t secret_seed) override;
+  [[nodiscard]] bool is_canary_correct(const Verification& canary, const Binding& claimed,
+                                       const Buffer& output) const override;
+
+ private:
+  [[nodiscard]] PictureSize get_scene_size(const Buffer& input) const;
+  // Returns nullopt if `output` is malformed, or if the embedding of its creator does not match `face`.
+  [[nodiscard]] std::optional<Regions> decode_result(const Buffer& output, const Face& face) const;
+  // Returns the regions without decoys, or nullopt if the result is wrong.
+  [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
+                                                    const Buffer& output) const;
+  [[nodiscard]] Buffer mask_input(const Verification& verification);
+
+  FaceModel model_;
+  TransformVersion version_;
+  MaskingPolicy policy_;
+  int detection_height_;
+  std::string canary_reference_;
+  std::optional<std::uint64_t> decoy_secret_;  // The secret_seed of the first frame.
+  RegionHistory history_;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,224 @@
+#include "verify/region_verifier.h"
+
+#include <gmock/gmock.h>
+
+#include "conformance/detector_checks.h"
+#include "detect/decoy_band.h"
+#include "detect/portraits.h"
+#include "picture/drawing.h"
+
+namespace privacy_relay {
+namespace {
+
+using testing::ElementsAre;
+
+// In the pixels of the 640 x 360 scene. The input has twice that size.
+constexpr Box kCreatorFace = {100, 100, 100, 100};
+constexpr Box kStrangerFace = {400, 100, 100, 100};
+constexpr ResultSource kFirstSource{1, 10};
+constexpr ResultSource kSecondSource{2, 20};
+constexpr ResultSource kSourceInFirstDomain{3, 10};
+
+// It reports `FaceCount` faces in any picture without reading it.
+template <int FaceCount>
+constexpr PrivacyRelayDetector kBlindDetector = {
+    .abi_version = PRIVACY_RELAY_DETECTOR_ABI_VERSION,
+    .create_instance = [](const char*, PrivacyRelayModelInfo* info, char*, std::size_t) -> void* {
+      *info = {"blind/1", 2, 0.5F};
+      return info;
+    },
+    .destroy_instance = [](void*) {},
+    .detect_faces =
+        [](void*, PrivacyRelayPicture, PrivacyRelayBox* boxes, std::int32_t) {
+          std::fill_n(boxes, FaceCount, PrivacyRelayBox{0, 0, 80, 80});
+          return FaceCount;
+        },
+    .compute_embedding =
+        [](void*, PrivacyRelayPicture, PrivacyRelayBox box, float* embedding, PrivacyRelayBox* outline) {
+          std::fill_n(embedding, 2, 1.0F);
+          *outline = box;
+          return true;
+        }};
+
+class RegionVerifierTest : public testing::Test {
+ protected:
+  RegionVerifierTest() { use_policy(MaskingPolicy::kCreatorOnly); }
+
+  void use_policy(MaskingPolicy policy) {
+    verifier.emplace(detector, VideoConfig{.policy = policy});
+    prepare_frame();
+  }
+
+  void prepare_frame() {
+    verification = verifier->prepare_frame(StreamId{3}, SequenceNumber{++frame_count}, input, face, 99);
+  }
+
+  // The regions that a correct worker returns for the current payload.
+  [[nodiscard]] Regions find_correct_regions() const {
+    Regions regions{.faces = {kStrangerFace, kCreatorFace},
+                    .creator = CreatorMatch{1, {{1.1F, 1}, kCreatorFace}}};
+    for (int left = 0; left < 636; left += 106) {
+      const Box slot{left, 360, 106, 106};
+      if (compute_mean_color(view_picture(verification.payload.view()).crop(slot)) != kGray) {
+        regions.faces.push_back(get_portrait_face(slot));
+      }
+    }
+    return regions;
+  }
+
+  Verdict submit_result(const Regions& regions, const ResultSource& source) {
+    return verifier->verify_result(
+        verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
+  }
+
+  // Completes the current frame, and returns whether the creator, the stranger and the scene are visible.
+  std::array<bool, 3> complete_frame(const Regions& first, const Regions& second) {
+    EXPECT_FALSE(submit_result(first, kFirstSource).frame);
+    const VerifiedFrame frame = submit_result(second, kSecondSource).frame.value();
+    EXPECT_EQ(frame.get_binding().input_hash, compute_hash(input.view()));
+    prepare_frame();
+    const auto is_visible = [&](int x, int y) {
+      return view_picture(frame.get_payload().view()).planes[0].get_row(2 * y)[2 * x] == 0;
+    };
+    return {is_visible(150, 150), is_visible(450, 150), is_visible(300, 320)};
+  }
+
+  void expect_wrong_result(const Regions& regions) {
+    const Verdict verdict = submit_result(regions, kSecondSource);
+    EXPECT_FALSE(verdict.frame);
+    EXPECT_THAT(verdict.wrong_worker_incarnations, ElementsAre(kSecondSource.worker_incarnation));
+  }
+
+  Detector detector{kBlindDetector<1>, {}};
+  FacePointer face = std::make_shared<Face>(
+      Face{CreatorId{5}, FaceVersion{6}, detector.get_model().encode_reference({1, 1})});
+  // Its rows alternate between two extreme values, which masking never produces.
+  Buffer input = create_picture({.size = {1280, 720}}, [](const MutablePictureView& picture) {
+    fill_picture(picture, {255, 128, 128});
+    for (int y = 0; y < 720; y += 2) {
+      std::ranges::fill(picture.planes[0].get_row(y), 0);
+    }
+  });
+  std::optional<RegionVerifier> verifier;
+  Verification verification;
+  std::uint64_t frame_count = 0;
+};
+
+TEST_F(RegionVerifierTest, WorkersReceiveOnlyTheReducedSceneAndTheBand) {
+  EXPECT_EQ(validate_picture(verification.payload.view()).value().size, (PictureSize{640, 466}));
+}
+
+TEST_F(RegionVerifierTest, PolicyDecidesWhetherTheSceneIsVisible) {
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+              ElementsAre(true, false, false));
+  use_policy(MaskingPolicy::kStrangers);
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, false, true));
+}
+
+TEST_F(RegionVerifierTest, ResultsOfOneFailureDomainDoNotSuffice) {
+  EXPECT_EQ(verifier->get_demand(verification).result_count, 2U);
+  EXPECT_FALSE(submit_result(find_correct_regions(), kFirstSource).frame);
+  EXPECT_FALSE(submit_result(find_correct_regions(), kSourceInFirstDomain).frame);
+  EXPECT_EQ(verifier->get_demand(verification).result_count, 1U);
+  EXPECT_TRUE(submit_result(find_correct_regions(), kSecondSource).frame);
+}
+
+TEST_F(RegionVerifierTest, CreatorIsHiddenUnlessBothWorkersNameTheSameFace) {
+  for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
+    use_policy(policy);
+    const bool shows_scene = policy == MaskingPolicy::kStrangers;
+    Regions dissent = find_correct_regions();
+    dissent.creator.reset();
+    EXPECT_THAT(complete_frame(find_correct_regions(), dissent), ElementsAre(false, false, shows_scene));
+    dissent = find_correct_regions();
+    dissent.creator = CreatorMatch{0, {{1, 1}, kStrangerFace}};
+    EXPECT_THAT(complete_frame(dissent, find_correct_regions()), ElementsAre(false, false, shows_scene));
+  }
+}
+
+TEST_F(RegionVerifierTest, StrangerThatOneWorkerFindsStaysHiddenForTenMoreFrames) {
+  use_policy(MaskingPolicy::kStrangers);
+  const auto skip_stranger = [this] {
+    Regions regions = find_correct_regions();
+    regions.faces.erase(regions.faces.begin());
+    regions.creator->face_index = 0;
+    return regions;
+  };
+  EXPECT_FALSE(complete_frame(skip_stranger(), find_correct_regions())[1]);
+  for (int index = 1; index <= 11; ++index) {
+    EXPECT_EQ(complete_frame(skip_stranger(), skip_stranger())[1], index == 11) << index;
+  }
+}
+
+TEST_F(RegionVerifierTest, SceneIsObscuredIfTheListOfFacesIsFull) {
+  use_policy(MaskingPolicy::kStrangers);
+  Regions crowd = find_correct_regions();
+  crowd.faces.resize(kMaxFaceCount, kStrangerFace);
+  EXPECT_THAT(complete_frame(crowd, find_correct_regions()), ElementsAre(true, false, false));
+}
+
+TEST_F(RegionVerifierTest, RegionsOfEachOfTheLastSixtyFramesAreWrong) {
+  const Regions stale = find_correct_regions();
+  for (int age = 1; age <= 60; ++age) {
+    prepare_frame();
+    expect_wrong_result(stale);
+  }
+}
+
+TEST_F(RegionVerifierTest, ImplausibleResultsAreWrong) {
+  ASSERT_FALSE(submit_result(find_correct_regions(), kFirstSource).frame);
+  const std::vector<std::function<void(Regions&)>> changes = {
+      [](Regions& regions) { regions = {}; },
+      [](Regions& regions) { regions.faces.pop_back(); },
+      [](Regions& regions) {
+        regions.faces.back() = {0, 0, 640, 466};
+      },
+      [](Regions& regions) { regions.faces[0].width = 0; },
+      [](Regions& regions) { regions.creator->face_index = regions.faces.size(); },
+      [](Regions& regions) {
+        regions.creator = CreatorMatch{2, {{1, 1}, regions.faces[2]}};
+      },
+      [](Regions& regions) {
+        regions.creator->description.outline = {0, 0, 640, 360};
+      },
+      [](Regions& regions) {
+        regions.creator->description.embedding = {1.6F, 1};
+      },
+      [](Regions& regions) {
+        regions.creator->description.embedding = {NAN, 1};
+      },
+      [](Regions& regions) { regions.creator->description.embedding = {1}; }};
+  for (const auto& change : changes) {
+    Regions regions = find_correct_regions();
+    change(regions);
+    expect_wrong_result(regions);
+  }
+  EXPECT_FALSE(
+      verifier->verify_result(verification, {verification.binding, verification.payload, kSecondSource})
+          .frame);
+  Binding other_binding = verification.binding;
+  other_binding.face_version = FaceVersion{5};
+  const Buffer correct = Buffer::copy_from(to_bytes(encode_regions(find_correct_regions())));
+  EXPECT_FALSE(verifier->verify_result(verification, {other_binding, correct, kSecondSource}).frame);
+  EXPECT_TRUE(verifier->verify_result(verification, {verification.binding, correct, kSecondSource}).frame);
+}
+
+TEST_F(RegionVerifierTest, NobodyIsTheCreatorAfterADeletion) {
+  face = std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{7}, ""});
+  prepare_frame();
+  expect_wrong_result(find_correct_regions());
+}
+
+TEST(DetectorConformanceTest, DetectorThatIgnoresThePictureFailsEveryCheck) {
+  for (const PrivacyRelayDetector* plugin : {&kBlindDetector<0>, &kBlindDetector<1>}) {
+    Detector detector(*plugin, {});
+    const std::vector<CheckResult> results = check_detector(detector, 1);
+    ASSERT_EQ(results.size(), 3U);
+    for (const CheckResult& result : results) {
+      EXPECT_NE(result.failure, "") << result.name;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace privacy_relay
