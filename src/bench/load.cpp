@@ -8,8 +8,7 @@ Load::Load(Runtime& runtime, const Scenario& scenario, const LoadPlan& plan, Loa
            FaceApi& faces)
     : context_{runtime, scenario, std::move(options)},
       plan_(plan),
-      controllers_(runtime, context_.options.controller_addresses),
-      egress_(runtime, controllers_, context_.options.get_subscribe_token),
+      egress_(runtime, *context_.shared_controllers, context_.options.get_subscribe_token),
       is_refused_(plan.streams.size()),
       writes_(context_, plan, faces),
       start_timer_(runtime.create_timer([this] { start_due_sessions(); })),
@@ -42,8 +41,8 @@ void Load::start_due_sessions() {
       return;
     }
     if (!is_refused_[start.stream - plan_.streams.data()]) {
-      sessions_.push_back({start.stream, std::make_unique<StreamSession>(context_, controllers_, egress_,
-                                                                         *start.stream, *start.session)});
+      sessions_.push_back(
+          {start.stream, std::make_unique<StreamSession>(context_, egress_, *start.stream, *start.session)});
     }
   }
 }

@@ -35,7 +35,6 @@ class Load {
 
   LoadContext context_;
   const LoadPlan& plan_;
-  ControllerSession controllers_;
   Subscriber egress_;
   std::vector<SessionStart> pending_starts_;  // The earliest is last.
   std::vector<bool> is_refused_;              // By stream index. A refused stream is not replaced.

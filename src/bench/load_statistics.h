@@ -46,6 +46,7 @@ struct LoadStatistics {
 
   // At the egress subscriber, after the warm-up.
   std::uint64_t published_frames = 0;
+  std::uint64_t local_frames = 0;  // Published to a relay on the same host.
   std::array<std::uint64_t, kBlankCauseCount> blank_frames{};
   Duration max_blank_run{};
   Histogram delay;

@@ -73,6 +73,7 @@ void PartialReport::add_load_statistics(const LoadStatistics& statistics) {
                  {"overdue_frames", violations.overdue_frames},
                  {"unreadable_creators", violations.unreadable_creators},
                  {"published_frames", statistics.published_frames},
+                 {"local_frames", statistics.local_frames},
                  {"admitted_streams", statistics.admitted_streams},
                  {"refused_streams", statistics.refused_streams},
                  {"acknowledged_writes", statistics.acknowledged_writes}});

@@ -62,6 +62,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   const double seconds = to_seconds(scenario.duration - scenario.warmup);
   fields["frames_per_second"] = frame_count / seconds;
   fields["blank_ppm"] = compute_ratio(fields["blank_frames"] * 1e6, frame_count);
+  fields["local_client_fraction"] = compute_ratio(fields["local_frames"], frame_count);
   fields["dispatches_per_frame"] = compute_ratio(fields[kWorkerFramesSum], frame_count);
   fields["canary_fraction"] =
       compute_ratio(fields[kWorkerCanariesSum], fields[kWorkerCanariesSum] + fields[kWorkerFramesSum]);
@@ -172,7 +173,7 @@ std::string format_summary(const Json& report) {
       {"quarantine_ms", "readmission_ms", "false_quarantines", "worker_suspensions"},
       {"relay_cpu_us_per_frame", "relay_peak_rss_bytes", "max_worker_connections",
        "busiest_controller_cores"},
-      {"p99_generator_lag_ms", "max_generator_lag_ms"},
+      {"p99_generator_lag_ms", "max_generator_lag_ms", "local_client_fraction"},
       {"client_errors"}};
   std::string summary;
   for (const std::vector<const char*>& line : lines) {

@@ -12,10 +12,10 @@ constexpr double kSlowViewerRateFraction = 0.1;
 
 }  // namespace
 
-StreamSession::StreamSession(LoadContext& context, ControllerSession& controllers, Subscriber& egress,
-                             const PlannedStream& stream, const PlannedSession& session)
+StreamSession::StreamSession(LoadContext& context, Subscriber& egress, const PlannedStream& stream,
+                             const PlannedSession& session)
     : context_(context),
-      controllers_(controllers),
+      controllers_(context.get_controller_session()),
       egress_(egress),
       stream_(stream),
       session_(session),
@@ -24,7 +24,7 @@ StreamSession::StreamSession(LoadContext& context, ControllerSession& controller
                                      context.options.transform),
                       context.get_history(session.creator_index), stream.viewer_count > 0),
       checker_(planted_stream_, context.statistics.violations),
-      publisher_(context.runtime, controllers,
+      publisher_(context.runtime, *controllers_,
                  {get_creator_id(session.creator_index), group_.frames_per_second,
                   group_.get_bytes_per_second(), context.options.get_publish_token},
                  *this),
@@ -32,8 +32,9 @@ StreamSession::StreamSession(LoadContext& context, ControllerSession& controller
       resubscribe_timer_(context.runtime.create_timer([this] { subscribe_egress(); })),
       finish_timer_(context.runtime.create_timer([this] { record_results(); })) {}
 
-void StreamSession::on_admitted(const wire::Placement& /*placement*/) {
+void StreamSession::on_admitted(const wire::Placement& placement) {
   is_admitted_ = true;
+  record_primary(placement.primary());
   LoadStatistics& statistics = context_.statistics;
   ++(&session_ == &stream_.sessions.front() ? statistics.admitted_streams
                                             : statistics.details["streams/replacements"]);
@@ -42,7 +43,7 @@ void StreamSession::on_admitted(const wire::Placement& /*placement*/) {
   const Duration slow_read_interval = from_seconds(1 / (group_.frames_per_second * kSlowViewerRateFraction));
   for (std::uint32_t index = 0; index < stream_.viewer_count; ++index) {
     viewers_.emplace_back(
-        context_, controllers_, static_cast<const Source&>(*this),
+        context_, static_cast<const Source&>(*this),
         index < stream_.slow_viewer_count ? std::optional(slow_read_interval) : std::nullopt);
   }
   frame_timer_->arm_at(context_.runtime.now() + kOpenTimeout);
@@ -54,8 +55,13 @@ void StreamSession::on_opened() {
   }
 }
 
-void StreamSession::on_moved(const wire::RelayEndpoint& /*relay*/, Epoch /*epoch*/) {
+void StreamSession::on_moved(const wire::RelayEndpoint& relay, Epoch /*epoch*/) {
   has_moved_ = true;
+  record_primary(relay);
+}
+
+void StreamSession::record_primary(const wire::RelayEndpoint& relay) {
+  is_primary_local_ = relay.address().starts_with(context_.options.host + ":");
 }
 
 void StreamSession::on_finished(const std::optional<wire::Error>& error) {
@@ -97,6 +103,7 @@ void StreamSession::publish_due_frames() {
     max_lag = std::max(max_lag, now - due_time);
     if (due_time >= context_.scenario.warmup) {
       context_.statistics.generator_lag.record_duration(now - due_time);
+      context_.statistics.local_frames += is_primary_local_ ? 1 : 0;
     }
   }
   // All streams end together only because the run does. Their end messages wait until the last frames are

@@ -15,8 +15,8 @@ namespace privacy_relay::bench {
 // Frames are published on schedule, whatever happens to earlier ones.
 class StreamSession : private PublisherHandler, private Viewer::Source {
  public:
-  StreamSession(LoadContext& context, ControllerSession& controllers, Subscriber& egress,
-                const PlannedStream& stream, const PlannedSession& session);
+  StreamSession(LoadContext& context, Subscriber& egress, const PlannedStream& stream,
+                const PlannedSession& session);
 
   // True once the session is in the statistics; it can then be destroyed.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
@@ -46,13 +46,14 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
     return schedule_->get_due_time(sequence);
   }
 
+  void record_primary(const wire::RelayEndpoint& relay);
   void subscribe_egress();
   void publish_due_frames();
   void finish_when_complete();
   void record_results();
 
   LoadContext& context_;
-  ControllerSession& controllers_;
+  std::shared_ptr<ControllerSession> controllers_;
   Subscriber& egress_;
   const PlannedStream& stream_;
   const PlannedSession& session_;
@@ -66,6 +67,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
 
   bool is_admitted_ = false;
   bool has_moved_ = false;
+  bool is_primary_local_ = false;  // The primary relay runs on the host of this load.
   bool has_stopped_ = false;
   Duration overdue_time_ = Duration::max();
   bool is_publisher_finished_ = false;

@@ -7,14 +7,14 @@ constexpr Duration kRejoinDelay = 1s;
 
 }  // namespace
 
-Viewer::Viewer(LoadContext& context, ControllerSession& controllers, const Source& source,
-               std::optional<Duration> read_interval)
+Viewer::Viewer(LoadContext& context, const Source& source, std::optional<Duration> read_interval)
     : context_(context),
       source_(source),
       read_interval_(read_interval),
       frame_count_(context.statistics.details[read_interval ? "viewers/slow_frames" : "viewers/frames"]),
       blank_frame_count_(context.statistics.details["viewers/blank_frames"]),
-      subscriber_(context.runtime, controllers, context.options.get_subscribe_token),
+      controllers_(context.get_controller_session()),
+      subscriber_(context.runtime, *controllers_, context.options.get_subscribe_token),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   checker_.emplace(source_.get_planted_stream(), context_.statistics.violations);
   handle_timer();

@@ -23,8 +23,7 @@ class Viewer : private SubscriptionHandler {
   };
 
   // With `read_interval`, the viewer is slow: it reads one frame per interval.
-  Viewer(LoadContext& context, ControllerSession& controllers, const Source& source,
-         std::optional<Duration> read_interval);
+  Viewer(LoadContext& context, const Source& source, std::optional<Duration> read_interval);
 
  private:
   void handle_timer();
@@ -38,6 +37,7 @@ class Viewer : private SubscriptionHandler {
   std::optional<Duration> read_interval_;
   std::uint64_t& frame_count_;
   std::uint64_t& blank_frame_count_;
+  std::shared_ptr<ControllerSession> controllers_;
   Subscriber subscriber_;
   std::unique_ptr<Subscription> subscription_;
   std::optional<OutputChecker> checker_;

@@ -113,6 +113,7 @@ bool run_bench(BenchArguments& arguments) {
     return true;
   }
   validate_options(arguments);
+  bench::add_default_role_hosts(arguments.options, scenario);
   if (!arguments.options.samples_worker_counters &&
       std::ranges::count(scenario.limits, "dispatches_per_frame", &bench::Limit::field) > 0) {
     throw std::runtime_error("max_dispatches_per_frame cannot be checked with --skip-worker-counters");
@@ -134,6 +135,8 @@ void add_host_options(CLI::App& command, BenchArguments& arguments) {
       .add_option("--role-hosts", arguments.role_hosts,
                   "Restricts a role or the load to host indexes, such as store=0-2,load=3-9")
       ->delimiter(',');
+  group.add_flag("--remote-clients", options.has_remote_clients,
+                 "Publishers use any relay, instead of preferring one on their own host");
   group.add_option("--key-directory", options.key_directory, "A copy of the keys that all hosts share");
   group
       .add_flag("--generate-keys", arguments.generates_keys,
@@ -161,6 +164,8 @@ void add_bench_command(CLI::App& app) {
   command.add_flag("!--quiet", options.shows_progress, "Prints no progress");
   command.add_flag("!--skip-worker-counters", options.samples_worker_counters,
                    "Does not read the workers' counters, which costs each one a request a second");
+  command.add_flag("--share-controller-connections", options.shares_controller_connections,
+                   "All clients of a load thread use one connection to each controller");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

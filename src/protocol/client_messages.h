@@ -37,7 +37,7 @@ struct OutputFrameHeader {
   Dimensions dimensions;
   std::uint8_t is_black = 0;
   BlackReason black_reason{};
-  std::uint16_t reserved = 0;
+  std::uint16_t relay_delay_milliseconds = 0;  // From the arrival of the input to the emission. It saturates.
 };
 static_assert(sizeof(InputFrameHeader) == 16 && sizeof(OutputFrameHeader) == 40);
 

@@ -38,6 +38,8 @@ std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window
       send_frame(header, BlackFrame{.reason = BlackReason::kNotRetained});
     } else if (const auto* verified = std::get_if<VerifiedFrame>(&slot->output)) {
       header.dimensions = slot->dimensions;
+      header.relay_delay_milliseconds = static_cast<std::uint16_t>(
+          std::clamp<std::int64_t>((slot->emission_time - slot->arrival_time) / 1ms, 0, UINT16_MAX));
       send_frame(header, *verified);
       byte_count += verified->get_payload().size();
     } else {

@@ -8,6 +8,10 @@
 namespace privacy_relay::bench {
 namespace {
 
+// On several hosts the load shares few cores with the nodes. Waking at most this often saves a quarter of its
+// CPU time, and the wait counts as delay. See journal/load-on-many-hosts.md.
+constexpr Duration kLoadCoalescingInterval = 750us;
+
 // Runs the face client on its own thread. During a store outage it opens hundreds of connections a second,
 // and their TLS handshakes would delay the frames of the load thread.
 class HttpFaceApi : public FaceApi {
@@ -81,8 +85,9 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
           },
       .get_subscribe_token = [token = tokens.issue_token(Action::kSubscribe, std::nullopt, kTokenLifetime)](
                                  CreatorId /*creator*/) { return token; },
-      .transform =
-          context.options.transform == "opaque" ? KnownTransform::kOpaque : KnownTransform::kStandIn};
+      .transform = context.options.transform == "opaque" ? KnownTransform::kOpaque : KnownTransform::kStandIn,
+      .shares_controller_connections = context.options.shares_controller_connections,
+      .host = context.options.hosts[context.options.host_index]};
   result_ = std::async(std::launch::async, &LoadThread::run_load, this, std::cref(context), std::cref(plan),
                        std::move(options));
 }
@@ -91,6 +96,9 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
 LoadStatistics LoadThread::run_load(const RunContext& context, const LoadPlan& plan, LoadOptions options) {
   const Config& config = context.cluster.get_plan().config;
   EventLoop loop(config.key_directory, Role::kClient);
+  if (context.options.is_distributed()) {
+    loop.set_coalescing_interval(kLoadCoalescingInterval);
+  }
   HttpFaceApi faces(loop, config, context.tokens);
   const Load load(loop, context.scenario, plan, std::move(options), faces);
   const PeriodicTimer poll_timer(loop, 100ms, [&] {

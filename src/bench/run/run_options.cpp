@@ -16,6 +16,13 @@ namespace {
 constexpr double kFramesPerSecondPerThread = 12'000;
 constexpr double kBytesPerSecondPerThread = 150e6;
 constexpr double kMaxLoadThreadCount = 16;
+constexpr std::size_t kMinHostCountForDedicatedControl = 16;
+
+std::vector<std::size_t> list_indexes(std::size_t begin_index, std::size_t end_index) {
+  std::vector<std::size_t> indexes(end_index - begin_index);
+  std::iota(indexes.begin(), indexes.end(), begin_index);
+  return indexes;
+}
 
 }  // namespace
 
@@ -23,9 +30,7 @@ std::vector<std::size_t> RunOptions::get_load_hosts() const {
   if (const auto entry = role_hosts.find("load"); entry != role_hosts.end()) {
     return entry->second;
   }
-  std::vector<std::size_t> indexes(hosts.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  return indexes;
+  return list_indexes(0, hosts.size());
 }
 
 void add_role_hosts(RunOptions& options, const std::string& assignment) {
@@ -47,6 +52,31 @@ void add_role_hosts(RunOptions& options, const std::string& assignment) {
   for (std::size_t index = first_index; index <= last_index; ++index) {
     indexes.push_back(index);
   }
+}
+
+void add_default_role_hosts(RunOptions& options, const Scenario& scenario) {
+  if (!options.is_distributed()) {
+    return;
+  }
+  std::size_t first_data_host = 0;
+  if (options.hosts.size() >= kMinHostCountForDedicatedControl) {
+    first_data_host = kStoreCount + kControllerCount;
+    options.role_hosts.try_emplace("store", list_indexes(0, kStoreCount));
+    options.role_hosts.try_emplace("controller", list_indexes(kStoreCount, first_data_host));
+  }
+  const std::vector<std::size_t> data_hosts = list_indexes(first_data_host, options.hosts.size());
+  const std::vector<std::size_t>& relay_hosts =
+      options.role_hosts.try_emplace("relay", data_hosts).first->second;
+  std::vector<std::size_t> host_of_each_relay;
+  for (std::size_t index = 0; index < scenario.relay_count; ++index) {
+    host_of_each_relay.push_back(relay_hosts[index % relay_hosts.size()]);
+  }
+  options.role_hosts.try_emplace("load", options.has_remote_clients ? data_hosts : host_of_each_relay);
+  // A host without a relay has the CPU time and bandwidth for a second share of the workers.
+  std::vector<std::size_t> worker_hosts = data_hosts;
+  std::ranges::copy_if(data_hosts, std::back_inserter(worker_hosts),
+                       [&](std::size_t host) { return std::ranges::count(host_of_each_relay, host) == 0; });
+  options.role_hosts.try_emplace("worker", worker_hosts);
 }
 
 ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& options) {

@@ -10,6 +10,7 @@
 #include "bench/run/cluster_setup.h"
 #include "bench/run/event_runner.h"
 #include "bench/run/event_scheduler.h"
+#include "bench/run/host_monitor.h"
 #include "bench/run/load_thread.h"
 #include "bench/run/node_monitor.h"
 
@@ -144,6 +145,7 @@ class ScenarioRun {
 
   void run_load() {
     start_load_threads();
+    schedule_host_samples(context_);
     const NodeMonitor nodes(context_);
     const EventRunner events(context_, coordinator_);
     std::optional<EventScheduler> scheduler;
@@ -159,6 +161,8 @@ class ScenarioRun {
     for (LoadThread& thread : load_threads_) {
       context_.report.add_load_statistics(thread.take_statistics());
     }
+    context_.report.record_maximum(get_host_field_prefix(options_) + "blank_frames",
+                                   context_.report.sums["blank_frames"]);
     if (options_.is_distributed()) {
       await_other_hosts();
     }
