@@ -29,7 +29,8 @@ struct LoadOptions {
   TokenProvider get_publish_token;
   TokenProvider get_subscribe_token;
   KnownTransform transform = KnownTransform::kStandIn;
-  // By default each publisher and viewer connects to the controllers itself, as a phone does.
+  // By default each publisher and viewer connects to the controllers itself, as a phone does. With this, the
+  // streams of a ramp do not, but their replacements still do.
   bool shares_controller_connections = false;
   std::string host;  // As in the addresses of the relays that run on the same host.
 };
@@ -40,8 +41,7 @@ struct LoadContext {
   LoadOptions options;
   LoadStatistics statistics;
   std::map<std::uint32_t, CreatorHistory> histories;  // By creator index; only creators in use.
-  std::shared_ptr<ControllerSession> shared_controllers =
-      std::make_shared<ControllerSession>(runtime, options.controller_addresses);
+  std::shared_ptr<ControllerSession> shared_controllers = create_controller_session();
 
   [[nodiscard]] Duration get_elapsed_time() const { return runtime.now() - options.start_time; }
   [[nodiscard]] bool owns_shard_key(std::uint32_t shard_key) const {
@@ -54,11 +54,9 @@ struct LoadContext {
   [[nodiscard]] CreatorHistory& get_history(std::uint32_t creator_index) {
     return histories.try_emplace(creator_index, scenario.seed, get_creator_id(creator_index)).first->second;
   }
-  // Returns the session that one publisher or viewer uses.
-  [[nodiscard]] std::shared_ptr<ControllerSession> get_controller_session() const {
-    return options.shares_controller_connections
-               ? shared_controllers
-               : std::make_shared<ControllerSession>(runtime, options.controller_addresses);
+  // Returns a session for one publisher or viewer.
+  [[nodiscard]] std::shared_ptr<ControllerSession> create_controller_session() const {
+    return std::make_shared<ControllerSession>(runtime, options.controller_addresses);
   }
   void record_error(const std::string& client_name, const wire::Error& error) {
     statistics.record_error(client_name + ": " + wire::ErrorCode_Name(error.code()));

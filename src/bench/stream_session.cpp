@@ -15,7 +15,9 @@ constexpr double kSlowViewerRateFraction = 0.1;
 StreamSession::StreamSession(LoadContext& context, Subscriber& egress, const PlannedStream& stream,
                              const PlannedSession& session)
     : context_(context),
-      controllers_(context.get_controller_session()),
+      controllers_(context.options.shares_controller_connections && &session == &stream.sessions.front()
+                       ? context.shared_controllers
+                       : context.create_controller_session()),
       egress_(egress),
       stream_(stream),
       session_(session),

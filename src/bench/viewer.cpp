@@ -13,7 +13,7 @@ Viewer::Viewer(LoadContext& context, const Source& source, std::optional<Duratio
       read_interval_(read_interval),
       frame_count_(context.statistics.details[read_interval ? "viewers/slow_frames" : "viewers/frames"]),
       blank_frame_count_(context.statistics.details["viewers/blank_frames"]),
-      controllers_(context.get_controller_session()),
+      controllers_(context.create_controller_session()),
       subscriber_(context.runtime, *controllers_, context.options.get_subscribe_token),
       timer_(context.runtime.create_timer([this] { handle_timer(); })) {
   checker_.emplace(source_.get_planted_stream(), context_.statistics.violations);

@@ -165,7 +165,7 @@ void add_bench_command(CLI::App& app) {
   command.add_flag("!--skip-worker-counters", options.samples_worker_counters,
                    "Does not read the workers' counters, which costs each one a request a second");
   command.add_flag("--share-controller-connections", options.shares_controller_connections,
-                   "All clients of a load thread use one connection to each controller");
+                   "The streams of a ramp share connections to the controllers");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

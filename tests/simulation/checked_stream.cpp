@@ -125,7 +125,7 @@ CheckedStream::CheckedStream(ClientContext& context, CreatorEnvironment& environ
     : context_(context),
       environment_(environment),
       planted_stream_({environment.group, context.random.generate_word(), environment.creator,
-                       bench::KnownTransform::kStandIn},
+                       context.cluster.get_known_transform()},
                       environment.history),
       request_time_(context.network.now()),
       controllers_(environment.publisher_host, context.cluster.get_config().get_controller_addresses()),

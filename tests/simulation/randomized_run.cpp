@@ -4,6 +4,7 @@
 
 #include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
+#include "support/transform_names.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -48,6 +49,10 @@ Config draw_config(bench::Random& random, const bench::Scenario& scenario) {
   config.registry.lease = draw_log_uniform(random, 1s, 6s);
   config.relay.max_frames_per_second = AdmissionChecker::get_pool_capacity(scenario) *
                                        (2 + 3 * random.generate_fraction()) / scenario.relay_count;
+  // The stand-in has a checker, so only the opaque transform leaves the result to the votes.
+  if (scenario.verifier == VerifierKind::kWitness && random.generate_below(2) == 0) {
+    config.transforms = {kOpaqueV1Path};
+  }
   return config;
 }
 
@@ -100,10 +105,12 @@ void RandomizedRun::run_all_phases(bool checks_outages) {
 
 void RandomizedRun::start_load() {
   spdlog::info(
-      "seed {}: {} relays, {} workers of {} slots, {} verifier, {:.0f} frames/s of capacity, lease {:.1f} s",
+      "seed {}: {} relays, {} workers of {} slots, {} verifier, {}, {:.0f} frames/s of capacity, lease "
+      "{:.1f} s",
       scenario_.seed, scenario_.relay_count, scenario_.worker_count, scenario_.worker.slot_count,
       scenario_.verifier == VerifierKind::kWitness ? "witness" : "checker",
-      AdmissionChecker::get_pool_capacity(scenario_), to_seconds(cluster_.get_config().registry.lease));
+      cluster_.get_config().transforms.at(0), AdmissionChecker::get_pool_capacity(scenario_),
+      to_seconds(cluster_.get_config().registry.lease));
   if (!faces_.register_creators(network_, scenario_, creators_.size()) || !cluster_.start_data_plane()) {
     violations_.record_violation(Property::kLiveness, "the cluster did not start");
   }

@@ -38,15 +38,21 @@ ScheduledFault create_fault(const bench::Event& event) {
 
 }  // namespace
 
-ScenarioRun::ScenarioRun(const bench::Scenario& scenario, const NetworkOptions& options)
-    : scenario_(scenario), plan_(bench::create_load_plan(scenario)), network_(scenario.seed, options) {}
+ScenarioRun::ScenarioRun(const bench::Scenario& scenario, const ScenarioOptions& options)
+    : scenario_(scenario),
+      options_(options),
+      plan_(bench::create_load_plan(scenario)),
+      network_(scenario.seed, options.network) {
+  degrade_hosts();
+}
 
-void ScenarioRun::degrade_hosts(double slowdown, double max_stolen_fraction) {
+void ScenarioRun::degrade_hosts() {
   bench::Random random{scenario_.seed};
   for (const NodeKind kind : kSimulatedNodeKinds) {
     for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
-      node.runtime->get_processor().set_slowdown(slowdown);
-      node.runtime->get_processor().set_stolen_fraction(max_stolen_fraction * random.generate_fraction());
+      node.runtime->get_processor().set_slowdown(options_.cpu_slowdown);
+      node.runtime->get_processor().set_stolen_fraction(options_.max_stolen_fraction *
+                                                        random.generate_fraction());
     }
   }
 }
@@ -91,7 +97,9 @@ void ScenarioRun::start_load() {
                            .shard_count = shard_count,
                            .controller_addresses = cluster_.get_config().get_controller_addresses(),
                            .get_publish_token = get_token,
-                           .get_subscribe_token = get_token},
+                           .get_subscribe_token = get_token,
+                           .transform = cluster_.get_known_transform(),
+                           .shares_controller_connections = options_.shares_controller_connections},
         faces_);
   }
 }

@@ -12,22 +12,28 @@
 
 namespace privacy_relay::simulation {
 
+struct ScenarioOptions {
+  NetworkOptions network;
+  Config config;
+  bool shares_controller_connections = false;  // See bench::LoadOptions.
+  double cpu_slowdown = 1;                     // Multiplies every CPU cost.
+  // Each node loses a random fraction of its busy time in stalls, up to this.
+  double max_stolen_fraction = 0;
+};
+
 class ScenarioRun {
  public:
   // `scenario` must outlive the run.
-  ScenarioRun(const bench::Scenario& scenario, const NetworkOptions& options);
+  ScenarioRun(const bench::Scenario& scenario, const ScenarioOptions& options);
 
   // Returns the measurements for bench::create_report().
   [[nodiscard]] bench::PartialReport run_scenario();
-
-  // Multiplies every CPU cost by `slowdown`. Each node also loses a random fraction of its busy time in
-  // stalls, up to `max_stolen_fraction`.
-  void degrade_hosts(double slowdown, double max_stolen_fraction);
 
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] const Metrics& get_metrics() const { return cluster_.get_metrics(); }
 
  private:
+  void degrade_hosts();
   void start_load();
   void schedule_events();
   void schedule_periodic_pauses(std::size_t event_index, std::uint32_t node_index);
@@ -37,11 +43,12 @@ class ScenarioRun {
   void apply_store_event(const bench::Event& event, int member_count, bool is_active);
 
   const bench::Scenario& scenario_;
+  ScenarioOptions options_;
   bench::LoadPlan plan_;
   bench::EventSelector selector_{scenario_};
   bench::PartialReport report_;
   SimulatedNetwork network_;
-  SimulatedCluster cluster_{network_, scenario_};
+  SimulatedCluster cluster_{network_, scenario_, options_.config};
   SimulatedFaceClient faces_{cluster_};
   std::unique_ptr<ClusterProbe> probe_;
   std::list<bench::Load> loads_;

@@ -25,6 +25,7 @@ SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scena
     : network_(network),
       scenario_(scenario),
       config_(std::move(config)),
+      transform_(Transform::load(config_.transforms.at(0))),
       driver_(network.add_node("driver", Role::kClient)),
       store_(driver_) {
   config_.verifier = scenario.verifier;
@@ -121,7 +122,8 @@ void SimulatedCluster::start_process(NodeId id) {
                                                .failure_domain = failure_domain,
                                                .controller_addresses = config_.get_controller_addresses(),
                                                .config = config_.worker,
-                                               .slowdown = scenario_.get_worker_slowdown(id.index)},
+                                               .slowdown = scenario_.get_worker_slowdown(id.index),
+                                               .transform = transform_},
                                  metrics_);
   } else if (id.kind == NodeKind::kRelay) {
     RelayOptions options{.listen_address = get_address(runtime),

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "bench/frame_generator.h"
 #include "bench/random.h"
 #include "bench/scenario.h"
 #include "controller/controller.h"
@@ -71,6 +72,9 @@ class SimulatedCluster {
   [[nodiscard]] MemoryStoreBackend& get_store() { return store_; }
   [[nodiscard]] const bench::Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const Config& get_config() const { return config_; }
+  [[nodiscard]] bench::KnownTransform get_known_transform() const {
+    return transform_.is_built_in() ? bench::KnownTransform::kStandIn : bench::KnownTransform::kOpaque;
+  }
   // All nodes share one registry, so a counter is the sum over restarts. The series of a relay have the
   // label "node"; the others are summed over nodes.
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
@@ -82,6 +86,7 @@ class SimulatedCluster {
   SimulatedNetwork& network_;
   const bench::Scenario& scenario_;
   Config config_;
+  Transform transform_;
   SimulatedRuntime& driver_;
   MemoryStoreBackend store_;
   PermissiveAuthorizer authorizer_;

@@ -12,6 +12,7 @@
 #include "simulation/cpu_costs.h"
 #include "simulation/randomized_run.h"
 #include "simulation/scenario_run.h"
+#include "support/transform_names.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -23,8 +24,8 @@ struct Arguments {
   std::optional<double> frame_bytes;
   double scale = 1;
   double latency_ms = 0.1;
-  double cpu_slowdown = 1;
-  double max_stolen_fraction = 0;
+  std::string transform = kStandInName;
+  ScenarioOptions options;
   bool checks_outages = false;
   std::string report_path;
   std::string metrics_path;
@@ -81,9 +82,10 @@ bool run_scenario_file(const Arguments& arguments) {
     group.mean_frame_bytes = arguments.frame_bytes.value_or(group.mean_frame_bytes);
   }
   const Duration latency = from_seconds(arguments.latency_ms / 1e3);
-  ScenarioRun run(scenario,
-                  {.latency = latency, .latency_jitter = latency / 2, .cpu_costs = kDefaultCpuCosts});
-  run.degrade_hosts(arguments.cpu_slowdown, arguments.max_stolen_fraction);
+  ScenarioOptions options = arguments.options;
+  options.network = {.latency = latency, .latency_jitter = latency / 2, .cpu_costs = kDefaultCpuCosts};
+  options.config.transforms = {arguments.transform == "opaque" ? kOpaqueV1Path : kStandInName};
+  ScenarioRun run(scenario, options);
   const ScopedLogging logging(run.get_network(), arguments.log_level);
   const auto profiler =
       arguments.is_profiling ? std::make_unique<CallbackProfiler>(run.get_network()) : nullptr;
@@ -133,10 +135,16 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--latency-ms", arguments.latency_ms, "One-way latency; jitter adds up to half of it")
       ->check(CLI::PositiveNumber)
       ->needs(scenario);
-  app.add_option("--cpu-slowdown", arguments.cpu_slowdown, "Multiplies every CPU cost")
+  app.add_option("--transform", arguments.transform, "The transform; opaque requires the witness verifier")
+      ->check(CLI::IsMember({"stand-in", "opaque"}))
+      ->needs(scenario);
+  app.add_flag("--share-controller-connections", arguments.options.shares_controller_connections,
+               "The streams of a ramp share connections to the controllers")
+      ->needs(scenario);
+  app.add_option("--cpu-slowdown", arguments.options.cpu_slowdown, "Multiplies every CPU cost")
       ->check(CLI::NonNegativeNumber)
       ->needs(scenario);
-  app.add_option("--max-stolen-fraction", arguments.max_stolen_fraction,
+  app.add_option("--max-stolen-fraction", arguments.options.max_stolen_fraction,
                  "Each node loses up to this fraction of its busy time in stalls")
       ->check(CLI::Range(0.0, 0.99))
       ->needs(scenario);

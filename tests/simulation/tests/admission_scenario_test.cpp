@@ -21,7 +21,8 @@ bench::Scenario load_extra_scenario(const std::string& name) {
 
 nlohmann::json expect_scenario_passes(const bench::Scenario& scenario, const NetworkOptions& network = {}) {
   spdlog::set_level(spdlog::level::off);
-  nlohmann::json report = bench::create_report(scenario, ScenarioRun(scenario, network).run_scenario());
+  nlohmann::json report =
+      bench::create_report(scenario, ScenarioRun(scenario, {.network = network}).run_scenario());
   EXPECT_EQ(report.at("passed"), true) << bench::format_summary(report);
   return report;
 }
