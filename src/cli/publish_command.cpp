@@ -4,14 +4,15 @@
 
 #include "cli/command.h"
 #include "cli/stream_client.h"
-#include "client/frame_reader.h"
 #include "client/publisher.h"
 #include "client/synthetic_source.h"
-#include "frame/frame.h"
+#include "frame/picture.h"
 #include "net/loop_core.h"
+#include "picture/input_timeline.h"
 #include "protocol/client_messages.h"
 #include "protocol/rate_limiter.h"
 #include "transform/stand_in.h"
+#include "video/frame_source.h"
 
 namespace privacy_relay {
 namespace {
@@ -22,7 +23,8 @@ constexpr Duration kMaxCatchUp = kBurstAllowance / 2;
 
 struct PublishFlags {
   StreamClientFlags client;
-  std::filesystem::path input_path;
+  std::string input;
+  int max_height = 720;
   SyntheticScene scene;
   std::filesystem::path face_path;
   std::uint64_t max_frame_count = UINT64_MAX;
@@ -36,8 +38,8 @@ class PublishJob : private PublisherHandler {
       : flags_(flags),
         client_(flags.client, Action::kPublish),
         timer_(client_.loop.create_timer([this] { publish_due_frame(); })) {
-    if (!flags.input_path.empty()) {
-      reader_.emplace(flags.input_path);
+    if (!flags.input.empty()) {
+      reader_.emplace(flags.input, flags.max_height, flags.client.frames_per_second);
     } else if (get_tile_count(flags.scene.dimensions) > kMaxTileCount) {
       throw std::invalid_argument(fmt::format("--columns times --rows is {}, above the maximum of {} tiles",
                                               get_tile_count(flags.scene.dimensions), kMaxTileCount));
@@ -66,8 +68,8 @@ class PublishJob : private PublisherHandler {
  private:
   void on_opened() override {
     fmt::print(stderr, "publishing stream {}\n", publisher_->get_placement().stream_id());
-    due_time_ = client_.loop.now();
-    timer_->arm_at(due_time_);
+    previous_due_time_ = client_.loop.now();
+    timer_->arm_at(previous_due_time_);
   }
 
   void on_moved(const wire::RelayEndpoint& relay, Epoch epoch) override {
@@ -130,28 +132,50 @@ class PublishJob : private PublisherHandler {
       return;
     }
     const TimePoint now = client_.loop.now();
+    const std::optional<PictureHeader> picture = parse_picture_header(next_frame_.view());
+    const TimePoint due_time = std::max(previous_due_time_ + get_interval(picture), now - kMaxCatchUp);
     if (!limiter_) {
-      request_admission();
+      request_admission(picture);
+    } else if (now < due_time) {
+      timer_->arm_at(due_time);
     } else if (!limiter_->has_tokens(now)) {
       timer_->arm_at(now + kRateLimitPollPeriod);
     } else {
       limiter_->consume_tokens(1, next_frame_.size());
       publisher_->publish_frame(std::exchange(next_frame_, {}));
       ++frame_count_;
-      due_time_ = std::max(due_time_ + from_seconds(1 / flags_.client.frames_per_second), now - kMaxCatchUp);
-      timer_->arm_at(due_time_);
+      previous_due_time_ = due_time;
+      previous_timestamp_ = picture ? picture->timestamp : previous_timestamp_;
+      timer_->arm_at(now);
     }
   }
 
-  void request_admission() {
+  // Returns the time from the previous frame to next_frame_, whose header is `picture` if it is one.
+  [[nodiscard]] Duration get_interval(const std::optional<PictureHeader>& picture) const {
+    if (frame_count_ == 0) {
+      return Duration::zero();
+    }
+    return picture
+               ? std::clamp<Duration>(picture->timestamp - previous_timestamp_, 0s, InputTimeline::kMaxStep)
+               : from_seconds(1 / flags_.client.frames_per_second);
+  }
+
+  void request_admission(const std::optional<PictureHeader>& picture) {
     PublisherOptions options{.creator = client_.creator,
                              .frames_per_second = flags_.client.frames_per_second,
-                             .get_token = client_.get_token};
-    options.bytes_per_second =
-        flags_.bytes_per_second > 0
-            ? static_cast<double>(flags_.bytes_per_second)
-            : std::max(options.bytes_per_second,
-                       options.frames_per_second * static_cast<double>(next_frame_.size()));
+                             .get_token = client_.get_token,
+                             .format = picture ? FrameFormat::kPicture : FrameFormat::kSynthetic};
+    if (picture && picture->duration > 0s) {
+      options.frames_per_second = 1 / to_seconds(picture->duration);
+    }
+    // A phone may raise its resolution in mid-stream, up to --max-height.
+    const std::size_t frame_bytes = reader_ && reader_->is_video()
+                                        ? get_picture_bytes({flags_.max_height * 16 / 9, flags_.max_height})
+                                        : next_frame_.size();
+    options.bytes_per_second = flags_.bytes_per_second > 0
+                                   ? static_cast<double>(flags_.bytes_per_second)
+                                   : std::max(options.bytes_per_second,
+                                              options.frames_per_second * static_cast<double>(frame_bytes));
     limiter_.emplace(options.frames_per_second, options.bytes_per_second, kMaxCatchUp, client_.loop.now());
     publisher_ = std::make_unique<Publisher>(client_.loop, client_.controllers, options,
                                              static_cast<PublisherHandler&>(*this));
@@ -172,12 +196,13 @@ class PublishJob : private PublisherHandler {
   PublishFlags flags_;
   StreamClient client_;
   std::unique_ptr<Timer> timer_;
-  std::optional<FrameReader> reader_;
+  std::optional<FrameSource> reader_;
   std::optional<Watcher> input_watcher_;
   std::optional<RateLimiter> limiter_;
   std::unique_ptr<Publisher> publisher_;
   Buffer next_frame_;
-  TimePoint due_time_;
+  TimePoint previous_due_time_;
+  Duration previous_timestamp_{};
   std::uint64_t frame_count_ = 0;
   bool is_ending_ = false;
   std::string failure_;
@@ -188,10 +213,20 @@ void add_publish_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("publish", "Publish a stream of frames");
   add_stream_client_flags(command, flags->client);
   CLI::Option_group& source = *command.add_option_group("Source");
-  source.add_option("--input", flags->input_path, "File of concatenated frames; '-' is standard input")
-      ->type_name("FILE");
+  source
+      .add_option(
+          "--input", flags->input,
+          "A video file or URL, or a file of concatenated frames. Standard input is '-' for frames and "
+          "'pipe:0' for video")
+      ->type_name("FILE|URL");
   CLI::Option* synthetic = source.add_flag("--synthetic")->description("Generate a scene with moving faces");
   source.require_option(1);
+  command.get_option("--fps")->description("Frames per second. Video keeps its own rate, up to this one");
+  command
+      .add_option("--max-height", flags->max_height,
+                  "Video is reduced to the area of a 16:9 picture this high")
+      ->capture_default_str()
+      ->check(CLI::Range(18, 1080));
   command.add_option("--frames", flags->max_frame_count, "End the stream after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));
   command

@@ -1,13 +1,10 @@
 #include <fmt/ranges.h>
-#include <unistd.h>
 
-#include <fstream>
-#include <iostream>
 #include <map>
 
 #include "cli/command.h"
 #include "cli/stream_client.h"
-#include "client/frame_writer.h"
+#include "video/frame_sink.h"
 
 namespace privacy_relay {
 namespace {
@@ -17,36 +14,24 @@ constexpr Duration kWaitPollPeriod = 100ms;
 
 struct SubscribeFlags {
   StreamClientFlags client;
-  std::filesystem::path output_path = "-";
-  std::string format_name = "frames";
+  FrameSinkOptions sink;
   std::optional<std::uint64_t> first_sequence;
   std::uint64_t max_frame_count = UINT64_MAX;
   std::uint32_t wait_seconds = 10;
 };
-
-const std::map<std::string, OutputFormat>& get_formats() {
-  static const std::map<std::string, OutputFormat> formats = {
-      {"frames", OutputFormat::kFrames}, {"y4m", OutputFormat::kY4m}, {"json", OutputFormat::kJson}};
-  return formats;
-}
 
 class SubscribeJob : private SubscriptionHandler {
  public:
   explicit SubscribeJob(const SubscribeFlags& flags)
       : flags_(flags),
         client_(flags.client, Action::kSubscribe),
-        writer_(flags.output_path == "-" ? std::cout : file_, get_formats().at(flags.format_name),
-                flags.client.frames_per_second),
+        sink_(flags.sink),
         subscriber_(client_.loop, client_.controllers, client_.get_token),
         timer_(client_.loop.create_timer([this] { subscription_ = subscriber_.subscribe(options_, *this); })),
         wait_deadline_(client_.loop.now() + std::chrono::seconds(flags.wait_seconds)) {
     options_.creator = client_.creator;
     if (flags.first_sequence) {
       options_.first_sequence = SequenceNumber{*flags.first_sequence};
-    }
-    if (flags.output_path == "-" && flags.format_name != "json" && isatty(STDOUT_FILENO) != 0) {
-      throw std::invalid_argument(
-          "standard output is a terminal: use --output FILE, a pipe or --format json");
     }
   }
 
@@ -55,7 +40,7 @@ class SubscribeJob : private SubscriptionHandler {
     timer_->arm_at(client_.loop.now());
     client_.loop.run();
     if (is_subscribed_) {
-      writer_.finish();
+      sink_.finish();
       fmt::print(stderr, "received {} frames, {} black{}\n", frame_count_, black_count_,
                  black_counts_.empty() ? "" : fmt::format(" {}", black_counts_));
     }
@@ -71,13 +56,7 @@ class SubscribeJob : private SubscriptionHandler {
 
   // The file is opened only now, so that a refused subscription does not truncate an earlier recording.
   void on_subscribed(StreamId stream, SequenceNumber first_sequence) override {
-    if (flags_.output_path != "-") {
-      file_.open(flags_.output_path, std::ios::binary);
-      if (!file_) {
-        throw std::system_error(errno, std::generic_category(),
-                                fmt::format("cannot open {}", flags_.output_path.string()));
-      }
-    }
+    sink_.open_output();
     is_subscribed_ = true;
     fmt::print(stderr, "receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
@@ -86,7 +65,7 @@ class SubscribeJob : private SubscriptionHandler {
     if (frame_count_ == flags_.max_frame_count || !failure_.empty()) {
       return;
     }
-    writer_.write_frame(frame);
+    sink_.write_frame(frame);
     if (frame.black_reason) {
       ++black_count_;
       ++black_counts_[get_name(*frame.black_reason)];
@@ -119,8 +98,7 @@ class SubscribeJob : private SubscriptionHandler {
 
   const SubscribeFlags& flags_;
   StreamClient client_;
-  std::ofstream file_;
-  FrameWriter writer_;
+  FrameSink sink_;
   Subscriber subscriber_;
   SubscriptionOptions options_;
   std::unique_ptr<Subscription> subscription_;
@@ -137,22 +115,30 @@ void add_subscribe_command(CLI::App& app) {
   const auto flags = std::make_shared<SubscribeFlags>();
   CLI::App& command = *app.add_subcommand("subscribe", "Receive a creator's processed stream");
   add_stream_client_flags(command, flags->client);
-  command.get_option("--fps")->description("Frame rate in the Y4M header");
-  command.add_option("--output", flags->output_path, "'-' is standard output")
-      ->type_name("FILE")
+  command.get_option("--fps")
+      ->description("Frame rate in the Y4M header. Default: the stream's declared rate")
+      ->default_str("");
+  command.add_option("--output", flags->sink.location, "'-' is standard output")
+      ->type_name("FILE|URL")
       ->capture_default_str();
   command
-      .add_option("--format", flags->format_name,
-                  "Concatenated frames, Y4M video, or JSON lines without pixels")
-      ->capture_default_str()
-      ->check(CLI::IsMember(get_formats()));
+      .add_option(
+          "--format", flags->sink.format_name,
+          "Concatenated frames, Y4M of synthetic frames, H.264 of pictures, or JSON lines without pixels. "
+          "Default: h264 for a URL or a .mp4, .mkv, .mov, .ts or .flv file, otherwise frames")
+      ->check(CLI::IsMember({"frames", "y4m", "h264", "json"}));
   command.add_option("--from", flags->first_sequence, "First sequence number. Default: the next frame")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
   command.add_option("--frames", flags->max_frame_count, "Stop after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));
   command.add_option("--wait", flags->wait_seconds, "Seconds to wait for the creator to go live")
       ->capture_default_str();
-  command.callback([flags] { SubscribeJob(*flags).run(); });
+  command.callback([flags, &command] {
+    if (command.count("--fps") > 0) {
+      flags->sink.frames_per_second = flags->client.frames_per_second;
+    }
+    SubscribeJob(*flags).run();
+  });
 }
 
 const CommandRegistration kRegistration("subscribe", add_subscribe_command);

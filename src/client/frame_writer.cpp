@@ -8,10 +8,26 @@
 #include <string>
 #include <system_error>
 
-#include "frame/frame.h"
+#include "frame/picture.h"
 
 namespace privacy_relay {
 namespace {
+
+// For a stream that ended before a relay reported its rate.
+constexpr double kDefaultFramesPerSecond = 30;
+
+// A synthetic frame has no timestamp of its own, and a black picture has lost its timestamp.
+std::optional<std::chrono::microseconds> get_timestamp(const OutputFrame& frame) {
+  if (frame.format == FrameFormat::kPicture) {
+    const std::optional<PictureHeader> header = parse_picture_header(frame.payload.view());
+    return header ? std::optional(header->timestamp) : std::nullopt;
+  }
+  if (frame.frames_per_second <= 0) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(
+      std::llround(1e6 * static_cast<double>(to_integer(frame.sequence)) / frame.frames_per_second));
+}
 
 std::string format_json_line(const OutputFrame& frame) {
   nlohmann::ordered_json line = {{"stream_id", std::to_string(to_integer(frame.stream))},
@@ -19,6 +35,9 @@ std::string format_json_line(const OutputFrame& frame) {
                                  {"column_count", frame.dimensions.column_count},
                                  {"row_count", frame.dimensions.row_count},
                                  {"outcome", frame.black_reason ? "black" : "verified"}};
+  if (const std::optional<std::chrono::microseconds> timestamp = get_timestamp(frame)) {
+    line["timestamp_microseconds"] = timestamp->count();
+  }
   if (frame.black_reason) {
     line["reason"] = get_name(*frame.black_reason);
   } else {
@@ -47,6 +66,9 @@ void scale_row(const std::uint8_t* source, std::size_t source_column_count, std:
 }  // namespace
 
 void FrameWriter::write_frame(const OutputFrame& frame) {
+  if (!frames_per_second_ && frame.frames_per_second > 0) {
+    frames_per_second_ = frame.frames_per_second;
+  }
   if (format_ == OutputFormat::kJson) {
     output_ << format_json_line(frame);
   } else if (frame.black_reason) {
@@ -93,7 +115,7 @@ void FrameWriter::write_y4m_picture(ByteView frame) {
   const std::size_t height = video_dimensions_.row_count * kTileSideSamples;
   if (is_first) {
     output_ << fmt::format("YUV4MPEG2 W{} H{} F{}:1000 Ip A1:1 Cmono XCOLORRANGE=FULL\n", width, height,
-                           std::lround(frames_per_second_ * 1000));
+                           std::lround(frames_per_second_.value_or(kDefaultFramesPerSecond) * 1000));
   }
   picture_.resize(width * height);
   std::uint8_t* destination = picture_.data();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <ostream>
 #include <vector>
 
@@ -18,7 +19,8 @@ enum class OutputFormat : std::uint8_t {
 // dimensions gets those of the previous frame, or of the next one if there is none.
 class FrameWriter {
  public:
-  FrameWriter(std::ostream& output, OutputFormat format, double frames_per_second)
+  // `frames_per_second` replaces the stream's declared rate in the Y4M header. Only kJson accepts pictures.
+  FrameWriter(std::ostream& output, OutputFormat format, std::optional<double> frames_per_second)
       : output_(output), format_(format), frames_per_second_(frames_per_second) {}
 
   // Both throw std::runtime_error if the output fails, or if a verified frame is invalid.
@@ -34,7 +36,7 @@ class FrameWriter {
 
   std::ostream& output_;
   OutputFormat format_;
-  double frames_per_second_;
+  std::optional<double> frames_per_second_;
   Dimensions dimensions_;
   Dimensions video_dimensions_;
   std::vector<std::uint8_t> picture_;

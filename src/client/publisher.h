@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/frame_format.h"
 #include "client/controller_session.h"
 
 namespace privacy_relay {
@@ -15,6 +16,7 @@ struct PublisherOptions {
   TokenProvider get_token;  // Action "publish".
   // How long admission is retried while no controller leads. A refusal is never retried.
   Duration admission_timeout = 10s;
+  FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.
 };
 
 // Callbacks never run from inside a Publisher method. Only on_finished() may destroy the Publisher.

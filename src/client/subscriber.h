@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/frame_format.h"
 #include "client/controller_session.h"
 #include "protocol/black_reason.h"
 
@@ -13,10 +14,13 @@ namespace privacy_relay {
 struct OutputFrame {
   StreamId stream{};
   SequenceNumber sequence{};
-  Dimensions dimensions;
+  Dimensions dimensions;                    // In tiles, or in pixels for a picture.
   std::optional<BlackReason> black_reason;  // Empty for a verified frame.
   FaceVersion face_version{};               // The version that a verified frame was processed with.
   Buffer payload;                           // Empty for a black frame.
+  // As the publisher declared them. The rate is 0 if the stream ended before a relay reported it.
+  FrameFormat format = FrameFormat::kSynthetic;
+  double frames_per_second = 0;
 };
 
 struct SubscriptionOptions {

@@ -11,6 +11,9 @@ class InputTimeline {
  public:
   using Time = std::chrono::microseconds;
 
+  // A longer gap between two frames is a discontinuity.
+  static constexpr Time kMaxStep = std::chrono::seconds(10);
+
   // `frame_duration` is the reciprocal of the declared rate.
   explicit InputTimeline(Time frame_duration) : frame_duration_(frame_duration) {}
 
@@ -21,7 +24,7 @@ class InputTimeline {
     previous_input_time_ = input_time;
     time_ =
         !time_ ? Time::zero() : *time_ + (step > Time::zero() && step <= kMaxStep ? step : frame_duration_);
-    // One frame of tolerance keeps the jitter of a phone's capture times from dropping frames.
+    // The tolerance keeps the jitter of a phone's capture times from dropping frames.
     if (*time_ <= next_due_time_ - frame_duration_ + frame_duration_ / 4) {
       return std::nullopt;
     }
@@ -30,8 +33,6 @@ class InputTimeline {
   }
 
  private:
-  static constexpr Time kMaxStep = std::chrono::seconds(10);
-
   Time frame_duration_;
   std::optional<Time> previous_input_time_;
   std::optional<Time> time_;

@@ -16,11 +16,6 @@ constexpr int kPhotographHeight = 1080;
 
 }  // namespace
 
-std::string to_codec_url(const std::string& location) {
-  return location.find("://") != std::string::npos || location.starts_with("pipe:") ? location
-                                                                                    : "file:" + location;
-}
-
 std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url, int max_height,
                                                           double max_frames_per_second) {
   auto codec = std::make_unique<CodecProcess>();

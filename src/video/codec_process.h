@@ -8,9 +8,14 @@
 
 namespace privacy_relay {
 
-// Returns the URL that makes libav use `location`: "scheme://..." and "pipe:N" as they are, and otherwise a
-// file.
-[[nodiscard]] std::string to_codec_url(const std::string& location);
+[[nodiscard]] inline bool is_codec_url(const std::string& location) {
+  return location.find("://") != std::string::npos || location.starts_with("pipe:");
+}
+
+// The prefix keeps libav from reading a colon in a file name as a protocol.
+[[nodiscard]] inline std::string to_codec_url(const std::string& location) {
+  return is_codec_url(location) ? location : "file:" + location;
+}
 
 // A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
 class CodecProcess {

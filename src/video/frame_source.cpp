@@ -9,7 +9,7 @@ namespace {
 
 // Only a regular file can be examined without consuming its first bytes, so any other path holds frames.
 bool needs_decoder(const std::string& location) {
-  if (!to_codec_url(location).starts_with("file:")) {
+  if (is_codec_url(location)) {
     return true;
   }
   std::string magic(kPictureMagic.size(), '\0');

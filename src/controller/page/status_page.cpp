@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "controller/api/admin_routes.h"
-#include "frame/frame.h"
+#include "frame/picture.h"
 #include "status_page_assets.h"
 
 namespace privacy_relay {
@@ -24,11 +24,12 @@ void add_asset_route(HttpServer& server, const std::string& path, const char* co
   });
 }
 
-// A binary PGM image. A black frame of unknown dimensions is one tile.
+// A binary PGM image, which has only the luma of a picture. A black frame of unknown dimensions is one tile.
 HttpResponse make_picture_response(const OutputFrame& frame) {
   const Dimensions dimensions = get_tile_count(frame.dimensions) == 0 ? Dimensions{1, 1} : frame.dimensions;
-  const std::size_t width = dimensions.column_count * kTileSideSamples;
-  const std::size_t height = dimensions.row_count * kTileSideSamples;
+  const bool is_picture = frame.format == FrameFormat::kPicture && dimensions == frame.dimensions;
+  const std::size_t width = dimensions.column_count * (is_picture ? 1 : kTileSideSamples);
+  const std::size_t height = dimensions.row_count * (is_picture ? 1 : kTileSideSamples);
   HttpResponse response{.body = fmt::format("P5\n{} {}\n255\n", width, height),
                         .content_type = "image/x-portable-graymap",
                         .headers = {{"cache-control", "no-store"},
@@ -38,8 +39,12 @@ HttpResponse make_picture_response(const OutputFrame& frame) {
     response.body.append(width * height, '\0');
     return response;
   }
-  if (frame.payload.size() != get_frame_bytes(dimensions)) {
+  if (parse_dimensions(frame.format, frame.payload.view()) != dimensions) {
     return make_error_response(502, "the relay sent a frame whose size does not match its dimensions");
+  }
+  if (is_picture) {
+    response.body += to_string_view(frame.payload.view().subspan(kPictureHeaderBytes, width * height));
+    return response;
   }
   for (std::size_t row = 0; row < height; ++row) {
     for (std::size_t column = 0; column < dimensions.column_count; ++column) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <fstream>
+
+#include "client/frame_writer.h"
+#include "video/codec_process.h"
+#include "video/picture_writer.h"
+
+namespace privacy_relay {
+
+struct FrameSinkOptions {
+  std::string location = "-";  // A file, a URL for "h264", or "-" for standard output.
+  std::string format_name;     // "frames", "y4m", "h264" or "json". Empty selects by the location.
+  std::optional<double> frames_per_second;  // See FrameWriter.
+};
+
+// The destination of `subscribe`. All methods throw std::runtime_error or std::invalid_argument.
+class FrameSink {
+ public:
+  explicit FrameSink(const FrameSinkOptions& options);
+
+  // Creates or truncates a file. Call it before the first frame.
+  void open_output();
+  void write_frame(const OutputFrame& frame);
+  void finish();
+
+ private:
+  std::string location_;
+  std::string format_name_;
+  // It starts early, because loading libav takes longer than several frames.
+  std::unique_ptr<CodecProcess> encoder_;
+  std::ofstream file_;
+  std::ostream& output_;
+  FrameWriter frame_writer_;
+  std::optional<PictureWriter> picture_writer_;
+};
+
+}  // namespace privacy_relay
