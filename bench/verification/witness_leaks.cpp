@@ -11,8 +11,8 @@
 
 #include "verify/create_verifiers.h"
 #include "verify/decoys.h"
-#include "worker/fault_injector.h"
 #include "worker/service_time.h"
+#include "worker/tile_corrupter.h"
 
 namespace privacy_relay {
 namespace {
@@ -109,7 +109,7 @@ class Episode {
       BoundOutput output{frame.verification.binding, frame.correct_result};
       if (time >= kOnsetTime && random_.generate_fraction() < skip_rate_) {
         output.frame = Buffer::copy_from(output.frame.view());
-        injector_.corrupt_output(FaultMode::kSkipFace, frame.verification.payload, output);
+        corrupter_.corrupt_output(FaultMode::kSkipFace, frame.verification.payload, output);
       }
       frame.pending_results.emplace(
           time + service_time_.draw_frame_time(),
@@ -170,7 +170,7 @@ class Episode {
   FacePointer face_ =
       std::make_shared<Face>(Face{.reference = transform_.create_reference(random_.generate())});
   LoadedFace loaded_face_ = transform_.load_face(face_->reference);
-  FaultInjector injector_{transform_, random_.generate()};
+  TileCorrupter corrupter_{transform_, random_.generate()};
   SyntheticServiceTime service_time_{{.service_median = 13ms, .service_p99 = 26ms}, 1, random_.generate()};
   std::list<Frame> frames_;
   TimePoint now_;

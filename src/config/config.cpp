@@ -45,6 +45,7 @@ void visit_config(auto& root, auto& config) {
     table.visit_milliseconds("service_median_ms", worker.service_median, 0, 60'000);
     table.visit_milliseconds("service_p99_ms", worker.service_p99, 0, 60'000);
     table.visit_milliseconds("reference_load_ms", worker.reference_load, 0, 60'000);
+    table.visit_boolean("patch_results", worker.is_patching_enabled);
   });
   root.visit_table("registry", [&registry = config.registry](auto& table) {
     table.visit_milliseconds("lease_ms", registry.lease, 500, 60'000);

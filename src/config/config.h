@@ -64,6 +64,7 @@ struct WorkerConfig {
   Duration service_median{};
   Duration service_p99{};
   Duration reference_load{};
+  bool is_patching_enabled = true;  // patch_results
 };
 
 // [registry]

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "conformance/worker_probe.h"
+#include "frame/patch.h"
 #include "transform/known_frame.h"
 #include "verify/decoys.h"
 
@@ -58,6 +59,25 @@ class WorkerChecks {
             "the local transform rejects its own known frame");
     face_ = {face_.creator, FaceVersion{2}, {}};
     require_correct_output({input, expected_output});
+  }
+
+  void check_patch() {
+    probe_.load_face(face_);
+    for (const Dimensions dimensions : kCheckedDimensions) {
+      const KnownFrame frame = create_frame(dimensions);
+      DispatchHeader header = create_header(frame.input);
+      header.flags |= kDispatchAllowPatch;
+      probe_.send_attempt(header, frame.input);
+      WorkerResult result = probe_.receive_result();
+      if (result.header.status == ResultStatus::kPatch) {
+        std::optional<PatchedFrame> patched = apply_patch(frame.input.view(), result.output.view());
+        require(patched.has_value(), "the {}-byte patch is malformed or has a wrong hash",
+                result.output.size());
+        result.output = patched.value_or(PatchedFrame{}).frame;
+      }
+      require(are_equal(result.output, frame.expected_output),
+              "the result with status {} differs from the known answer", to_integer(result.header.status));
+    }
   }
 
   void check_face_versions() {
@@ -171,6 +191,7 @@ std::vector<CheckResult> check_worker(Runtime& runtime, const RunUntilFunction& 
         {"output matches known answers", &WorkerChecks::check_known_answers},
         {"largest frame with decoys is processed", &WorkerChecks::check_largest_frame_with_decoys},
         {"every face is blurred without a reference", &WorkerChecks::check_no_reference},
+        {"a patch yields the known answer", &WorkerChecks::check_patch},
         {"only the loaded face version is used", &WorkerChecks::check_face_versions},
         {"attempt waits for its face", &WorkerChecks::check_attempt_waits_for_load},
         {"invalid input is refused", &WorkerChecks::check_invalid_input},

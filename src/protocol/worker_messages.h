@@ -16,7 +16,8 @@ struct WorkerGreeting {
 // The header of kLoadFace (followed by the reference face), kFaceLoaded and kUnloadFace.
 // A connection holds at most one version of a creator's face: kLoadFace replaces the earlier one, which
 // stays valid for the attempts already received. The worker drops a face that no connection holds.
-// Every kLoadFace is answered by a kFaceLoaded, immediately if another connection has loaded that version.
+// Every kLoadFace is answered by a kFaceLoaded: immediately if another connection has loaded that version,
+// and without a load if the face is dropped first.
 struct FaceKey {
   CreatorId creator{};
   FaceVersion version{};
@@ -37,6 +38,8 @@ struct Binding {
 inline constexpr std::uint32_t kDispatchNoReference = 1U << 0U;
 // Part of one stream's burst: it starts only while no attempt without this flag is queued.
 inline constexpr std::uint32_t kDispatchBurst = 1U << 2U;
+// The worker may answer with ResultStatus::kPatch.
+inline constexpr std::uint32_t kDispatchAllowPatch = 1U << 3U;
 
 // Followed by the input frame. An attempt whose face is still loading waits for that load.
 // The worker answers every attempt with exactly one kResult.
@@ -61,9 +64,10 @@ enum class ResultStatus : std::uint16_t {
   kFaceMissing = 4,
   kInvalidInput = 5,  // The transform rejected the frame or the reference face.
   kDraining = 6,
+  kPatch = 7,  // Like kOk, with the output as a patch of the input (frame/patch.h).
 };
 
-// Followed by the output, if the status is kOk.
+// Followed by the output, if the status is kOk or kPatch.
 struct ResultHeader {
   std::uint64_t attempt_id = 0;
   Binding binding;

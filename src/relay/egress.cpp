@@ -1,5 +1,7 @@
 #include "relay/egress.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/codec.h"
@@ -78,9 +80,18 @@ bool Egress::has_queue_space() {
 }
 
 void Egress::send_frame(OutputFrameHeader header, const VerifiedFrame& frame) {
-  header.face_version = frame.get_binding().face_version;
+  // The verifier has checked the binding against the attempt. This second check covers the code in between.
+  const Binding& binding = frame.get_binding();
+  if (binding.stream != header.stream || binding.sequence != header.sequence) {
+    spdlog::critical("frame {} of stream {} is black because its output is bound to frame {} of stream {}",
+                     to_integer(header.sequence), to_integer(header.stream), to_integer(binding.sequence),
+                     to_integer(binding.stream));
+    send_frame(header, BlackFrame{header.dimensions, BlackReason::kUnverified});
+    return;
+  }
+  header.face_version = binding.face_version;
   context_.metrics.output.record_egress(frame.get_payload().size());
-  send_header(connection_, MessageType::kOutputFrame, header, frame.get_payload());
+  send_header(connection_, MessageType::kOutputFrame, header, frame.get_payload().buffer_);
 }
 
 void Egress::send_frame(OutputFrameHeader header, const BlackFrame& frame) {

@@ -21,7 +21,10 @@ class CheckerVerifier final : public TransformVerifier {
         !is_postcondition_met(verification, result.output)) {
       return reject_result(result);
     }
-    return {.frame = accept_output(verification.binding, result.output)};
+    return {.frame = accept_output(
+                verification.binding, result.output,
+                ChangedRegions::compare_tiles(verification.payload.view(), result.output.view()),
+                result.output_hash)};
   }
 };
 

@@ -1,8 +1,26 @@
 #include "verify/verifier.h"
 
 #include "frame/frame.h"
+#include "frame/patch.h"
 
 namespace privacy_relay {
+
+AttemptResult assemble_result(const ResultHeader& header, const Buffer& body, const Buffer& payload) {
+  if (header.status != ResultStatus::kPatch) {
+    return {.binding = header.binding, .output = body};
+  }
+  std::optional<PatchedFrame> patched = apply_patch(payload.view(), body.view());
+  if (!patched) {
+    return {.binding = header.binding};
+  }
+  return {.binding = header.binding, .output = std::move(patched->frame), .output_hash = patched->hash};
+}
+
+VerifiedFrame Verifier::accept_output(const Binding& binding, Buffer output, const ChangedRegions& regions,
+                                      std::optional<Hash128> output_hash) {
+  const Hash128 hash = output_hash ? *output_hash : compute_hash(output.view());
+  return {binding, VerifiedPayload(std::move(output)), hash, regions};
+}
 
 Verification Verifier::bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,
                                     FacePointer face) const {

@@ -23,8 +23,15 @@ struct AttemptResult {
   Binding binding;  // As the worker repeated it.
   Buffer output;
   ResultSource source;
-  TimePoint start_time;  // When the attempt got a slot, on the relay's clock.
+  TimePoint start_time;                // When the attempt got a slot, on the relay's clock.
+  std::optional<Hash128> output_hash;  // If the relay has computed it already.
 };
+
+// Returns the output of a result with status kOk or kPatch, in the fields `binding`, `output` and
+// `output_hash`. An invalid patch yields an empty output, which no verifier accepts. `payload` is what the
+// worker received.
+[[nodiscard]] AttemptResult assemble_result(const ResultHeader& header, const Buffer& body,
+                                            const Buffer& payload);
 
 // A result that is plausible alone and awaits the agreement of other workers.
 struct Vote {
@@ -103,9 +110,10 @@ class Verifier {
   // Returns a Verification whose `binding`, `payload` and `face` are set.
   [[nodiscard]] Verification bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,
                                           FacePointer face) const;
-  [[nodiscard]] static VerifiedFrame accept_output(const Binding& binding, Buffer output) {
-    return {binding, std::move(output)};
-  }
+  // `output` must have no other writer. `output_hash` is computed if it is absent.
+  [[nodiscard]] static VerifiedFrame accept_output(const Binding& binding, Buffer output,
+                                                   const ChangedRegions& regions = {},
+                                                   std::optional<Hash128> output_hash = std::nullopt);
   [[nodiscard]] static Verdict reject_result(const AttemptResult& result) {
     return {.wrong_worker_incarnations = {result.source.worker_incarnation}};
   }

@@ -149,8 +149,9 @@ std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& 
   // Egress sees the hash of the published frame, not that of the frame with decoys.
   Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
-  return accept_output(
-      binding, create_decoys(verification).remove_from(verification.votes[tally.group].output.view()));
+  Buffer output = create_decoys(verification).remove_from(verification.votes[tally.group].output.view());
+  const ChangedRegions regions = ChangedRegions::compare_tiles(verification.input.view(), output.view());
+  return accept_output(binding, std::move(output), regions);
 }
 
 }  // namespace privacy_relay

@@ -4,11 +4,11 @@
 
 namespace privacy_relay {
 
-std::pair<CachedFacePointer, bool> WorkerFaceCache::acquire_face(const FaceKey& key, ByteView reference) {
+CachedFacePointer WorkerFaceCache::acquire_face(const FaceKey& key, ByteView reference) {
   const Hash128 hash = compute_hash(reference);
   const auto [position, is_new] = faces_.try_emplace({key.creator, key.version, hash.low, hash.high});
   if (!is_new) {
-    return {position->second.lock(), false};
+    return position->second.lock();
   }
   CachedFacePointer face(new CachedFace{.key = key, .reference = std::string(to_string_view(reference))},
                          [this, entry = position](CachedFace* released_face) {
@@ -16,7 +16,7 @@ std::pair<CachedFacePointer, bool> WorkerFaceCache::acquire_face(const FaceKey& 
                            delete released_face;
                          });
   position->second = face;
-  return {std::move(face), true};
+  return face;
 }
 
 LoadedFace WorkerFaceCache::find_other_face(const FaceKey& key) const {

@@ -22,6 +22,8 @@ struct CachedFace {
   State state = State::kQueued;
   std::string reference;  // Empty once it is loaded.
   LoadedFace loaded;      // Null after the load if the transform rejected the reference.
+  // Until then, neither this face nor one that replaces it is loaded unless an attempt waits for it.
+  TimePoint preload_time = TimePoint::min();
   // One entry for each kLoadFace that has not been answered.
   std::vector<SessionId> waiting_sessions;
 };
@@ -32,8 +34,8 @@ using CachedFacePointer = std::shared_ptr<CachedFace>;
 // the cache and on its thread.
 class WorkerFaceCache {
  public:
-  // Returns the cached face, or a new one in State::kQueued, and whether it is new.
-  [[nodiscard]] std::pair<CachedFacePointer, bool> acquire_face(const FaceKey& key, ByteView reference);
+  // Returns the cached face, or a new one in State::kQueued.
+  [[nodiscard]] CachedFacePointer acquire_face(const FaceKey& key, ByteView reference);
   // Returns the loaded face nearest to `key` that has another key, or null.
   [[nodiscard]] LoadedFace find_other_face(const FaceKey& key) const;
   [[nodiscard]] std::size_t size() const { return faces_.size(); }

@@ -1,118 +1,92 @@
 #include "worker/fault_injector.h"
 
-#include <algorithm>
-#include <utility>
-#include <vector>
-
-#include "frame/frame.h"
-#include "transform/known_frame.h"
-#include "transform/stand_in.h"
-
 namespace privacy_relay {
-namespace {
 
-Dimensions get_dimensions(ByteView frame) {
-  return parse_dimensions(frame, kMaxDispatchedTileCount).value();
+FaultInjector::FaultInjector(Runtime& runtime, const WorkerOptions& options, JobRunner& runner,
+                             const WorkerFaceCache& faces, WorkerMetrics& metrics)
+    : runtime_(runtime),
+      processor_(*options.processor),
+      runner_(runner),
+      faces_(faces),
+      metrics_(metrics),
+      random_(runtime.generate_random()),
+      slots_(options.config.slot_count) {
+  runner.set_finish_callback([this](std::size_t slot_index) { on_job_finished(slot_index); });
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    slots_[index].timer = runtime.create_timer([this, index] { finish_job(index); });
+  }
 }
 
-}  // namespace
-
-void FaultInjector::set_fault(const Fault& fault, TimePoint now) {
+void FaultInjector::set_fault(const Fault& fault) {
   fault_ = fault;
-  start_time_ = now;
-  previous_output_ = {};
+  start_time_ = runtime_.now();
+  corrupter_ = processor_.create_corrupter(random_.generate());
+  // Each freed slot may start a job that stalls under the new fault, but only in that slot.
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].mode == FaultMode::kStall) {
+      slots_[index].timer->cancel();
+      finish_job(index);
+    }
+  }
 }
 
 FaultMode FaultInjector::draw_mode(TimePoint now) {
-  if (fault_.mode == FaultMode::kNone ||
-      (fault_.period > 0ns && (now - start_time_) % fault_.period >= fault_.period * fault_.duty)) {
+  if (fault_.period > 0ns && (now - start_time_) % fault_.period >= fault_.period * fault_.duty) {
     return FaultMode::kNone;
   }
   return random_.generate_fraction() < fault_.probability ? fault_.mode : FaultMode::kNone;
 }
 
-void FaultInjector::corrupt_output(FaultMode mode, const Buffer& input, BoundOutput& output) {
-  switch (mode) {
-    case FaultMode::kEcho:
-      output.frame = input;
-      break;
-    case FaultMode::kStale:
-      replace_with_stale_output(output);
-      break;
-    case FaultMode::kGarbage:
-      fill_with_garbage(output.frame.mutable_view());
-      break;
-    case FaultMode::kBitFlip:
-      flip_bit(output.frame.mutable_view());
-      break;
-    case FaultMode::kSkipFace:
-      restore_stranger(input.view(), output.frame.mutable_view());
-      break;
-    default:
-      if (fault_.mode == FaultMode::kStale) {
-        previous_output_ = output;
-      }
+void FaultInjector::start_job(std::size_t slot_index, Job& job) {
+  if (fault_.mode == FaultMode::kNone || job.face_to_load) {
+    runner_.start_job(slot_index, job);
+    return;
   }
-}
-
-void FaultInjector::replace_with_stale_output(BoundOutput& output) {
-  BoundOutput stale = std::exchange(previous_output_, output);
-  if (stale.frame.empty()) {
-    // No output has been kept yet, so the correct output of another frame stands in for one.
-    stale.binding = output.binding;
-    stale.frame = create_known_frame(transform_, get_dimensions(output.frame.view()), {}, random_.generate())
-                      .expected_output;
-  }
-  output.frame = std::move(stale.frame);
-  if (random_.generate_below(2) == 0) {
-    output.binding = stale.binding;
-  }
-}
-
-void FaultInjector::fill_with_garbage(MutableByteView frame) {
-  random_.fill_bytes(frame.subspan(kFrameHeaderBytes));
-  maybe_update_checksum(frame);
-}
-
-void FaultInjector::flip_bit(MutableByteView frame) {
-  const MutableByteView tiles = frame.subspan(kFrameHeaderBytes);
-  const std::uint64_t bit_index = random_.generate_below(tiles.size() * 8);
-  tiles[bit_index / 8] ^= 1U << (bit_index % 8);
-  maybe_update_checksum(frame);
-}
-
-// Processes the frame again with one stranger as the creator, and takes that stranger's tile from it. This
-// gives what the transform would emit for a missed face, also if it re-encodes every tile.
-void FaultInjector::restore_stranger(ByteView input, MutableByteView frame) {
-  const Dimensions dimensions = get_dimensions(input);
-  std::vector<std::size_t> face_indices;
-  for (std::size_t index = 0; index < get_tile_count(dimensions); ++index) {
-    if (std::ranges::equal(get_tile(input, index).first(kFaceMarker.size()), kFaceMarker)) {
-      face_indices.push_back(index);
+  Slot& slot = slots_[slot_index];
+  slot.job = &job;
+  slot.mode = draw_mode(job.start_time);
+  slot.attempt = job.attempt;
+  slot.min_end_time = job.start_time + (slot.mode == FaultMode::kSlow ? fault_.delay : 0ns);
+  metrics_.injected_faults.Increment(slot.mode == FaultMode::kNone ? 0 : 1);
+  if (slot.mode == FaultMode::kStall) {
+    if (fault_.delay > 0ns) {
+      slot.timer->arm_at(job.start_time + fault_.delay);
     }
+    return;
   }
-  Buffer alternative = Buffer::allocate(input.size());
-  while (!face_indices.empty()) {
-    std::swap(face_indices[random_.generate_below(face_indices.size())], face_indices.back());
-    const std::size_t index = face_indices.back();
-    face_indices.pop_back();
-    const ByteView identity = get_tile(input, index).subspan(kFaceMarker.size(), kIdentityBytes);
-    const LoadedFace face = transform_.load_face(to_string_view(identity));
-    const bool is_processed = face && transform_.process_frame(face.get(), input, alternative.mutable_view());
-    const ByteView visible_tile = get_tile(is_processed ? alternative.view() : input, index);
-    // The creator's own tile is visible already.
-    if (!std::ranges::equal(visible_tile, get_tile(frame, index))) {
-      std::ranges::copy(visible_tile, get_tile(frame, index).begin());
-      write_frame_header(frame, dimensions);
-      return;
-    }
+  if (slot.mode == FaultMode::kWrongReference) {
+    job.face = faces_.find_other_face({job.attempt.header.creator, job.attempt.header.binding.face_version});
+  }
+  // The patch is made from the corrupted output, so that it carries the fault under a matching hash.
+  job.attempt.header.flags &= ~kDispatchAllowPatch;
+  runner_.start_job(slot_index, job);
+}
+
+void FaultInjector::on_job_finished(std::size_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  if (slot.job == nullptr) {
+    on_finished_(slot_index);
+    return;
+  }
+  Job& job = *slot.job;
+  job.attempt = slot.attempt;
+  if (job.status == ResultStatus::kOk) {
+    corrupter_->corrupt_output(slot.mode, job.attempt.input, job.output);
+    encode_patch(job);
+  }
+  if (slot.min_end_time > runtime_.now()) {
+    slot.timer->arm_at(slot.min_end_time);
+  } else {
+    finish_job(slot_index);
   }
 }
 
-void FaultInjector::maybe_update_checksum(MutableByteView frame) {
-  if (random_.generate_below(2) == 0) {
-    write_frame_header(frame, get_dimensions(frame));
-  }
+void FaultInjector::finish_job(std::size_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  slot.job = nullptr;
+  slot.mode = FaultMode::kNone;
+  slot.attempt = {};
+  on_finished_(slot_index);
 }
 
 }  // namespace privacy_relay

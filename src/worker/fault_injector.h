@@ -1,47 +1,53 @@
 #pragma once
 
-#include <cstdint>
+#include <vector>
 
-#include "base/buffer.h"
-#include "protocol/worker_messages.h"
 #include "transform/seeded_random.h"
-#include "transform/transform.h"
-#include "worker/fault.h"
+#include "worker/job_runner.h"
+#include "worker/worker.h"
+#include "worker/worker_metrics.h"
 
 namespace privacy_relay {
 
-struct BoundOutput {
-  Binding binding;
-  Buffer frame;
-};
-
-// Decides which attempts a fault affects and corrupts their results. It treats canaries like real frames.
-class FaultInjector {
+// A decorator that delays, drops or corrupts the attempts of another runner. It treats canaries like real
+// frames.
+class FaultInjector final : public JobRunner {
  public:
-  FaultInjector(const Transform& transform, std::uint64_t seed) : transform_(transform), random_(seed) {}
+  // All arguments must outlive it.
+  FaultInjector(Runtime& runtime, const WorkerOptions& options, JobRunner& runner,
+                const WorkerFaceCache& faces, WorkerMetrics& metrics);
 
-  void set_fault(const Fault& fault, TimePoint now);
+  // Replaces the current fault and frees every stalled slot.
+  void set_fault(const Fault& fault);
   [[nodiscard]] const Fault& get_fault() const { return fault_; }
 
-  // Returns the mode for an attempt that gets its slot at `now`.
-  [[nodiscard]] FaultMode draw_mode(TimePoint now);
-  // Applies `mode` to `output`, which holds the correct result for `input` and may be modified in place.
-  // The caller implements kSlow, kStall and kWrongReference. Call it for every result, whatever the mode.
-  void corrupt_output(FaultMode mode, const Buffer& input, BoundOutput& output);
+  void set_finish_callback(FinishCallback callback) override { on_finished_ = std::move(callback); }
+  void start_job(std::size_t slot_index, Job& job) override;
 
  private:
-  void replace_with_stale_output(BoundOutput& output);
-  void fill_with_garbage(MutableByteView frame);
-  void flip_bit(MutableByteView frame);
-  void restore_stranger(ByteView input, MutableByteView frame);
-  // In half of the calls, replaces the checksum with that of the corrupted tiles.
-  void maybe_update_checksum(MutableByteView frame);
+  struct Slot {
+    Job* job = nullptr;  // Null unless the job started while a fault was set.
+    FaultMode mode = FaultMode::kNone;
+    Attempt attempt;  // As it was received.
+    TimePoint min_end_time;
+    std::unique_ptr<Timer> timer;
+  };
 
-  Transform transform_;
+  [[nodiscard]] FaultMode draw_mode(TimePoint now);
+  void on_job_finished(std::size_t slot_index);
+  void finish_job(std::size_t slot_index);
+
+  Runtime& runtime_;
+  const FrameProcessor& processor_;
+  JobRunner& runner_;
+  const WorkerFaceCache& faces_;
+  WorkerMetrics& metrics_;
   SeededRandom random_;
+  std::unique_ptr<OutputCorrupter> corrupter_;
   Fault fault_;
   TimePoint start_time_;
-  BoundOutput previous_output_;  // Kept only during a kStale fault.
+  std::vector<Slot> slots_;
+  FinishCallback on_finished_;
 };
 
 }  // namespace privacy_relay

@@ -10,10 +10,12 @@
 namespace privacy_relay {
 namespace {
 
-// A relay that stops reading results is not read from, which bounds the send queue.
-constexpr std::size_t kMaxQueuedResultBytes = std::size_t{32} << 20U;
-// Bounds the cache, and the kLoadFace messages that wait for one load.
+// A relay that stops reading results is not read from, which bounds its send queue. The connections
+// share this limit equally.
+constexpr std::size_t kMaxQueuedResultBytes = std::size_t{64} << 20U;
 constexpr std::size_t kMaxFaceCount = 65'536;
+// The kLoadFace messages that may wait for one load. A relay's event loop normally sends one.
+constexpr std::size_t kMaxWaitingCount = 256;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ class RelayServer::Session : public ConnectionHandler {
   template <WireHeader Header>
   void send(MessageType type, const Header& header, const Buffer& payload) {
     send_header(*connection_, type, header, payload);
-    if (connection_->get_queued_bytes() > kMaxQueuedResultBytes) {
+    if (connection_->get_queued_bytes() * server_.sessions_.size() > kMaxQueuedResultBytes) {
       connection_->set_reading_enabled(false);
       connection_->request_drain_notification();
     }
@@ -42,10 +44,12 @@ class RelayServer::Session : public ConnectionHandler {
   }
 
   void on_message(Connection& connection, const Message& message) override {
+    arrival_time_ = message.arrival_time;
     if (message.type == MessageType::kError) {
       const std::optional<wire::Error> error = parse_proto<wire::Error>(message);
       spdlog::warn("relay {} reported an error: {}", connection.get_peer_address(),
                    error ? error->description() : "(malformed)");
+      server_.close_session(id_);
     } else if (!handle_request(message)) {
       server_.metrics_.protocol_errors.Increment();
       server_.close_session(id_);
@@ -80,7 +84,7 @@ class RelayServer::Session : public ConnectionHandler {
   }
 
   bool handle_dispatch(const DispatchHeader& header, const Buffer& input) {
-    const TimePoint now = server_.runtime_.now();
+    const TimePoint now = arrival_time_;
     const bool needs_face = (header.flags & kDispatchNoReference) == 0;
     Attempt attempt{.session = id_,
                     .header = header,
@@ -88,6 +92,7 @@ class RelayServer::Session : public ConnectionHandler {
                     .face = needs_face ? find_face({header.creator, header.binding.face_version}) : nullptr,
                     .arrival_time = now,
                     .deadline = now + std::chrono::microseconds(header.remaining_microseconds)};
+    attempt.header.flags &= ~server_.ignored_flags_;
     server_.count_attempt(attempt);
     Scheduler& scheduler = server_.scheduler_;
     if (!server_.is_accepting_attempts_) {
@@ -114,15 +119,16 @@ class RelayServer::Session : public ConnectionHandler {
                              int{PRIVACY_RELAY_MAX_REFERENCE_BYTES}));
       return false;
     }
-    const CachedFacePointer face = server_.scheduler_.get_face_count() < kMaxFaceCount
-                                       ? server_.scheduler_.load_face(id_, key, reference.view())
+    const CachedFacePointer face = server_.face_cache_.size() < kMaxFaceCount
+                                       ? server_.face_cache_.acquire_face(key, reference.view())
                                        : nullptr;
-    if (!face || face->waiting_sessions.size() > kMaxFaceCount) {
+    if (!face || face->waiting_sessions.size() >= kMaxWaitingCount) {
       send_error(*connection_, wire::NO_CAPACITY,
-                 fmt::format("the worker has reached its limit of {} faces or pending loads", kMaxFaceCount));
+                 fmt::format("the worker has reached its limit of {} faces, or of {} requests for one face",
+                             kMaxFaceCount, kMaxWaitingCount));
       return false;
     }
-    faces_[key.creator] = face;
+    server_.scheduler_.load_face(id_, face, std::exchange(faces_[key.creator], face));
     return true;
   }
 
@@ -141,15 +147,18 @@ class RelayServer::Session : public ConnectionHandler {
   RelayServer& server_;
   SessionId id_;
   std::unique_ptr<Connection> connection_;
+  TimePoint arrival_time_;  // Of the current message.
   absl::btree_map<CreatorId, CachedFacePointer> faces_;
 };
 
 RelayServer::RelayServer(Runtime& runtime, const WorkerOptions& options, std::uint64_t incarnation,
                          WorkerMetrics& metrics)
-    : runtime_(runtime),
-      metrics_(metrics),
-      greeting_{incarnation, options.transform.get_version()},
-      scheduler_(runtime, options, *this, metrics),
+    : metrics_(metrics),
+      greeting_{incarnation, options.processor->get_version()},
+      ignored_flags_(options.config.is_patching_enabled ? 0 : kDispatchAllowPatch),
+      runner_(runtime, options),
+      fault_injector_(runtime, options, runner_, face_cache_, metrics),
+      scheduler_(runtime, options, fault_injector_, *this, metrics),
       listener_(runtime.listen(options.listen_address, [this](std::unique_ptr<Connection> connection) {
         accept_connection(std::move(connection));
       })) {}
@@ -157,12 +166,12 @@ RelayServer::RelayServer(Runtime& runtime, const WorkerOptions& options, std::ui
 RelayServer::~RelayServer() = default;
 
 void RelayServer::set_fault(const Fault& fault) {
-  if (fault.mode == FaultMode::kNone && scheduler_.get_fault().mode != FaultMode::kNone) {
+  if (fault.mode == FaultMode::kNone && fault_injector_.get_fault().mode != FaultMode::kNone) {
     statistics_.last_real_frame_time_before_clear = statistics_.last_real_frame_time;
     statistics_.first_real_frame_time_after_clear = {};
     awaits_frame_after_clear_ = true;
   }
-  scheduler_.set_fault(fault);
+  fault_injector_.set_fault(fault);
 }
 
 WorkerStatistics RelayServer::get_statistics() const {
@@ -193,7 +202,7 @@ void RelayServer::count_attempt(const Attempt& attempt) {
     return;
   }
   ++statistics_.real_frame_count;
-  statistics_.last_real_frame_time = attempt.arrival_time;
+  statistics_.last_real_frame_time = std::max(statistics_.last_real_frame_time, attempt.arrival_time);
   if (std::exchange(awaits_frame_after_clear_, false)) {
     statistics_.first_real_frame_time_after_clear = attempt.arrival_time;
   }

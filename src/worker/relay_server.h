@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "worker/fault_injector.h"
+#include "worker/processor_runner.h"
 #include "worker/scheduler.h"
 
 namespace privacy_relay {
@@ -21,6 +23,7 @@ class RelayServer : private ReplySink {
   void set_accepting_attempts(bool is_accepting) { is_accepting_attempts_ = is_accepting; }
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   [[nodiscard]] std::uint64_t get_accepted_session_count() const { return accepted_session_count_; }
   [[nodiscard]] WorkerStatistics get_statistics() const;
@@ -34,13 +37,16 @@ class RelayServer : private ReplySink {
   void send_result(SessionId session, const ResultHeader& header, const Buffer& output) override;
   void send_face_loaded(SessionId session, const FaceKey& key) override;
 
-  Runtime& runtime_;
   WorkerMetrics& metrics_;
   WorkerGreeting greeting_;
+  std::uint32_t ignored_flags_;
   bool is_accepting_attempts_ = true;
   WorkerStatistics statistics_;
   bool awaits_frame_after_clear_ = false;
-  Scheduler scheduler_;  // Precedes the sessions, which hold its faces.
+  WorkerFaceCache face_cache_;  // Precedes every member that holds a face.
+  ProcessorRunner runner_;
+  FaultInjector fault_injector_;
+  Scheduler scheduler_;
   std::uint64_t accepted_session_count_ = 0;
   absl::btree_map<SessionId, std::unique_ptr<Session>> sessions_;
   std::unique_ptr<Listener> listener_;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <vector>
 
 #include "worker/attempt_queue.h"
-#include "worker/fault_injector.h"
+#include "worker/job_runner.h"
 #include "worker/service_time.h"
 #include "worker/worker.h"
 #include "worker/worker_metrics.h"
@@ -22,82 +22,62 @@ class ReplySink {
 
 struct SchedulerTotals {
   std::uint64_t completed_frame_count = 0;
-  Duration service_time{};  // Of those frames, as if no fault were injected.
+  Duration service_time{};  // Of those frames; see Job::service_time.
   Duration busy_slot_time{};
   std::uint64_t face_load_count = 0;
   Duration face_load_time{};
   std::uint64_t reference_load_count = 0;  // Without the faces of canaries.
 };
 
-// Runs attempts and face loads on a fixed number of slots.
+// Decides which attempt or face load gets each of a fixed number of slots.
 class Scheduler {
  public:
-  // `options`, `sink` and `metrics` must outlive it.
-  Scheduler(Runtime& runtime, const WorkerOptions& options, ReplySink& sink, WorkerMetrics& metrics);
+  // All arguments must outlive it.
+  Scheduler(Runtime& runtime, const WorkerOptions& options, JobRunner& runner, ReplySink& sink,
+            WorkerMetrics& metrics);
 
-  // Returns the shared face, which is loaded if necessary. `session` then gets kFaceLoaded.
-  [[nodiscard]] CachedFacePointer load_face(SessionId session, const FaceKey& key, ByteView reference);
+  // Loads `face` if necessary, after which `session` gets kFaceLoaded. `replaced_face` is the version that
+  // the session held before, or null.
+  void load_face(SessionId session, const CachedFacePointer& face, CachedFacePointer replaced_face);
   void submit_attempt(Attempt attempt);
   void refuse_attempt(const Attempt& attempt, ResultStatus status);
   void cancel_attempt(SessionId session, std::uint64_t attempt_id);
   void drop_queued_attempts(SessionId session);
-  void set_fault(const Fault& fault);
 
-  [[nodiscard]] const Fault& get_fault() const { return fault_injector_.get_fault(); }
-  [[nodiscard]] std::size_t get_busy_slot_count() const { return slots_.size() - free_slots_.size(); }
+  [[nodiscard]] std::size_t get_busy_slot_count() const { return jobs_.size() - free_slot_indices_.size(); }
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
-  [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
   [[nodiscard]] Duration get_mean_service_time() const { return estimate_.get_mean(); }
   [[nodiscard]] const SchedulerTotals& get_totals() const { return totals_; }
 
  private:
-  // The work of one slot. While its task runs on the executor, only that task touches it.
-  struct Job {
-    CachedFacePointer face_to_load;  // If set, the job is a face load and has no attempt.
-    Attempt attempt;
-    LoadedFace face;  // The output of a load, or the input of the transform.
-    Buffer output;
-    bool is_processed = false;
-    TimePoint start_time;
-    TimePoint normal_end_time;
-  };
-  struct Slot {
-    Job job;
-    FaultMode fault_mode = FaultMode::kNone;
-    std::unique_ptr<Timer> timer;
-  };
-
   [[nodiscard]] bool is_stalled(TimePoint now) const;
-  [[nodiscard]] bool can_finish_in_time(const Attempt& attempt) const;
-  void expire_attempts();
+  [[nodiscard]] bool can_finish_in_time(const Attempt& attempt, TimePoint now) const;
+  void expire_attempts(TimePoint now);
   void fill_slots();
   [[nodiscard]] bool start_next_job();
-  [[nodiscard]] Slot& acquire_slot();
+  [[nodiscard]] bool start_preload();
   void start_face_load(CachedFacePointer face);
-  void start_attempt(Attempt attempt);
-  void start_task(Slot& slot);
-  // Thread-safe.
-  void run_task(Job& job) const;
-  void hold_slot(Slot& slot);
-  void finish_job(Slot& slot);
+  void start_job(Job job);
+  void finish_job(std::size_t slot_index);
   void finish_face_load(Job& job);
-  void finish_attempt(Job& job, FaultMode fault_mode, TimePoint now);
+  void drop_if_unused(CachedFacePointer face);
+  void answer_face_loads(CachedFace& face);
   void send_result(const Attempt& attempt, ResultStatus status, const BoundOutput& output,
                    TimePoint start_time);
 
   Runtime& runtime_;
-  const WorkerOptions& options_;
+  JobRunner& runner_;
   ReplySink& sink_;
   WorkerMetrics& metrics_;
-  SyntheticServiceTime synthetic_time_;
   ServiceTimeEstimate estimate_;
-  FaultInjector fault_injector_;
-  WorkerFaceCache face_cache_;  // Precedes every member that holds a face.
+  Duration face_load_time_;  // Of the last load.
   AttemptQueue queue_;
-  std::deque<CachedFacePointer> queued_loads_;  // The faces in State::kQueued, oldest first.
-  std::vector<Slot> slots_;
-  std::vector<Slot*> free_slots_;
+  std::list<CachedFacePointer> queued_loads_;  // The faces in State::kQueued, oldest first.
+  std::unique_ptr<Timer> preload_timer_;
+  std::vector<Job> jobs_;  // By slot index.
+  std::vector<std::size_t> free_slot_indices_;
   std::size_t running_load_count_ = 0;
+  bool is_filling_slots_ = false;
   SchedulerTotals totals_;
 };
 

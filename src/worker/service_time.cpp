@@ -18,7 +18,7 @@ SyntheticServiceTime::SyntheticServiceTime(const WorkerConfig& config, double sl
 
 Duration SyntheticServiceTime::draw_frame_time() {
   if (log_deviation_ == 0) {
-    return get_median();
+    return from_seconds(median_seconds_);
   }
   // Box-Muller. The output of std::normal_distribution differs between standard libraries.
   const double radius = std::sqrt(-2 * std::log(1 - random_.generate_fraction()));

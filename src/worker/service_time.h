@@ -14,7 +14,6 @@ class SyntheticServiceTime {
 
   // Log-normal with the configured median and 99th percentile; 0 if the median is 0.
   [[nodiscard]] Duration draw_frame_time();
-  [[nodiscard]] Duration get_median() const { return from_seconds(median_seconds_); }
   [[nodiscard]] Duration get_reference_load_time() const { return reference_load_time_; }
 
  private:

@@ -28,7 +28,7 @@ Message create_hello(const WorkerOptions& options, std::uint64_t incarnation) {
   hello.set_address(options.advertised_address.empty() ? options.listen_address : options.advertised_address);
   hello.set_failure_domain(options.failure_domain);
   hello.set_incarnation(incarnation);
-  hello.set_transform_version(to_integer(options.transform.get_version()));
+  hello.set_transform_version(to_integer(options.processor->get_version()));
   hello.set_slot_count(options.config.slot_count);
   return {MessageType::kWorkerHello, serialize_proto(hello)};
 }
@@ -137,7 +137,7 @@ class Worker::Implementation : public ControllerLinks::Observer {
         to_seconds(busy_slot_time - std::exchange(exported_busy_slot_time_, busy_slot_time)));
     metrics_.busy_slots.Set(static_cast<double>(scheduler.get_busy_slot_count()));
     metrics_.queued_attempts.Set(static_cast<double>(scheduler.get_queued_count()));
-    metrics_.cached_faces.Set(static_cast<double>(scheduler.get_face_count()));
+    metrics_.cached_faces.Set(static_cast<double>(server_.get_face_count()));
     metrics_.relay_connections.Set(static_cast<double>(server_.get_session_count()));
     metrics_.service_seconds.Set(to_seconds(scheduler.get_mean_service_time()));
   }
@@ -170,8 +170,12 @@ class Worker::Implementation : public ControllerLinks::Observer {
   std::function<void()> on_drained_;
 };
 
-Worker::Worker(Runtime& runtime, WorkerOptions options, const Metrics& metrics)
-    : implementation_(std::make_unique<Implementation>(runtime, std::move(options), metrics)) {}
+Worker::Worker(Runtime& runtime, WorkerOptions options, const Metrics& metrics) {
+  if (!options.processor) {
+    options.processor = create_transform_processor(options.transform);
+  }
+  implementation_ = std::make_unique<Implementation>(runtime, std::move(options), metrics);
+}
 
 Worker::~Worker() = default;
 

@@ -10,7 +10,7 @@
 #include "config/config.h"
 #include "protocol/runtime.h"
 #include "transform/transform.h"
-#include "worker/fault.h"
+#include "worker/frame_processor.h"
 #include "worker/task_executor.h"
 
 namespace privacy_relay {
@@ -24,7 +24,8 @@ struct WorkerOptions {
   WorkerConfig config;
   double slowdown = 1;  // Scales the synthetic times of `config`.
   Transform transform = Transform::load("stand-in");
-  // Null runs the transform on the Runtime's thread. Its tasks must end before the Worker is destroyed.
+  std::shared_ptr<const FrameProcessor> processor;  // Null selects `transform`.
+  // Null runs the processor on the Runtime's thread. Its tasks must end before the Worker is destroyed.
   TaskExecutor* executor = nullptr;
   // Optional: the cumulative CPU time on the worker's serial path, which limits its reported capacity.
   std::function<Duration()> get_cpu_time;

@@ -1,8 +1,11 @@
-// The frame parser, and both verifiers on an arbitrary result: only the correct output may be accepted.
+// The frame parser, and both verifiers on an arbitrary result or patch: only the correct output may be
+// accepted.
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 
 #include "frame/frame.h"
+#include "frame/patch.h"
 #include "transform/known_frame.h"
 #include "verify/create_verifiers.h"
 
@@ -22,6 +25,34 @@ void fuzz_parser(ByteView bytes) {
     require_true(
         std::ranges::equal(encode_frame(*dimensions, bytes.subspan(kFrameHeaderBytes)).view(), bytes));
   }
+}
+
+// Prefixes `regions` with the hash that a decoder without structural checks would compute, which the fuzzer
+// cannot guess. apply_patch() must accept the patch exactly if its regions are well-formed.
+Buffer seal_patch(ByteView input, ByteView regions) {
+  std::vector<std::uint8_t> output(input.begin(), input.end());
+  std::array<std::uint32_t, 2> region{};  // Offset and byte count.
+  bool is_well_formed = true;
+  std::size_t position = 0;
+  for (std::size_t end = 0; position + sizeof(region) <= regions.size();
+       end = std::size_t{region[0]} + region[1]) {
+    std::memcpy(region.data(), &regions[position], sizeof(region));
+    position += sizeof(region);
+    is_well_formed &= region[1] > 0 && region[0] >= end && std::size_t{region[0]} + region[1] <= input.size();
+    for (std::size_t index = 0;
+         position + index < regions.size() && index < region[1] && region[0] + index < output.size();
+         ++index) {
+      output[region[0] + index] = regions[position + index];
+    }
+    position += region[1];
+  }
+  const Hash128 hash = compute_hash(output);
+  Buffer patch = Buffer::allocate(sizeof(hash) + regions.size());
+  std::memcpy(patch.mutable_view().data(), &hash, sizeof(hash));
+  std::ranges::copy(regions, patch.mutable_view().begin() + sizeof(hash));
+  require_true(apply_patch(input, patch.view()).has_value() ==
+               (is_well_formed && position == regions.size()));
+  return patch;
 }
 
 // `bytes` is combined with the correct output by XOR, so short inputs are near misses.
@@ -47,10 +78,17 @@ void fuzz_verifier(VerifierKind kind, ByteView bytes) {
   // The faulty workers have failure domain 1, and each correct worker has its own.
   bool is_accepted = false;
   std::uint64_t index = 0;
-  for (const Buffer& output : {Buffer::copy_from(bytes), modified, resealed, correct, correct}) {
+  const auto assemble_patch = [&](const Buffer& patch) {
+    return assemble_result({.status = ResultStatus::kPatch}, patch, verification.payload).output;
+  };
+  for (const Buffer& output :
+       {Buffer::copy_from(bytes), assemble_patch(seal_patch(verification.payload.view(), bytes)), modified,
+        resealed,
+        assemble_patch(create_patch(verification.payload.view(), correct.view()).value_or(Buffer())), correct,
+        correct}) {
     ++index;
     std::optional<VerifiedFrame> verified =
-        verifier->verify_result(verification, {verification.binding, output, {index, index <= 3 ? 1 : index}})
+        verifier->verify_result(verification, {verification.binding, output, {index, index <= 4 ? 1 : index}})
             .frame;
     if (!verified) {
       verified = verifier->release_frame(verification, {}, true);

@@ -88,7 +88,7 @@ def test_witness_emits_no_wrong_frame_and_quarantines_each_faulty_worker(start_c
 def test_conformance_passes_a_plugin_worker_and_fails_a_faulty_one(start_cluster):
     cluster = start_cluster(relays=1, workers=2, controllers=1, settings=OPAQUE_SETTINGS)
     worker = cluster.workers[0]
-    assert "9 of 9 checks passed" in cluster.run_command("conformance", "worker", worker.address).stdout
+    assert "10 of 10 checks passed" in cluster.run_command("conformance", "worker", worker.address).stdout
     worker.set_fault("skip_face")
     result = cluster.run_command("conformance", "worker", worker.address, check=False)
     assert result.returncode == 1 and "FAIL output matches known answers" in result.stdout

@@ -4,10 +4,11 @@
 #include <gtest/gtest.h>
 
 #include "frame/frame.h"
+#include "frame/patch.h"
 #include "support/transform_names.h"
 #include "transform/known_frame.h"
 #include "verify/create_verifiers.h"
-#include "worker/fault_injector.h"
+#include "worker/tile_corrupter.h"
 
 namespace privacy_relay {
 
@@ -27,7 +28,7 @@ class VerifierFixture {
       : transform(Transform::load(transform_name)),
         verifier(std::move(create_verifiers(kind, {transform_name}).front())),
         face(std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{6}, transform.create_reference(1)})),
-        injector_(transform, 2) {}
+        corrupter_(transform, 2) {}
 
   // Starts the verification of a new frame.
   void prepare_frame(Dimensions dimensions = {6, 4}) {
@@ -43,18 +44,33 @@ class VerifierFixture {
     BoundOutput result{verification.binding, Buffer::allocate(verification.payload.size())};
     EXPECT_TRUE(
         transform.process_frame(loaded.get(), verification.payload.view(), result.frame.mutable_view()));
-    injector_.corrupt_output(mode, verification.payload, result);
+    corrupter_.corrupt_output(mode, verification.payload, result);
     return result;
   }
 
   Verdict submit_output(const BoundOutput& result, const ResultSource& source = kFirstWorker) {
-    return verifier->verify_result(verification, {result.binding, result.frame, source, now});
+    // Half of the outputs that can be a patch are sent as one, so each test covers both encodings.
+    const std::optional<Buffer> patch = random.generate_below(2) == 0
+                                            ? create_patch(verification.payload.view(), result.frame.view())
+                                            : std::nullopt;
+    return submit_body(
+        {.binding = result.binding, .status = patch ? ResultStatus::kPatch : ResultStatus::kOk},
+        patch.value_or(result.frame), source);
+  }
+
+  Verdict submit_body(const ResultHeader& header, const Buffer& body,
+                      const ResultSource& source = kFirstWorker) {
+    AttemptResult result = assemble_result(header, body, verification.payload);
+    result.source = source;
+    result.start_time = now;
+    return verifier->verify_result(verification, result);
   }
 
   [[nodiscard]] bool has_expected_frame(const Verdict& verdict) const {
     const Binding expected_binding{StreamId{3}, SequenceNumber{frame_count_},
                                    compute_hash(frame.input.view()), face->version, transform.get_version()};
     return verdict.frame && verdict.frame->get_binding() == expected_binding &&
+           verdict.frame->get_output_hash() == compute_hash(frame.expected_output.view()) &&
            std::ranges::equal(verdict.frame->get_payload().view(), frame.expected_output.view());
   }
 
@@ -67,7 +83,7 @@ class VerifierFixture {
   Verification verification;
 
  private:
-  FaultInjector injector_;
+  TileCorrupter corrupter_;
   std::uint64_t frame_count_ = 0;
 };
 

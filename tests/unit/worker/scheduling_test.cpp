@@ -1,3 +1,4 @@
+#include "frame/patch.h"
 #include "worker_fixture.h"
 
 namespace privacy_relay {
@@ -167,6 +168,39 @@ TEST_F(WorkerTest, BackgroundLoadsLeaveSlotsForFrames) {
     relay->send_face(create_face(creator));
   }
   EXPECT_EQ(measure_attempt(), 10ms);
+}
+
+TEST_F(WorkerTest, FaceThatChangesConstantlyIsRarelyPreloadedAndDelaysNoOtherCreator) {
+  options.config.slot_count = 2;
+  start_worker();
+  const auto other_relay = connect_relay();
+  Face changing_face = create_face(2);
+  for (std::uint64_t version = 1; version <= 200; ++version) {
+    changing_face.version = FaceVersion{version};
+    other_relay->send_face(changing_face);
+    ASSERT_EQ(measure_attempt(), 10ms);
+  }
+  EXPECT_LE(worker->get_statistics().reference_load_count, 1U + 2000 / 200);
+  EXPECT_LE(expect_result(dispatch()).queued_count, 1U);
+  for (int index = 0; index < 199; ++index) {
+    (void)other_relay->receive_message(MessageType::kFaceLoaded);
+  }
+  EXPECT_EQ(parse_header<FaceKey>(other_relay->receive_message(MessageType::kFaceLoaded))->version,
+            FaceVersion{200});
+}
+
+TEST_F(WorkerTest, AnswersWithAPatchOnlyIfTheAttemptAndTheConfigurationAllowIt) {
+  start_worker();
+  dispatch(kFrameDeadline, kDispatchAllowPatch);
+  const WorkerResult result = relay->receive_result();
+  EXPECT_EQ(result.header.status, ResultStatus::kPatch);
+  EXPECT_TRUE(
+      are_equal(apply_patch(frame.input.view(), result.output.view()).value().frame, frame.expected_output));
+  expect_result(dispatch(), ResultStatus::kOk);
+
+  options.config.is_patching_enabled = false;
+  start_worker();
+  expect_result(dispatch(kFrameDeadline, kDispatchAllowPatch), ResultStatus::kOk);
 }
 
 TEST_F(WorkerTest, RefusesAttemptsWhoseReferenceIsInvalid) {

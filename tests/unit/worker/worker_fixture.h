@@ -20,7 +20,7 @@ class WorkerTest : public testing::Test {
   WorkerTest() { controller.listen("controller:1"); }
 
   void start_worker() {
-    worker.emplace(network.add_node("worker", Role::kWorker), options, metrics);
+    worker.emplace(worker_node, options, metrics);
     relay = connect_relay();
     relay->load_face(face);
   }
@@ -69,6 +69,7 @@ class WorkerTest : public testing::Test {
 
   SimulatedNetwork network{1, {.latency = 0us, .latency_jitter = 0us}};
   SimulatedRuntime& relay_node = network.add_node("relay", Role::kRelay);
+  SimulatedRuntime& worker_node = network.add_node("worker", Role::kWorker);
   RecordingPeer controller{network.add_node("controller", Role::kController)};
   Metrics metrics;
   WorkerOptions options{.name = "worker-0",
