@@ -94,3 +94,28 @@ A rollback goes unnoticed if every controller and relay that remembers the lost 
 controller would catch that. It was not built. The rollback needs two old disks or three empty ones, since the
 supervisor excludes it for one. The file would have to be synced before each acknowledgment to be complete, it would make
 controllers stateful, and whatever restores two store disks from a snapshot is likely to restore it too.
+
+## Leaving etcd's log format alone
+
+etcd 3.4 is past its end of life, and the two appended records tie recovery to its file format.
+
+| Option | Result |
+| --- | --- |
+| `etcdctl snapshot restore` from the database file | The file lags the log, so it loses more than `--force-new-cluster` does. Rejected on paper. |
+| Acknowledge a write only after a second one, whose append syncs the first one's commit index on a majority | `--force-new-cluster` would then be enough. It adds a second consensus round to every write, whose p99 already has little margin, and the members would still need another way to compare their logs. Not built. |
+| Keep the edit, and refuse what is not known | Chosen. |
+
+The package sources that were available had nothing newer than 3.4.23, so no other design could have been tested against
+the versions that it is meant for. The supervisor checks `etcd --version` at each start of etcd, and the parser rejects an
+intact record with an unknown type or field.
+
+That review found a real fault: a segment without readable metadata was reported as an empty log. A directory in another
+format would have counted as an empty disk, and the next join would have deleted it.
+
+## TLS 1.2 and CA changes
+
+etcd 3.4.23 has no option for the lowest TLS version. Its cipher list applies only to TLS 1.2, so a list with one suite that
+needs an RSA key leaves no TLS 1.2 handshake for an ECDSA certificate.
+
+etcd reads its trusted CAs once. The supervisor derives them from `ca.crt` and restarts etcd in place when they change,
+which also closes the connections of a removed CA.
