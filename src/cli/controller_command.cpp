@@ -10,6 +10,7 @@
 #include "security/keys.h"
 #include "security/tokens.h"
 #include "store/etcd_store.h"
+#include "verify/reference_check.h"
 
 namespace privacy_relay {
 namespace {
@@ -39,7 +40,9 @@ void run_controller(const IndexedNodeFlags& flags) {
                          .face_key = load_face_key(config.key_directory)},
                         node.get_metrics());
   add_admin_routes(node.get_http_server(), controller, authority);
-  add_face_routes(node.get_http_server(), loop, controller.get_registry(), authority);
+  add_face_routes(
+      node.get_http_server(), loop, controller.get_registry(), authority,
+      [&config](std::string_view reference) { return find_reference_format_error(config, reference); });
   StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 

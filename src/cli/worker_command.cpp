@@ -6,6 +6,7 @@
 
 #include "base/system_clock.h"
 #include "cli/command.h"
+#include "conformance/conformance.h"
 #include "node/node.h"
 #include "node/node_flags.h"
 #include "worker/debug_json.h"
@@ -51,6 +52,9 @@ void run_worker(const WorkerFlags& flags) {
   const Config config = load_config(flags.node.config_path);
   const Transform transform =
       Transform::load(flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name);
+  if (!transform.is_built_in()) {
+    require_independent_tiles(transform);
+  }
   Node node({.role = Role::kWorker,
              .name = flags.node.name,
              .key_directory = config.key_directory,

@@ -15,6 +15,9 @@ struct CheckResult {
   std::string failure;  // Empty if the check passed.
 };
 
+// Throws std::runtime_error if the output of a tile depends on other tiles or on its position.
+void require_independent_tiles(const Transform& transform);
+
 [[nodiscard]] std::vector<CheckResult> check_plugin(const Transform& transform, std::uint64_t seed);
 
 // Runs the Runtime until the predicate holds or the timeout has passed, and returns the predicate's value.

@@ -190,6 +190,7 @@ std::vector<CheckResult> check_plugin(const Transform& transform, std::uint64_t 
       run_check("output matches known answers", [&] { checks.check_known_answers(); }),
       run_check("output is deterministic", [&] { checks.check_output_is_overwritten(); }),
       run_check("canaries expose faults", [&] { checks.check_canaries_expose_faults(); }),
+      run_check("tiles are independent", [&] { require_independent_tiles(transform); }),
       run_check("decoys leave other tiles unchanged", [&] { checks.check_decoys(); }),
       run_check("concurrent calls are correct", [&] { checks.check_concurrency(); }),
   };

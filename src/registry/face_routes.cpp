@@ -31,8 +31,9 @@ CreatorId parse_creator(std::string_view text) {
   return *creator;
 }
 
-std::string check_reference(std::string reference) {
-  if (const std::optional<std::string> error = find_reference_error(reference)) {
+std::string check_reference(std::string reference, const ReferenceCheck& find_format_error) {
+  const std::optional<std::string> size_error = find_reference_error(reference);
+  if (const std::optional<std::string> error = size_error ? size_error : find_format_error(reference)) {
     throw RequestError(400, *error);
   }
   return reference;
@@ -63,7 +64,8 @@ std::optional<FaceVersion> parse_expected_version(const HttpRequest& request) {
   return FaceVersion{to_integer(*number)};
 }
 
-std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id) {
+std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
+                                    const ReferenceCheck& find_format_error) {
   const json document = json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!document.is_object() || !document.contains("faces") || !document["faces"].is_array()) {
     throw RequestError(400, "the body must be a JSON object with the array 'faces'");
@@ -76,7 +78,7 @@ std::vector<FaceWrite> parse_import(const std::string& body, const std::string& 
         throw RequestError(400, "reference_base64 is not base64");
       }
       writes.push_back({.creator = parse_creator(face.at("creator_id").get_ref<const std::string&>()),
-                        .reference = check_reference(std::move(reference)),
+                        .reference = check_reference(std::move(reference), find_format_error),
                         .request_id = request_id,
                         .is_probably_new = true});
     } catch (const json::exception&) {
@@ -135,8 +137,12 @@ HttpResponse make_redirect_response(const FaceWrite& write, FaceVersion version)
 
 class FaceRoutes {
  public:
-  FaceRoutes(Runtime& runtime, Registry& registry, const Authorizer& authorizer)
-      : runtime_(runtime), registry_(registry), authorizer_(authorizer) {}
+  FaceRoutes(Runtime& runtime, Registry& registry, const Authorizer& authorizer,
+             ReferenceCheck find_format_error)
+      : runtime_(runtime),
+        registry_(registry),
+        authorizer_(authorizer),
+        find_format_error_(std::move(find_format_error)) {}
 
   void handle_read(const HttpRequest& request, const HttpReply& reply) const {
     const CreatorId creator = authorize_creator(request);
@@ -149,10 +155,11 @@ class FaceRoutes {
     const CreatorId creator = authorize_creator(request);
     check_query_parameters(request, {"expected_version", "request_id"});
     const std::optional<FaceVersion> expected_version = parse_expected_version(request);
-    FaceWrite write{.creator = creator,
-                    .reference = request.method == "PUT" ? check_reference(request.body) : "",
-                    .expected_version = expected_version.value_or(FaceVersion{}),
-                    .request_id = get_request_id(request)};
+    FaceWrite write{
+        .creator = creator,
+        .reference = request.method == "PUT" ? check_reference(request.body, find_format_error_) : "",
+        .expected_version = expected_version.value_or(FaceVersion{}),
+        .request_id = get_request_id(request)};
     if (expected_version) {
       execute_write(registry_, std::move(write), reply);
       return;
@@ -173,7 +180,7 @@ class FaceRoutes {
   void handle_import(const HttpRequest& request, const HttpReply& reply) const {
     authorize_action(request, Action::kAdmin, CreatorId{});
     check_query_parameters(request, {"request_id"});
-    std::vector<FaceWrite> writes = parse_import(request.body, get_request_id(request));
+    std::vector<FaceWrite> writes = parse_import(request.body, get_request_id(request), find_format_error_);
     const auto progress = std::make_shared<ImportProgress>(ImportProgress{reply, writes.size()});
     progress->reply_if_complete();
     for (FaceWrite& write : writes) {
@@ -249,12 +256,14 @@ class FaceRoutes {
   Runtime& runtime_;
   Registry& registry_;
   const Authorizer& authorizer_;
+  ReferenceCheck find_format_error_;
 };
 
 }  // namespace
 
-void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer) {
-  const FaceRoutes routes(runtime, registry, authorizer);
+void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
+                     const ReferenceCheck& find_format_error) {
+  const FaceRoutes routes(runtime, registry, authorizer, find_format_error);
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     server.add_deferred_route(method, pattern,
                               [routes, handler](const HttpRequest& request, const HttpReply& reply) {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "frame/frame.h"
+#include "transform/reference_format.h"
 #include "transform/seeded_random.h"
 
 namespace privacy_relay {
@@ -15,7 +16,8 @@ using Identity = std::array<std::uint8_t, kIdentityBytes>;
 constexpr std::size_t kCanaryReferenceBytes = 512;
 
 void* load_face(PrivacyRelayReference reference) {
-  if (reference.size < kIdentityBytes || reference.size > PRIVACY_RELAY_MAX_REFERENCE_BYTES) {
+  if (reference.size < kIdentityBytes || reference.size > PRIVACY_RELAY_MAX_REFERENCE_BYTES ||
+      find_file_format(to_string_view({reference.data, reference.size}))) {
     return nullptr;
   }
   auto* identity = new Identity;

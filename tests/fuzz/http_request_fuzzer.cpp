@@ -11,6 +11,7 @@
 #include "registry/face_routes.h"
 #include "simulation/simulated_cluster.h"
 #include "support/loopback.h"
+#include "verify/reference_check.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -42,7 +43,8 @@ class ApiHost {
   ApiHost() {
     Controller& controller = *cluster_.get_node({NodeKind::kController, 0}).controller;
     add_admin_routes(server_, controller, authorizer_);
-    add_face_routes(server_, loop_, controller.get_registry(), authorizer_);
+    add_face_routes(server_, loop_, controller.get_registry(), authorizer_,
+                    [](std::string_view reference) { return find_reference_format_error({}, reference); });
     network_.run_for(10s);
   }
 

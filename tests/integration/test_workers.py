@@ -101,7 +101,29 @@ def test_plugin_built_as_documented_passes_conformance(tmp_path):
                    cwd=SOURCE_DIRECTORY, check=True)
     result = subprocess.run([BINARY, "conformance", "plugin", tmp_path / "plugin.so"],
                             capture_output=True, text=True, check=True)
-    assert "opaque/3" in result.stdout and "7 of 7 checks passed" in result.stdout
+    assert "opaque/3" in result.stdout and "8 of 8 checks passed" in result.stdout
+
+
+def test_worker_refuses_to_start_with_a_plugin_that_looks_across_tiles(cluster, tmp_path):
+    source = (SOURCE_DIRECTORY / "examples/opaque_transform/opaque_transform.c").read_text()
+    # The plugin also blurs a tile that is bright together with the one below it.
+    source = source.replace("is_face && !is_creator,", """(is_face && !is_creator) ||
+        (offset + (input.column_count + 1) * kTileBytes <= byte_count && tile[0] > 200 &&
+         tile[input.column_count * kTileBytes] > 200),""")
+    subprocess.run(["cc", "-shared", "-fPIC", "-DREVISION=3", "-I", SOURCE_DIRECTORY / "src/transform",
+                    "-x", "c", "-", "-o", tmp_path / "plugin.so"], input=source, text=True, check=True)
+    worker = cluster.workers[0]
+    result = cluster.run_command("worker", "--name", "extra", "--failure-domain", "a", "--listen", worker.address,
+                                 "--http-listen", worker.http_address, "--transform", tmp_path / "plugin.so",
+                                 check=False)
+    assert result.returncode == 1 and "looks across tiles" in result.stderr
+
+
+def test_image_file_is_refused_as_a_reference_of_the_stand_in(cluster):
+    jpeg = b"\xff\xd8\xff\xe0\x00\x10JFIF\x00\x01\x02\x00\x00\x01" + bytes(100)
+    result = cluster.run_command("face", "register", "--creator", 77, "-", input=jpeg, text=False, check=False)
+    assert result.returncode == 1 and b"has the format JPEG" in result.stderr
+    assert cluster.run_command("face", "get", "--creator", 77, check=False).returncode == 3
 
 
 def test_fault_endpoint_needs_the_admin_certificate_and_a_valid_body(cluster):

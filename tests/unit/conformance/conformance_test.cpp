@@ -47,6 +47,19 @@ void add_row_count(PrivacyRelayFrame input, MutableByteView output) {
   output[0] += input.row_count - 1;
 }
 
+// Like a face detector, it acts only on the smooth, varied samples of a photograph that spans several rows.
+void blur_photograph(PrivacyRelayFrame input, MutableByteView output) {
+  const std::size_t row_bytes = input.column_count * kTileBytes;
+  for (std::size_t offset = 0; offset + row_bytes < output.size(); offset += kTileBytes) {
+    const auto is_smooth = [&](std::size_t start) {
+      const ByteView row(input.tiles + start, kTileSideSamples);
+      const auto [darkest, brightest] = std::ranges::minmax(row);
+      return brightest > darkest && brightest - darkest < 30;
+    };
+    output[offset] += is_smooth(offset) && is_smooth(offset + row_bytes) ? 1 : 0;
+  }
+}
+
 void overrun_output(PrivacyRelayFrame /*input*/, MutableByteView output) {
   *(output.data() + output.size()) = 1;
 }
@@ -72,6 +85,11 @@ TEST_F(PluginConformanceTest, DetectsNondeterministicOutput) {
 TEST_F(PluginConformanceTest, DetectsOutputThatDecoysWouldChange) {
   plugin.process_frame = process_and_modify<add_row_count>;
   EXPECT_THAT(run_checks(), Contains(HasSubstr("decoys change the output")));
+}
+
+TEST_F(PluginConformanceTest, DetectsAModelThatKnownTilesNeverTrigger) {
+  plugin.process_frame = process_and_modify<blur_photograph>;
+  EXPECT_THAT(run_checks(), ElementsAre(HasSubstr("looks across tiles: in a frame of portraits")));
 }
 
 TEST_F(PluginConformanceTest, DetectsAWritePastTheOutput) {
