@@ -13,6 +13,9 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::string_view kAnySubject = "*";
+constexpr std::string_view kAudience = "privacy-relay";
+// JWT libraries set nbf to the issuer's time, and the issuer's clock may be ahead of this host's.
+constexpr double kNotBeforeLeewaySeconds = 10;
 constexpr std::size_t kMaxTokenBytes = 2048;
 // The unpadded base64url encoding of an HMAC-SHA256 value.
 constexpr std::size_t kSignatureCharacters = 43;
@@ -39,20 +42,33 @@ bool has_valid_signature(const std::string& token, const std::string& key) {
          CRYPTO_memcmp(expected.data(), &token[separator + 1], kSignatureCharacters) == 0;
 }
 
+// RFC 7519, section 4.1.3: the claim is one string or an array of strings.
+bool includes_this_audience(const nlohmann::json& audience) {
+  return audience.is_array() ? std::find(audience.begin(), audience.end(), kAudience) != audience.end()
+                             : audience == kAudience;
+}
+
 std::optional<std::string> find_claim_denial(const nlohmann::json& claims, Action action, CreatorId creator) {
   const auto now = static_cast<double>(get_unix_time());
   if (claims.at("exp").get<double>() <= now) {
     return "the token has expired";
   }
-  if (claims.value("nbf", 0.0) > now) {
+  if (claims.value("nbf", 0.0) > now + kNotBeforeLeewaySeconds) {
     return "the token is not valid yet";
+  }
+  if (claims.contains("aud") && !includes_this_audience(claims["aud"])) {
+    return fmt::format("the token's claim aud does not include {:?}", kAudience);
   }
   if (claims.at("action").get<std::string>() != get_action_name(action)) {
     return fmt::format("the token does not permit the action {}", get_action_name(action));
   }
   const auto subject = claims.at("sub").get<std::string>();
-  if (action == Action::kAdmin || (action == Action::kSubscribe && subject == kAnySubject) ||
-      parse_creator_id(subject) == creator) {
+  if (action == Action::kAdmin) {
+    return subject == kAnySubject
+               ? std::nullopt
+               : std::optional<std::string>(R"(the claim sub of an admin token must be "*")");
+  }
+  if ((action == Action::kSubscribe && subject == kAnySubject) || parse_creator_id(subject) == creator) {
     return std::nullopt;
   }
   return fmt::format("the token is not valid for creator {}", to_integer(creator));
@@ -105,6 +121,10 @@ std::optional<std::string> TokenAuthority::find_denial(std::string_view token, A
         jwt::decode(text, jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
     if (decoded.header().algo() != jwt::algorithm::HS256) {
       return "the token's algorithm is not HS256";
+    }
+    // RFC 7515, section 4.1.11: no extension is understood here, so any critical one invalidates the token.
+    if (decoded.header().create_json_obj().contains("crit")) {
+      return "the token's header has the parameter crit, and no extension is supported";
     }
     return find_claim_denial(decoded.payload().create_json_obj(), action, creator);
   } catch (const std::exception&) {

@@ -22,12 +22,14 @@ class TokenTest : public testing::Test {
     return authority_.find_denial(token, action, creator).value_or("permitted");
   }
 
-  static std::string sign_claims(const nlohmann::json& claims, Action key_action) {
+  static std::string sign_claims(const nlohmann::json& claims, Action key_action,
+                                 const char* header_name = "kid") {
     jwt::jwt_object token(jwt::params::algorithm("HS256"),
                           jwt::params::secret(load_token_key(get_shared_key_directory(), key_action)));
     for (const auto& claim : claims.items()) {
       token.add_claim(claim.key(), claim.value());
     }
+    token.header().add_header(header_name, std::vector<std::string>{"extension"});
     return token.signature();
   }
 
@@ -58,6 +60,31 @@ TEST_F(TokenTest, RequiresAnExpiryInTheFuture) {
               HasSubstr("expired"));
   EXPECT_THAT(get_verdict(sign_claims({{"sub", "7"}, {"action", "face"}}, Action::kFace), Action::kFace),
               HasSubstr("claim exp"));
+}
+
+TEST_F(TokenTest, RefusesAForeignAudienceAndCriticalExtensions) {
+  nlohmann::json claims = {{"sub", "7"}, {"action", "face"}, {"exp", 1e12}};
+  EXPECT_THAT(get_verdict(sign_claims(claims, Action::kFace, "crit"), Action::kFace), HasSubstr("crit"));
+  for (const char* audience : {R"("billing")", R"(["billing"])", "[]", "7"}) {
+    claims["aud"] = nlohmann::json::parse(audience);
+    EXPECT_THAT(get_verdict(sign_claims(claims, Action::kFace), Action::kFace), HasSubstr("aud")) << audience;
+  }
+  for (const char* audience : {R"("privacy-relay")", R"(["billing", "privacy-relay"])"}) {
+    claims["aud"] = nlohmann::json::parse(audience);
+    EXPECT_EQ(get_verdict(sign_claims(claims, Action::kFace), Action::kFace), "permitted") << audience;
+  }
+}
+
+TEST_F(TokenTest, RefusesAnAdminTokenThatNamesACreator) {
+  const nlohmann::json claims = {{"sub", "7"}, {"action", "admin"}, {"exp", 1e12}};
+  EXPECT_THAT(get_verdict(sign_claims(claims, Action::kAdmin), Action::kAdmin), HasSubstr("claim sub"));
+}
+
+TEST_F(TokenTest, ToleratesAnIssuerWhoseClockIsSlightlyAhead) {
+  nlohmann::json claims = {{"sub", "7"}, {"action", "face"}, {"exp", 1e12}, {"nbf", std::time(nullptr) + 5}};
+  EXPECT_EQ(get_verdict(sign_claims(claims, Action::kFace), Action::kFace), "permitted");
+  claims["nbf"] = std::time(nullptr) + 60;
+  EXPECT_THAT(get_verdict(sign_claims(claims, Action::kFace), Action::kFace), HasSubstr("not valid yet"));
 }
 
 TEST_F(TokenTest, KeyOfARelayCannotSignAFaceToken) {
