@@ -16,6 +16,24 @@ std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
   return CLI::FailureMessage::simple(app, CLI::ExtrasError({unknown_arguments.front()}));
 }
 
+// CLI11 reads the environment variables of every subcommand, also of those that were not selected. Sibling
+// subcommands share their flags' storage, so a sibling's variable would overwrite the selected one's flag.
+void limit_environment_to_selected_commands(CLI::App& parent) {
+  for (CLI::App* command : parent.get_subcommands({})) {
+    std::vector<std::pair<CLI::Option*, std::string>> variables;
+    for (CLI::Option* option : command->get_options()) {
+      variables.emplace_back(option, option->get_envname());
+      option->envname("");
+    }
+    command->preparse_callback([variables](std::size_t /*argument_count*/) {
+      for (const auto& [option, name] : variables) {
+        option->envname(name);
+      }
+    });
+    limit_environment_to_selected_commands(*command);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -26,6 +44,7 @@ int main(int argument_count, char** arguments) {
     app.require_subcommand(1);
     app.failure_message(describe_usage_error);
     privacy_relay::CommandRegistration::add_all_commands(app);
+    limit_environment_to_selected_commands(app);
     CLI11_PARSE(app, argument_count, arguments);
     return 0;
   } catch (const std::exception& error) {
