@@ -64,23 +64,21 @@ std::string format_alternative_name(const std::string& host) {
   return "DNS:" + host;
 }
 
-std::string format_pem(const auto& write_object) {
-  const Owned<BIO, BIO_free> memory(BIO_new(BIO_s_mem()));
-  check_openssl(memory && write_object(memory.get()) == 1, "encode PEM");
-  char* data = nullptr;
-  const auto size = BIO_get_mem_data(memory.get(), &data);
-  return {data, static_cast<std::size_t>(size)};
-}
-
 }  // namespace
 
 std::string Identity::format_certificate() const {
-  return format_pem([this](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+  return capture_output([this](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
 std::string Identity::format_private_key() const {
-  return format_pem([this](BIO* output) {
+  return capture_output([this](BIO* output) {
     return PEM_write_bio_PrivateKey(output, private_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::string Identity::format_serial_number() const {
+  return capture_output([this](BIO* output) {
+    return i2a_ASN1_INTEGER(output, X509_get0_serialNumber(certificate.get())) > 0 ? 1 : 0;
   });
 }
 

@@ -15,14 +15,18 @@ struct Identity {
 
   [[nodiscard]] std::string format_certificate() const;
   [[nodiscard]] std::string format_private_key() const;
+  [[nodiscard]] std::string format_serial_number() const;
 };
 
 [[nodiscard]] Identity create_authority(const std::string& common_name);
+
+// With the day by which a certificate is backdated, it stays under the 825 days that Apple's systems accept.
+inline constexpr std::chrono::seconds kCertificateLifetime = std::chrono::days(823);
 
 // The certificate is valid for servers and clients. Throws std::invalid_argument for an entry of `hosts`
 // that is neither a DNS name nor an IP address.
 [[nodiscard]] Identity issue_identity(const Identity& authority, const std::string& common_name,
                                       const std::vector<std::string>& hosts,
-                                      std::chrono::seconds lifetime = std::chrono::days(825));
+                                      std::chrono::seconds lifetime = kCertificateLifetime);
 
 }  // namespace privacy_relay

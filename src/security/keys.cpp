@@ -14,6 +14,7 @@
 #include "base/file_descriptor.h"
 #include "base/read_file.h"
 #include "security/certificates.h"
+#include "security/trust_bundle.h"
 
 namespace privacy_relay {
 namespace {
@@ -103,16 +104,56 @@ void create_authorities(const fs::path& key_directory) {
   write_private_file(key_directory / kAuthorityBundleFile, bundle);
 }
 
-void issue_role_certificate(const fs::path& key_directory, Role role, std::vector<std::string> hosts) {
-  const CertificatePaths paths = get_certificate_paths(key_directory, role);
-  const fs::path issuer_path =
-      key_directory / (is_store_client(role) ? kStoreAuthorityFile : kNodeAuthorityFile);
-  const Identity authority{read_certificate(issuer_path), read_private_key(get_key_path(issuer_path))};
+Identity load_issuer(const fs::path& key_directory, Role role) {
+  const fs::path path = key_directory / (is_store_client(role) ? kStoreAuthorityFile : kNodeAuthorityFile);
+  Identity authority{read_certificate(path), read_private_key(get_key_path(path))};
   check_openssl(X509_check_private_key(authority.certificate.get(), authority.private_key.get()) == 1,
-                fmt::format("use {} with {}", get_key_path(issuer_path).string(), issuer_path.string()));
+                fmt::format("use {} with {}", get_key_path(path).string(), path.string()));
+  return authority;
+}
+
+Identity issue_role_identity(const fs::path& key_directory, Role role, std::vector<std::string> hosts) {
   hosts.insert(hosts.end(), {"localhost", "127.0.0.1", "::1"});
-  write_identity(issue_identity(authority, std::string(get_role_name(role)), hosts), paths.certificate,
-                 paths.private_key);
+  return issue_identity(load_issuer(key_directory, role), std::string(get_role_name(role)), hosts);
+}
+
+// All are issued before any is written, so that an invalid host changes no file.
+void issue_role_certificates(const fs::path& key_directory, std::span<const Role> roles, HostsByRole hosts) {
+  std::map<Role, Identity> identities;
+  for (const Role role : roles) {
+    identities[role] = issue_role_identity(key_directory, role, hosts[role]);
+  }
+  for (const auto& [role, identity] : identities) {
+    const CertificatePaths paths = get_certificate_paths(key_directory, role);
+    write_identity(identity, paths.certificate, paths.private_key);
+  }
+}
+
+fs::path get_node_directory(const fs::path& key_directory, const std::string& node_name) {
+  if (node_name.empty() || node_name.starts_with('.') || node_name.find('/') != std::string::npos) {
+    throw std::invalid_argument(fmt::format("{:?} is not a valid node name", node_name));
+  }
+  return key_directory / "nodes" / node_name;
+}
+
+void copy_private_files(const std::vector<fs::path>& sources, const fs::path& output_directory) {
+  for (const fs::path& source : sources) {
+    const std::string content = read_file(source, kMaxKeyFileBytes);
+    create_private_directory(output_directory);
+    write_private_file(output_directory / source.filename(), content);
+  }
+}
+
+// The files that `role` needs, other than its certificate and private key.
+std::vector<fs::path> list_shared_files(const fs::path& key_directory, Role role) {
+  std::vector<fs::path> paths = {key_directory / kAuthorityBundleFile};
+  if (role == Role::kStore) {
+    paths.push_back(key_directory / kStoreAuthorityFile);
+  }
+  for (const std::string& file : get_secret_files(role)) {
+    paths.push_back(key_directory / file);
+  }
+  return paths;
 }
 
 std::string load_secret(const fs::path& path) {
@@ -157,17 +198,17 @@ CertificatePaths get_certificate_paths(const fs::path& key_directory, Role role)
   return paths;
 }
 
-void generate_keys(const fs::path& key_directory, const std::vector<std::string>& extra_hosts) {
+void generate_keys(const fs::path& key_directory, const HostsByRole& hosts) {
   create_private_directory(key_directory);
   const bool is_authority_new = !fs::exists(key_directory / kAuthorityBundleFile);
   if (is_authority_new) {
     create_authorities(key_directory);
   }
-  for (const Role role : kCertifiedRoles) {
-    if (is_authority_new || !fs::exists(get_certificate_paths(key_directory, role).certificate)) {
-      issue_role_certificate(key_directory, role, extra_hosts);
-    }
-  }
+  std::vector<Role> roles;
+  std::copy_if(kCertifiedRoles.begin(), kCertifiedRoles.end(), std::back_inserter(roles), [&](Role role) {
+    return is_authority_new || !fs::exists(get_certificate_paths(key_directory, role).certificate);
+  });
+  issue_role_certificates(key_directory, roles, hosts);
   for (const std::string& file : get_secret_files(Role::kController)) {
     if (!fs::exists(key_directory / file)) {
       std::string secret(kSecretBytes, '\0');
@@ -178,23 +219,23 @@ void generate_keys(const fs::path& key_directory, const std::vector<std::string>
   }
 }
 
-void renew_certificates(const fs::path& key_directory, const std::vector<std::string>& extra_hosts) {
+void generate_keys(const fs::path& key_directory, const std::vector<std::string>& shared_hosts) {
+  HostsByRole hosts;
   for (const Role role : kCertifiedRoles) {
-    issue_role_certificate(key_directory, role, extra_hosts);
+    hosts[role] = shared_hosts;
   }
+  generate_keys(key_directory, hosts);
+}
+
+void renew_certificates(const fs::path& key_directory, const HostsByRole& hosts) {
+  issue_role_certificates(key_directory, kCertifiedRoles, hosts);
 }
 
 void export_keys(const fs::path& key_directory, Role role, const fs::path& output_directory) {
-  const CertificatePaths paths = get_certificate_paths(key_directory, role);
-  std::vector<fs::path> sources = {paths.authority};
+  std::vector<fs::path> sources = list_shared_files(key_directory, role);
   if (role != Role::kClient) {
+    const CertificatePaths paths = get_certificate_paths(key_directory, role);
     sources.insert(sources.end(), {paths.private_key, paths.certificate});
-  }
-  if (role == Role::kStore) {
-    sources.push_back(key_directory / kStoreAuthorityFile);
-  }
-  for (const std::string& file : get_secret_files(role)) {
-    sources.push_back(key_directory / file);
   }
   const fs::path existing_face_key = output_directory / kFaceKeyFile;
   if (role == Role::kController && fs::exists(existing_face_key) &&
@@ -203,11 +244,62 @@ void export_keys(const fs::path& key_directory, Role role, const fs::path& outpu
         fmt::format("{} holds a different key; replacing it would make its cluster's faces unreadable",
                     existing_face_key.string()));
   }
-  for (const fs::path& source : sources) {
-    const std::string content = read_file(source, kMaxKeyFileBytes);
-    create_private_directory(output_directory);
-    write_private_file(output_directory / source.filename(), content);
+  copy_private_files(sources, output_directory);
+}
+
+void export_node_keys(const fs::path& key_directory, Role role, const std::string& node_name,
+                      const std::vector<std::string>& hosts, const fs::path& output_directory) {
+  if (role == Role::kClient || is_store_client(role)) {
+    throw std::invalid_argument(fmt::format(
+        "only a relay, worker or admin can have a certificate of its own, not a {}", get_role_name(role)));
   }
+  const fs::path node_directory = get_node_directory(key_directory, node_name);
+  const Identity identity = issue_role_identity(key_directory, role, hosts);
+  // Recorded first, so that no certificate exists which revoke_node() would miss.
+  create_private_directory(node_directory.parent_path());
+  create_private_directory(node_directory);
+  write_private_file(node_directory / (identity.format_serial_number() + ".crt"),
+                     identity.format_certificate());
+  copy_private_files(list_shared_files(key_directory, role), output_directory);
+  const CertificatePaths paths = get_certificate_paths(output_directory, role);
+  write_identity(identity, paths.certificate, paths.private_key);
+}
+
+void revoke_certificate(const fs::path& key_directory, const fs::path& certificate_path) {
+  const CertificatePointer certificate = read_certificate(certificate_path);
+  const Identity issuer = load_issuer(key_directory, Role::kWorker);
+  if (X509_verify(certificate.get(), X509_get0_pubkey(issuer.certificate.get())) != 1) {
+    throw std::invalid_argument(
+        fmt::format("{} was not issued by {}. etcd checks no revocation list, so a controller or store "
+                    "certificate is withdrawn by replacing the store CA.",
+                    certificate_path.string(), (key_directory / kNodeAuthorityFile).string()));
+  }
+  TrustBundle bundle(key_directory / kAuthorityBundleFile);
+  bundle.add_revocation(issuer, certificate.get());
+  write_private_file(key_directory / kAuthorityBundleFile, bundle.format_pem());
+}
+
+std::size_t revoke_node(const fs::path& key_directory, const std::string& node_name) {
+  const fs::path node_directory = get_node_directory(key_directory, node_name);
+  if (!fs::exists(node_directory)) {
+    throw std::invalid_argument(
+        fmt::format("{:?} has no certificate from `keys export --node`: {} does not exist", node_name,
+                    node_directory.string()));
+  }
+  const CertificatePointer issuer = read_certificate(key_directory / kNodeAuthorityFile);
+  std::size_t certificate_count = 0;
+  for (const fs::path& path : fs::directory_iterator(node_directory)) {
+    // A certificate of an earlier CA ends when that CA is removed from the bundle.
+    if (X509_verify(read_certificate(path).get(), X509_get0_pubkey(issuer.get())) == 1) {
+      revoke_certificate(key_directory, path);
+      ++certificate_count;
+    }
+  }
+  if (certificate_count == 0) {
+    throw std::invalid_argument(fmt::format(
+        "every certificate of {:?} is from an earlier CA; remove that CA from ca.crt", node_name));
+  }
+  return certificate_count;
 }
 
 std::string load_ticket_key(const fs::path& key_directory) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,18 +34,31 @@ struct CertificatePaths {
 };
 [[nodiscard]] CertificatePaths get_certificate_paths(const std::filesystem::path& key_directory, Role role);
 
-// Creates every missing file of `key_directory` with mode 0600; existing files are kept. Certificates are
-// valid for localhost, 127.0.0.1, ::1 and `extra_hosts` (DNS names or IP addresses).
-void generate_keys(const std::filesystem::path& key_directory,
-                   const std::vector<std::string>& extra_hosts = {});
+// The DNS names and IP addresses that each role's certificate names, besides localhost, 127.0.0.1 and ::1.
+using HostsByRole = std::map<Role, std::vector<std::string>>;
+
+// Creates every missing file of `key_directory` with mode 0600; existing files are kept.
+void generate_keys(const std::filesystem::path& key_directory, const HostsByRole& hosts = {});
+// For a cluster in which each of `shared_hosts` may run every role.
+void generate_keys(const std::filesystem::path& key_directory, const std::vector<std::string>& shared_hosts);
 
 // Replaces the certificate and private key of every role, under the existing CA.
-void renew_certificates(const std::filesystem::path& key_directory,
-                        const std::vector<std::string>& extra_hosts = {});
+void renew_certificates(const std::filesystem::path& key_directory, const HostsByRole& hosts = {});
 
 // Copies to `output_directory` only the files that a node or client of `role` needs.
 void export_keys(const std::filesystem::path& key_directory, Role role,
                  const std::filesystem::path& output_directory);
+
+// Like export_keys(), but with a new key and certificate that only the node `node_name` has. The certificate
+// is recorded under `key_directory`/nodes for revoke_node().
+void export_node_keys(const std::filesystem::path& key_directory, Role role, const std::string& node_name,
+                      const std::vector<std::string>& hosts, const std::filesystem::path& output_directory);
+
+// Both add to the revocation list in ca.crt. revoke_node() covers every certificate that export_node_keys()
+// has issued to `node_name`, and returns their number.
+void revoke_certificate(const std::filesystem::path& key_directory,
+                        const std::filesystem::path& certificate_path);
+std::size_t revoke_node(const std::filesystem::path& key_directory, const std::string& node_name);
 
 // Each returns 32 secret bytes.
 [[nodiscard]] std::string load_ticket_key(const std::filesystem::path& key_directory);

@@ -10,12 +10,6 @@
 namespace privacy_relay {
 namespace {
 
-Owned<BIO, BIO_free> open_file(const std::filesystem::path& path) {
-  Owned<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
-  check_openssl(file != nullptr, fmt::format("open {}", path.string()));
-  return file;
-}
-
 // OpenSSL's default callback would prompt on the terminal and block the event loop during a reload.
 int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
   return -1;
@@ -39,15 +33,30 @@ void check_openssl(bool has_succeeded, std::string_view operation) {
   }
 }
 
+std::string capture_output(const std::function<int(BIO*)>& write_object) {
+  const Owned<BIO, BIO_free> memory(BIO_new(BIO_s_mem()));
+  check_openssl(memory && write_object(memory.get()) == 1, "encode PEM");
+  char* data = nullptr;
+  const auto size = BIO_get_mem_data(memory.get(), &data);
+  return {data, static_cast<std::size_t>(size)};
+}
+
+Owned<BIO, BIO_free> open_pem_file(const std::filesystem::path& path) {
+  Owned<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
+  check_openssl(file != nullptr, fmt::format("open {}", path.string()));
+  return file;
+}
+
 CertificatePointer read_certificate(const std::filesystem::path& path) {
   CertificatePointer certificate(
-      PEM_read_bio_X509(open_file(path).get(), nullptr, refuse_passphrase, nullptr));
+      PEM_read_bio_X509(open_pem_file(path).get(), nullptr, refuse_passphrase, nullptr));
   check_openssl(certificate != nullptr, fmt::format("read a PEM certificate from {}", path.string()));
   return certificate;
 }
 
 PrivateKeyPointer read_private_key(const std::filesystem::path& path) {
-  PrivateKeyPointer key(PEM_read_bio_PrivateKey(open_file(path).get(), nullptr, refuse_passphrase, nullptr));
+  PrivateKeyPointer key(
+      PEM_read_bio_PrivateKey(open_pem_file(path).get(), nullptr, refuse_passphrase, nullptr));
   check_openssl(key != nullptr, fmt::format("read an unencrypted PEM private key from {}", path.string()));
   return key;
 }

@@ -5,6 +5,7 @@
 #include <openssl/x509.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -29,6 +30,10 @@ using PrivateKeyPointer = Owned<EVP_PKEY, EVP_PKEY_free>;
 // Unless `has_succeeded`, throws std::runtime_error "cannot <operation>: <OpenSSL's reason>".
 void check_openssl(bool has_succeeded, std::string_view operation);
 
+// Returns what `write_object` writes, which returns 1 on success.
+[[nodiscard]] std::string capture_output(const std::function<int(BIO*)>& write_object);
+
+[[nodiscard]] Owned<BIO, BIO_free> open_pem_file(const std::filesystem::path& path);
 [[nodiscard]] CertificatePointer read_certificate(const std::filesystem::path& path);
 [[nodiscard]] PrivateKeyPointer read_private_key(const std::filesystem::path& path);
 

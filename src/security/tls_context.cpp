@@ -6,10 +6,10 @@
 
 #include <algorithm>
 #include <array>
-#include <ctime>
 
 #include "security/certificates.h"
 #include "security/keys.h"
+#include "security/trust_bundle.h"
 
 namespace privacy_relay {
 namespace {
@@ -31,13 +31,27 @@ Role get_certificate_role(const X509* certificate) {
   return parse_role(to_string_view(bytes)).value_or(Role::kClient);
 }
 
+int verify_not_revoked(int is_chain_valid, X509_STORE_CTX* verification) {
+  if (is_chain_valid == 1 && is_current_certificate_revoked(verification)) {
+    X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REVOKED);
+    return 0;
+  }
+  return is_chain_valid;
+}
+
+// The error stays in the session's verification result, so get_peer_role() returns Role::kClient.
+int accept_any_certificate(int is_chain_valid, X509_STORE_CTX* verification) {
+  verify_not_revoked(is_chain_valid, verification);
+  return 1;
+}
+
 template <Role kExpectedRole>
 int verify_role(int is_chain_valid, X509_STORE_CTX* verification) {
   if (is_chain_valid == 1 && get_certificate_role(X509_STORE_CTX_get0_cert(verification)) != kExpectedRole) {
     X509_STORE_CTX_set_error(verification, X509_V_ERR_APPLICATION_VERIFICATION);
     return 0;
   }
-  return is_chain_valid;
+  return verify_not_revoked(is_chain_valid, verification);
 }
 
 SSL_verify_cb get_role_verifier(Role role) {
@@ -47,10 +61,20 @@ SSL_verify_cb get_role_verifier(Role role) {
   return kVerifiers.at(to_integer(role));
 }
 
-std::int64_t get_not_after(const X509* certificate) {
-  std::tm time{};
-  check_openssl(ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) == 1, "read a certificate's expiry");
-  return timegm(&time);
+// Returns X509_V_OK or the cause of the failure.
+int verify_certificate(X509* certificate, X509_STORE* authorities, const char* purpose,
+                       STACK_OF(X509) * intermediates = nullptr) {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
+  check_openssl(verification &&
+                    X509_STORE_CTX_init(verification.get(), authorities, certificate, intermediates) == 1 &&
+                    X509_STORE_CTX_set_default(verification.get(), purpose) == 1,
+                "start certificate verification");
+  X509_STORE_CTX_set_verify_cb(verification.get(), verify_not_revoked);
+  if (X509_verify_cert(verification.get()) == 1) {
+    return X509_V_OK;
+  }
+  const int error = X509_STORE_CTX_get_error(verification.get());
+  return error == X509_V_OK ? X509_V_ERR_UNSPECIFIED : error;
 }
 
 void validate_identity(const Identity& identity, X509_STORE* authorities, Role role,
@@ -60,15 +84,9 @@ void validate_identity(const Identity& identity, X509_STORE* authorities, Role r
   check_openssl(X509_check_private_key(certificate, identity.private_key.get()) == 1,
                 fmt::format("use {} with {}", paths.private_key.string(), paths.certificate.string()));
   for (const char* purpose : {"ssl_server", "ssl_client"}) {
-    const Owned<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
-    check_openssl(verification &&
-                      X509_STORE_CTX_init(verification.get(), authorities, certificate, nullptr) == 1 &&
-                      X509_STORE_CTX_set_default(verification.get(), purpose) == 1,
-                  "start certificate verification");
-    if (X509_verify_cert(verification.get()) != 1) {
-      throw std::runtime_error(
-          fmt::format("{} is not valid under {}: {}", paths.certificate.string(), paths.authority.string(),
-                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get()))));
+    if (const int error = verify_certificate(certificate, authorities, purpose); error != X509_V_OK) {
+      throw std::runtime_error(fmt::format("{} is not valid under {}: {}", paths.certificate.string(),
+                                           paths.authority.string(), X509_verify_cert_error_string(error)));
     }
   }
   if (get_certificate_role(certificate) != role) {
@@ -80,7 +98,8 @@ void validate_identity(const Identity& identity, X509_STORE* authorities, Role r
 }  // namespace
 
 struct TlsContext::Credentials {
-  Owned<X509_STORE, X509_STORE_free> authorities{X509_STORE_new()};
+  Owned<X509_STORE, X509_STORE_free> authorities;
+  std::string bundle_pem;
   Identity identity;
   Owned<SSL_CTX, SSL_CTX_free> context{SSL_CTX_new(TLS_method())};
   std::int64_t expiry_time = 0;
@@ -120,16 +139,17 @@ TlsContext::TlsContext(std::filesystem::path key_directory, Role role)
 void TlsContext::reload() {
   const CertificatePaths paths = get_certificate_paths(key_directory_, role_);
   auto credentials = std::make_shared<Credentials>();
-  check_openssl(credentials->authorities && credentials->context, "create a TLS context");
-  credentials->expiry_time = get_not_after(read_certificate(paths.authority).get());
-  check_openssl(X509_STORE_load_file(credentials->authorities.get(), paths.authority.c_str()) == 1,
-                fmt::format("load {}", paths.authority.string()));
+  check_openssl(credentials->context != nullptr, "create a TLS context");
+  const TrustBundle bundle(paths.authority);
+  credentials->authorities = bundle.create_store();
+  credentials->bundle_pem = bundle.format_pem();
+  credentials->expiry_time = bundle.get_earliest_expiry_time();
   if (role_ != Role::kClient) {
     credentials->identity.certificate = read_certificate(paths.certificate);
     credentials->identity.private_key = read_private_key(paths.private_key);
     validate_identity(credentials->identity, credentials->authorities.get(), role_, paths);
     credentials->expiry_time =
-        std::min(credentials->expiry_time, get_not_after(credentials->identity.certificate.get()));
+        std::min(credentials->expiry_time, read_expiry_time(credentials->identity.certificate.get()));
   }
   credentials->configure_context(credentials->context.get());
   SSL_CTX_set_keylog_callback(credentials->context.get(), [](const SSL* session, const char* line) {
@@ -138,11 +158,15 @@ void TlsContext::reload() {
     }
   });
   const std::lock_guard lock(mutex_);
+  if (credentials_ && credentials_->bundle_pem != credentials->bundle_pem) {
+    ++trust_generation_;
+  }
   credentials_ = std::move(credentials);
 }
 
-SslPointer TlsContext::create_server_session() const {
-  SslPointer session = get_credentials()->create_session(nullptr);
+SslPointer TlsContext::create_server_session(InvalidCertificatePolicy policy) const {
+  SslPointer session = get_credentials()->create_session(
+      policy == InvalidCertificatePolicy::kRefuse ? verify_not_revoked : accept_any_certificate);
   SSL_set_accept_state(session.get());
   return session;
 }
@@ -156,6 +180,16 @@ SslPointer TlsContext::create_client_session(Role server_role) const {
 void TlsContext::configure_client_context(SSL_CTX* context, Role server_role) const {
   get_credentials()->configure_context(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, get_role_verifier(server_role));
+}
+
+std::optional<std::string> TlsContext::find_peer_error(const SSL* session) const {
+  if (get_peer_role(session) == Role::kClient) {
+    return std::nullopt;
+  }
+  const int error = verify_certificate(
+      SSL_get0_peer_certificate(session), get_credentials()->authorities.get(),
+      SSL_is_server(session) == 1 ? "ssl_client" : "ssl_server", SSL_get_peer_cert_chain(session));
+  return error == X509_V_OK ? std::nullopt : std::optional<std::string>(X509_verify_cert_error_string(error));
 }
 
 std::int64_t TlsContext::get_expiry_time() const {

@@ -22,7 +22,7 @@ using testing::UnorderedElementsAre;
 
 class KeysTest : public testing::Test {
  protected:
-  KeysTest() { generate_keys(keys_, {"relay.example", "192.0.2.1"}); }
+  KeysTest() { generate_keys(keys_, HostsByRole{{Role::kRelay, {"relay.example", "192.0.2.1"}}}); }
 
   std::vector<std::string> export_file_names(Role role) {
     const fs::path output_directory = directory_.get_path() / get_role_name(role);
@@ -55,12 +55,55 @@ TEST_F(KeysTest, FilesArePrivate) {
   }
 }
 
-TEST_F(KeysTest, CertificatesNameTheExtraHosts) {
-  const CertificatePointer certificate = read_certificate(keys_ / "store.crt");
+TEST_F(KeysTest, ACertificateNamesOnlyTheHostsOfItsRole) {
+  const CertificatePointer certificate = read_certificate(keys_ / "relay.crt");
+  EXPECT_EQ(X509_check_host(read_certificate(keys_ / "worker.crt").get(), "relay.example", 0, 0, nullptr), 0);
   EXPECT_EQ(X509_check_host(certificate.get(), "relay.example", 0, 0, nullptr), 1);
   EXPECT_EQ(X509_check_ip_asc(certificate.get(), "192.0.2.1", 0), 1);
-  EXPECT_THAT([&] { renew_certificates(keys_, {"a,DNS:b"}); },
-              ThrowsMessage<std::invalid_argument>(HasSubstr("a,DNS:b")));
+  EXPECT_THAT(
+      [&] {
+        renew_certificates(keys_, {{Role::kStore, {"a,DNS:b"}}});
+      },
+      ThrowsMessage<std::invalid_argument>(HasSubstr("a,DNS:b")));
+}
+
+TEST_F(KeysTest, ACertificateLastsLessThan825Days) {
+  const CertificatePointer certificate = read_certificate(keys_ / "relay.crt");
+  int day_count = 0;
+  int second_count = 0;
+  ASSERT_EQ(ASN1_TIME_diff(&day_count, &second_count, X509_get0_notBefore(certificate.get()),
+                           X509_get0_notAfter(certificate.get())),
+            1);
+  EXPECT_LT(day_count, 825);
+}
+
+TEST_F(KeysTest, TheExpiryTimeCoversEveryAuthority) {
+  const Identity authority = create_authority("expires soon");
+  X509_gmtime_adj(X509_getm_notAfter(authority.certificate.get()), 3600);
+  ASSERT_GT(X509_sign(authority.certificate.get(), authority.private_key.get(), EVP_sha256()), 0);
+  std::ofstream(keys_ / "ca.crt", std::ios::app) << authority.format_certificate();
+  EXPECT_NEAR(TlsContext(keys_, Role::kRelay).get_expiry_time(), std::time(nullptr) + 3600, 600);
+}
+
+TEST_F(KeysTest, RevocationsAccumulateAndSpareOtherNodes) {
+  for (const char* name : {"first", "second", "third"}) {
+    export_node_keys(keys_, Role::kWorker, name, {}, directory_.get_path() / name);
+  }
+  EXPECT_EQ(revoke_node(keys_, "first"), 1);
+  EXPECT_EQ(revoke_node(keys_, "second"), 1);
+  const auto load_with_new_bundle = [&](const char* name) {
+    fs::copy_file(keys_ / "ca.crt", directory_.get_path() / name / "ca.crt",
+                  fs::copy_options::overwrite_existing);
+    return TlsContext(directory_.get_path() / name, Role::kWorker).get_role();
+  };
+  for (const char* name : {"first", "second"}) {
+    EXPECT_THAT([&] { load_with_new_bundle(name); }, ThrowsMessage<std::runtime_error>(HasSubstr("revoked")));
+  }
+  EXPECT_NO_THROW(load_with_new_bundle("third"));
+  EXPECT_THROW(revoke_node(keys_, "absent"), std::invalid_argument);
+  EXPECT_THROW(revoke_node(keys_, ".."), std::invalid_argument);
+  EXPECT_THAT([&] { revoke_certificate(keys_, keys_ / "controller.crt"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("store CA")));
 }
 
 TEST_F(KeysTest, OnlyControllersAndStoresHaveTheIssuerThatEtcdTrusts) {
