@@ -5,11 +5,12 @@ info:
   description: >-
     Served over HTTPS at each controller's http_address. Any controller answers every operation except
     listStreams. Identifiers and versions are 64-bit, so they are decimal strings. Pool capacity and load
-    are in dispatches per second.
+    are in dispatches per second. Any request can also get an Error with the status 400, 408, 413, 415, 417,
+    431 or 501 if it is not valid HTTP/1.1 or exceeds a limit of security.md, or 503 if too many are in progress.
 servers:
   - url: https://{http_address}
     variables:
-      http_address: {default: '127.0.0.1:7001'}
+      http_address: {default: '127.0.0.1:7110'}
 security:
   - adminToken: []
 paths:
@@ -206,6 +207,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '409': {$ref: '#/components/responses/VersionConflict'}
+        '413': {$ref: '#/components/responses/BodyTooLarge'}
         '503': {$ref: '#/components/responses/Unavailable'}
     get:
       operationId: getFace
@@ -262,6 +264,7 @@ paths:
         '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '413': {$ref: '#/components/responses/BodyTooLarge'}
         '503': {$ref: '#/components/responses/Unavailable'}
 components:
   securitySchemes:
@@ -308,8 +311,15 @@ components:
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
+    BodyTooLarge:
+      description: The body exceeds 256 KiB; nothing was written
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Error'}
     MissingToken:
       description: The Authorization header is missing
+      headers:
+        WWW-Authenticate: {schema: {const: Bearer realm="privacy-relay"}}
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}

@@ -35,15 +35,11 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
         server_role_(server_role),
         drive_timer_(loop.create_timer([this] { drive_transfers(); })),
         curl_timer_(loop.create_timer([this] { mark_ready(CURL_SOCKET_TIMEOUT, 0); })) {
-    curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETFUNCTION, update_socket);
-    curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETDATA, this);
-    curl_multi_setopt(multi_.get(), CURLMOPT_TIMERFUNCTION, update_timer);
-    curl_multi_setopt(multi_.get(), CURLMOPT_TIMERDATA, this);
-    curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
-    curl_multi_setopt(multi_.get(), CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+    create_connection_pool();
   }
 
   CallId send(HttpCall call, std::function<void(HttpResult)> on_result) {
+    drop_connections_if_trust_changed();
     const CallId call_id = ++last_call_id_;
     const Duration timeout = call.timeout;
     if (call.on_body_fragment) {
@@ -55,20 +51,20 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
     pending.on_result = std::move(on_result);
     pending.timer = loop_.create_timer([this, call_id, timeout] {
       const Transfer& transfer = *calls_.at(call_id).transfer;
-      const std::string& error = transfer.get_validation_error();
+      const std::string& error = calls_.at(call_id).error;
       finish_call(call_id,
                   transfer.make_failure(
                       error.empty() ? fmt::format("timed out after {} s", to_seconds(timeout)) : error));
     });
     if (!pending.transfer->get_validation_error().empty()) {
-      pending.timer->arm_at(loop_.now());
+      fail_call(pending, pending.transfer->get_validation_error());
       return call_id;
     }
     if (timeout > Duration::zero()) {
       pending.timer->arm_at(loop_.now() + timeout);
     }
     call_ids_[pending.transfer->get_handle()] = call_id;
-    curl_multi_add_handle(multi_.get(), pending.transfer->get_handle());
+    start_transfer(pending);
     return call_id;
   }
 
@@ -93,7 +89,57 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
     std::unique_ptr<Transfer> transfer;
     std::function<void(HttpResult)> on_result;
     std::unique_ptr<Timer> timer;
+    std::shared_ptr<Resolver::Callback> resolution;
+    // Set when `timer` reports a failure other than the timeout.
+    std::string error;
   };
+
+  void create_connection_pool() {
+    trust_generation_ = loop_.get_core().tls_context->get_trust_generation();
+    multi_.reset(create_multi_handle());
+    curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETFUNCTION, update_socket);
+    curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETDATA, this);
+    curl_multi_setopt(multi_.get(), CURLMOPT_TIMERFUNCTION, update_timer);
+    curl_multi_setopt(multi_.get(), CURLMOPT_TIMERDATA, this);
+    curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
+    curl_multi_setopt(multi_.get(), CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+  }
+
+  // libcurl never looks up a name itself: it would wait for its resolver thread when the call is cancelled.
+  void start_transfer(PendingCall& pending) {
+    const auto on_resolved = [this, &pending](const Resolver::Result& result) {
+      if (!result.error.empty()) {
+        fail_call(pending, result.error);
+        return;
+      }
+      pending.transfer->set_server_addresses(result.addresses);
+      curl_multi_add_handle(multi_.get(), pending.transfer->get_handle());
+    };
+    try {
+      pending.resolution =
+          loop_.get_core().resolver.resolve(parse_address(pending.transfer->get_call().address), on_resolved);
+    } catch (const std::invalid_argument& error) {
+      fail_call(pending, error.what());
+    }
+  }
+
+  void fail_call(PendingCall& pending, std::string error) {
+    pending.error = std::move(error);
+    pending.resolution.reset();
+    pending.timer->arm_at(loop_.now());
+  }
+
+  // libcurl cannot verify the server of an open connection again.
+  void drop_connections_if_trust_changed() {
+    if (trust_generation_ == loop_.get_core().tls_context->get_trust_generation()) {
+      return;
+    }
+    for (auto& [call_id, pending] : calls_) {
+      curl_multi_remove_handle(multi_.get(), pending.transfer->get_handle());
+      fail_call(pending, "the connection was closed because the CA certificates changed");
+    }
+    create_connection_pool();
+  }
 
   static int update_socket(CURL* /*handle*/, int socket, int interest, void* context,
                            void* /*socket_context*/) {
@@ -140,6 +186,7 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
   }
 
   void drive_transfers() {
+    drop_connections_if_trust_changed();
     const bool is_partitioned = loop_.get_core().is_partitioned_from(server_role_);
     set_ready_watchers_enabled(!is_partitioned);
     if (is_partitioned) {
@@ -179,6 +226,7 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
 
   EventLoop& loop_;
   Role server_role_;
+  std::uint64_t trust_generation_ = 0;
   CallId last_call_id_ = 0;
   std::map<CallId, PendingCall> calls_;
   std::map<CURL*, CallId> call_ids_;
@@ -189,7 +237,7 @@ class HttpClient::Implementation : public std::enable_shared_from_this<Implement
   std::unique_ptr<Timer> drive_timer_;
   std::unique_ptr<Timer> curl_timer_;
   // Last, because its cleanup invokes update_socket() and update_timer().
-  Owned<CURLM, curl_multi_cleanup> multi_{create_multi_handle()};
+  Owned<CURLM, curl_multi_cleanup> multi_;
 };
 
 HttpClient::HttpClient(EventLoop& loop, Role server_role)

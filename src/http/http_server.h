@@ -32,8 +32,7 @@ struct HttpRequest {
 using HttpReply = std::function<void(const HttpResponse&)>;
 
 // HTTPS only, with the loop's certificate. An unknown path gets 404, an unknown method 405, a longer body
-// than kMaxHttpRequestBodyBytes 413, and a handler that throws 500. Error bodies other than
-// those for 413 and invalid HTTP are JSON.
+// than kMaxHttpRequestBodyBytes 413, and a handler that throws 500. Error bodies are JSON.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;

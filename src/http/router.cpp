@@ -52,7 +52,7 @@ void Router::dispatch(HttpRequest& request, const HttpReply& reply) const {
       continue;
     }
     if (route.method != request.method && !(route.method == "GET" && request.method == "HEAD")) {
-      allowed_methods.push_back(route.method);
+      allowed_methods.push_back(route.method == "GET" ? "GET, HEAD" : route.method);
       continue;
     }
     request.path_parameters = std::move(*parameters);

@@ -55,6 +55,20 @@ Transfer::Transfer(HttpCall call, const TlsContext& tls_context, Role server_rol
   }
 }
 
+void Transfer::set_server_addresses(const std::vector<SocketAddress>& addresses) {
+  if (parse_numeric_address(parse_address(call_.address))) {
+    return;
+  }
+  std::vector<std::string> hosts;
+  for (const SocketAddress& address : addresses) {
+    const std::string text = format_socket_address(address);
+    hosts.push_back(text.substr(0, text.rfind(':')));
+  }
+  resolved_names_.reset(
+      curl_slist_append(nullptr, fmt::format("{}:{}", call_.address, fmt::join(hosts, ",")).c_str()));
+  curl_easy_setopt(handle_.get(), CURLOPT_RESOLVE, resolved_names_.get());
+}
+
 void Transfer::add_header(const std::string& name, const std::string& value) {
   const std::string line = name + ":" + (value.empty() ? "" : " ") + value;
   if (line.find_first_of("\r\n") != std::string::npos) {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "http/http_client.h"
+#include "net/socket.h"
 #include "security/openssl_support.h"
 
 namespace privacy_relay {
@@ -20,6 +21,8 @@ class Transfer {
   [[nodiscard]] const HttpCall& get_call() const { return call_; }
   // Not empty if the call cannot be sent.
   [[nodiscard]] const std::string& get_validation_error() const { return validation_error_; }
+  // What the host of the call resolves to. libcurl tries every address.
+  void set_server_addresses(const std::vector<SocketAddress>& addresses);
   // Returns and removes the body bytes received so far.
   [[nodiscard]] std::string take_body() { return std::exchange(response_.body, {}); }
   [[nodiscard]] HttpResult take_result(CURLcode code);
@@ -37,6 +40,7 @@ class Transfer {
   std::string validation_error_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   Owned<curl_slist, curl_slist_free_all> headers_;
+  Owned<curl_slist, curl_slist_free_all> resolved_names_;
   Owned<CURL, curl_easy_cleanup> handle_{curl_easy_init()};
 };
 

@@ -3,10 +3,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <system_error>
 
 #include "net/loop_core.h"
-#include "protocol/codec.h"
 
 namespace privacy_relay {
 namespace {
@@ -20,15 +18,26 @@ constexpr std::size_t kImmediateFlushBytes = std::size_t{112} << 10U;
 
 }  // namespace
 
-class Channel::Handle final : public Connection {
+class Channel::Handle final : public ByteStream {
  public:
   explicit Handle(Channel& channel) : channel_(channel) {}
   ~Handle() override { channel_.release_handle(); }
 
   void set_handler(ConnectionHandler& handler) override { channel_.handler_ = &handler; }
+  void set_stream_handler(ByteStreamHandler& handler) override { channel_.handler_ = &handler; }
 
   void send(MessageType type, ByteView head, const Buffer& payload) override {
-    channel_.send_message(type, head, payload);
+    if (channel_.is_accepting_output()) {
+      channel_.send_queue_.push_message(type, head, payload);
+      channel_.handle_queued_output();
+    }
+  }
+
+  void send_bytes(Buffer bytes) override {
+    if (channel_.is_accepting_output()) {
+      channel_.send_queue_.push_bytes(std::move(bytes));
+      channel_.handle_queued_output();
+    }
   }
 
   [[nodiscard]] std::size_t get_queued_bytes() const override { return channel_.get_queued_bytes(); }
@@ -39,7 +48,8 @@ class Channel::Handle final : public Connection {
   }
 
   [[nodiscard]] bool has_partial_input() const override {
-    return !channel_.unread_.empty() || channel_.reader_.has_partial_message();
+    return !channel_.unread_.empty() || channel_.reader_.has_partial_message() ||
+           (channel_.tls_ && channel_.tls_->has_partial_record());
   }
 
   void limit_retransmission(Duration timeout) override { channel_.limit_retransmission(timeout); }
@@ -52,7 +62,11 @@ class Channel::Handle final : public Connection {
 
   void set_max_message_bytes(std::size_t byte_count) override {
     channel_.reader_.set_max_body_bytes(byte_count);
+    if (byte_count > kMaxUnauthenticatedMessageBytes) {
+      channel_.raise_privilege(Privilege::kPublisher);
+    }
   }
+  void mark_authenticated() override { channel_.raise_privilege(Privilege::kAuthenticated); }
   [[nodiscard]] Role get_peer_role() const override { return channel_.peer_role_; }
   [[nodiscard]] const std::string& get_peer_address() const override { return channel_.peer_address_; }
 
@@ -60,17 +74,13 @@ class Channel::Handle final : public Connection {
   Channel& channel_;
 };
 
-std::unique_ptr<Connection> Channel::create_handle() {
+std::unique_ptr<ByteStream> Channel::create_handle() {
   auto handle = std::make_unique<Handle>(*this);
   handle_ = handle.get();
   return handle;
 }
 
-void Channel::send_message(MessageType type, ByteView head, const Buffer& payload) {
-  if (is_lingering_ || has_output_ended_) {
-    return;
-  }
-  send_queue_.push_message(type, head, payload);
+void Channel::handle_queued_output() {
   schedule_service();
   if (send_queue_.get_byte_count() >= kImmediateFlushBytes && unsent_.empty() && !is_suspended()) {
     flush();
@@ -90,12 +100,20 @@ void Channel::service() {
     if (state_ == State::kEstablished) {
       announce_connection();
     }
-    if (state_ == State::kOpen && has_buffered_input_ && is_reading_enabled_) {
-      const Buffer input = std::move(unread_);
-      deliver_messages(input.view());
+    if (state_ == State::kHandshaking && privilege_ == Privilege::kTrusted && !tls_) {
+      schedule_handshake();
+    }
+    if (privilege_ == Privilege::kTrusted && has_buffered_input_ && can_deliver()) {
+      process_input();
     }
     flush();
   }
+  if (is_lingering_) {
+    release_input();
+  } else if (has_buffered_input_ && can_deliver()) {
+    schedule_turn();
+  }
+  update_budget();
   is_service_scheduled_ = false;
   update_watchers();
   if (handler_ == nullptr) {
@@ -110,106 +128,6 @@ void Channel::service() {
   }
 }
 
-void Channel::read_input() {
-  if (state_ == State::kClosed) {
-    return;  // By a callback since the poll.
-  }
-  is_socket_drained_ = false;
-  if (state_ == State::kHandshaking) {
-    schedule_handshake();
-  } else if (is_lingering_) {
-    // Closing a socket with unread input would reset the connection and discard the queued output.
-    unread_ = {};
-    static_cast<void>(receive());
-  } else if (is_reading_enabled_ && !has_buffered_input_ && !is_suspended()) {
-    if (const std::optional<ByteView> input = receive()) {
-      deliver_messages(*input);
-    }
-  }
-  if (edge_poller_ != nullptr && (!is_socket_drained_ || has_hangup_)) {
-    edge_poller_->rearm_socket(socket_, this);
-  }
-}
-
-void Channel::update_working_set() {
-  working_set_.clear();
-  if (records_ && handler_ != nullptr) {
-    records_->get_reading_cipher().list_working_set(working_set_);
-    working_set_.add_range(handle_, sizeof(Handle));
-    working_set_.add_range(send_queue_.get_storage_address(), sizeof(Buffer));
-    handler_->list_working_set(working_set_);
-  }
-}
-
-void Channel::prefetch_for_writing() {
-  if (records_) {
-    WorkingSet working_set;
-    records_->get_writing_cipher().list_working_set(working_set);
-    working_set.prefetch();
-  }
-}
-
-// Returns the incomplete record of the previous call, followed by the new bytes.
-std::optional<ByteView> Channel::receive() {
-  const MutableByteView scratch = core_.input_scratch;
-  const MutableByteView free_space = scratch.subspan(unread_.size());
-  const auto [size, timestamp] = receive_bytes(socket_, free_space);
-  is_socket_drained_ = size < std::ssize(free_space);
-  if (size > 0) {
-    core_.note_transfer(!is_socket_drained_);
-    const ArrivalClock::Sample sample = ArrivalClock::read_sample();
-    // A segment that arrived out of order is older than the one that filled the gap before it.
-    arrival_time_ = std::max(
-        arrival_time_, timestamp ? core_.arrival_clock.convert_timestamp(*timestamp, sample) : sample.now);
-    const Buffer prefix = std::move(unread_);
-    std::copy_n(prefix.data(), prefix.size(), scratch.begin());
-    return scratch.first(prefix.size() + static_cast<std::size_t>(size));
-  }
-  if (size == 0) {
-    end_input("the peer closed the connection");
-  } else if (errno != EAGAIN) {
-    close(ConnectionFailure::kTransport, std::generic_category().message(errno));
-  }
-  return std::nullopt;
-}
-
-void Channel::deliver_messages(ByteView input) {
-  has_buffered_input_ = false;
-  while (!is_lingering_ && handler_ != nullptr) {
-    if (!is_reading_enabled_) {
-      unread_ = Buffer::copy_from(input);
-      has_buffered_input_ = true;
-      return;
-    }
-    if (plaintext_.empty() && !open_next_record(input)) {
-      return;
-    }
-    const MessageReader::Status status = reader_.consume(plaintext_);
-    if (status == MessageReader::Status::kComplete) {
-      handler_->on_message(*handle_, reader_.take_message(arrival_time_));
-    } else if (status == MessageReader::Status::kInvalid) {
-      const wire::Error error = reader_.get_error();
-      send_proto(*handle_, MessageType::kError, error);
-      core_.count_failure(ConnectionFailure::kFraming);
-      close_reason_ = error.description();
-      start_lingering();
-    }
-  }
-}
-
-bool Channel::open_next_record(ByteView& input) {
-  plaintext_ = {};
-  const TlsStatus status = records_->open_record(input, plaintext_);
-  if (status == TlsStatus::kNeedsInput && !input.empty()) {
-    unread_ = Buffer::copy_from(input);
-  } else if (status == TlsStatus::kClosed) {
-    end_input("the peer closed the connection");
-  } else if (status == TlsStatus::kFailed) {
-    close(ConnectionFailure::kTransport, "TLS error: " + records_->get_error());
-  }
-  return status == TlsStatus::kOk;
-}
-
 void Channel::flush() {
   if (!unsent_.empty()) {
     transmit({});
@@ -220,7 +138,10 @@ void Channel::flush() {
   for (int count = 0; count < kMaxWritesPerFlush && unsent_.empty() && send_queue_.get_byte_count() > 0;
        ++count) {
     OutputCursor output{core_.output_scratch};
-    records_->seal_records(send_queue_, output);
+    if (!records_->seal_records(send_queue_, output)) {
+      end_output();
+      break;
+    }
     transmit(output.get_content());
   }
   if (!is_lingering_ || get_queued_bytes() > 0) {
@@ -231,9 +152,7 @@ void Channel::flush() {
     OutputCursor output{core_.output_scratch};
     records_->seal_close_notification(output);
     transmit(output.get_content());
-    shutdown(socket_.get(), SHUT_WR);
-    unsent_ = {};
-    has_output_ended_ = true;
+    end_output();
   }
   if (has_input_ended_) {
     close_socket();
@@ -260,10 +179,7 @@ void Channel::transmit(ByteView ciphertext) {
   if (result < 0 && errno != EAGAIN) {
     // The read side reports the failure, after the messages that the peer sent before it, such as an Error.
     // After a local failure such as ENOBUFS there is none, so the shutdown makes the peer close.
-    shutdown(socket_.get(), SHUT_WR);
-    has_output_ended_ = true;
-    send_queue_ = {};
-    unsent_ = {};
+    end_output();
     return;
   }
   const auto byte_count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
@@ -275,16 +191,25 @@ void Channel::transmit(ByteView ciphertext) {
   delivery_.record_write(byte_count, get_queued_bytes() == 0);
 }
 
+void Channel::end_output() {
+  if (socket_) {
+    shutdown(socket_.get(), SHUT_WR);
+  }
+  has_output_ended_ = true;
+  send_queue_ = {};
+  unsent_ = {};
+}
+
 void Channel::update_watchers() {
   if (!socket_) {
     return;
   }
   const bool is_active = !is_suspended() && !is_handshake_scheduled_;
   const bool is_open = state_ == State::kOpen;
-  set_input_watched(is_active && (state_ == State::kHandshaking ||
-                                  (is_open && !has_input_ended_ && (is_reading_enabled_ || is_lingering_))));
-  write_watcher_->set_enabled(is_active && (state_ == State::kConnecting || !unsent_.empty() ||
-                                            (is_open && send_queue_.get_byte_count() > 0)));
+  const bool is_reading = is_open && !has_input_ended_ && !is_backlogged_ && (is_lingering_ || can_deliver());
+  set_input_watched(is_active && (state_ == State::kHandshaking || is_reading));
+  write_watcher_->set_enabled(is_active &&
+                              (!unsent_.empty() || (is_open && send_queue_.get_byte_count() > 0)));
 }
 
 void Channel::set_input_watched(bool is_watched) {
@@ -334,7 +259,7 @@ void Channel::start_lingering() {
 
 void Channel::close(ConnectionFailure failure, std::string reason) {
   if (!is_lingering_) {
-    core_.count_failure(failure);
+    core_.count_failure(*this, failure);
     close_reason_ = std::move(reason);
   }
   close_socket();
@@ -351,7 +276,8 @@ void Channel::close_socket() {
   socket_ = {};
   send_queue_ = {};
   unsent_ = {};
-  resolution_.reset();
+  connector_.reset();
+  budget_share_.reset();
   timeout_timer_->cancel();
   leave_pending_handshakes();
   schedule_service();

@@ -1,10 +1,9 @@
 // The states of a Channel before its first message: name resolution, TCP connection and TLS handshake.
-#include <fmt/format.h>
-
-#include <system_error>
+#include <spdlog/spdlog.h>
 
 #include "net/channel.h"
 #include "net/loop_core.h"
+#include "security/keys.h"
 
 namespace privacy_relay {
 namespace {
@@ -16,15 +15,17 @@ constexpr Duration kHandshakeTimeout = 10s;
 
 }  // namespace
 
-Channel::Channel(LoopCore& core, SslPointer session, std::string peer_address)
+Channel::Channel(LoopCore& core, Framing framing, std::string peer_address)
     : core_(core),
+      framing_(framing),
       arrival_time_(read_boot_clock()),
-      handshake_(std::make_unique<TlsHandshake>(std::move(session))),
       peer_address_(std::move(peer_address)),
-      creation_time_(read_boot_clock()),
+      creation_time_(arrival_time_),
+      trust_generation_(core.tls_context->get_trust_generation()),
       timeout_timer_(core.timers.create_timer([this] {
-        close(ConnectionFailure::kTimeout, state_ < State::kHandshaking ? "the connection attempt timed out"
-                                                                        : "the TLS handshake timed out");
+        close(ConnectionFailure::kTimeout, privilege_ == Privilege::kTrusted && !tls_
+                                               ? "the connection attempt timed out"
+                                               : "the TLS handshake timed out");
       })) {}
 
 Channel::~Channel() {
@@ -33,66 +34,50 @@ Channel::~Channel() {
 
 std::unique_ptr<Connection> Channel::start_outgoing(Role expected_role, ConnectionHandler& handler) {
   peer_role_ = expected_role;
+  privilege_ = Privilege::kTrusted;
   handler_ = &handler;
   timeout_timer_->arm_at(creation_time_ + kConnectTimeout);
-  try {
-    const HostPort address = parse_address(peer_address_);
-    if (const auto numeric_address = parse_numeric_address(address)) {
-      connect_to({.address = *numeric_address});
-    } else {
-      resolution_ = core_.resolver.resolve(address, [this](const auto& result) { connect_to(result); });
-    }
-  } catch (const std::exception& error) {
-    close(ConnectionFailure::kConnect, error.what());
-  }
+  connector_ = std::make_unique<Connector>(core_, peer_address_,
+                                           [this](FileDescriptor socket, const std::string& error) {
+                                             connector_.reset();
+                                             if (socket) {
+                                               start_handshake(std::move(socket));
+                                               schedule_service();
+                                             } else {
+                                               close(ConnectionFailure::kConnect, error);
+                                             }
+                                           });
   return create_handle();
 }
 
-void Channel::start_incoming(FileDescriptor socket, std::weak_ptr<Runtime::AcceptCallback> on_accept) {
-  on_accept_ = std::move(on_accept);
+void Channel::start_incoming(FileDescriptor socket, std::weak_ptr<Acceptor> acceptor) {
+  acceptor_ = std::move(acceptor);
   pending_handshake_entry_ = core_.pending_handshakes.insert(core_.pending_handshakes.end(), this);
-  state_ = State::kHandshaking;
   timeout_timer_->arm_at(creation_time_ + kHandshakeTimeout);
-  attach_socket(std::move(socket));
+  start_handshake(std::move(socket));
 }
 
-void Channel::connect_to(const Resolver::Result& result) {
-  if (!result.error.empty()) {
-    close(ConnectionFailure::kConnect, result.error);
-    return;
-  }
-  try {
-    state_ = State::kConnecting;
-    attach_socket(start_connecting(result.address));
-  } catch (const std::system_error& error) {
-    close(ConnectionFailure::kConnect, error.what());
-  }
-}
-
-void Channel::attach_socket(FileDescriptor socket) {
+void Channel::start_handshake(FileDescriptor socket) {
+  state_ = State::kHandshaking;
   socket_ = std::move(socket);
   read_watcher_.emplace(core_.poller, socket_.get(), EV_READ,
                         [this] { core_.get_group(peer_role_).schedule_read(*this); });
-  write_watcher_.emplace(core_.poller, socket_.get(), EV_WRITE, [this] { on_writable(); });
+  write_watcher_.emplace(core_.poller, socket_.get(), EV_WRITE, [this] {
+    write_watcher_->set_enabled(false);
+    schedule_service();
+  });
   update_watchers();
 }
 
-void Channel::on_writable() {
-  if (state_ != State::kConnecting) {
-    write_watcher_->set_enabled(false);
-    schedule_service();
-  } else if (const int error_number = get_socket_error(socket_); error_number != 0) {
-    close(ConnectionFailure::kConnect, "cannot connect: " + std::generic_category().message(error_number));
-  } else {
-    state_ = State::kHandshaking;
-    timeout_timer_->arm_at(read_boot_clock() + kHandshakeTimeout);
-    schedule_handshake();
-  }
-}
-
 void Channel::schedule_handshake() {
-  is_handshake_scheduled_ = true;
-  core_.schedule_handshake(*this, std::exchange(has_handshake_started_, true));
+  if (std::exchange(is_handshake_scheduled_, true)) {
+    return;
+  }
+  const bool is_outgoing = privilege_ == Privilege::kTrusted;
+  if (is_outgoing && !tls_) {
+    timeout_timer_->arm_at(read_boot_clock() + kHandshakeTimeout);
+  }
+  core_.schedule_handshake(*this, is_outgoing, tls_.has_value());
   update_watchers();
 }
 
@@ -106,20 +91,59 @@ void Channel::continue_handshake() {
   if (state_ != State::kHandshaking) {
     return;
   }
+  if (!tls_) {
+    const TlsContext& context = *core_.tls_context;
+    tls_.emplace(privilege_ == Privilege::kTrusted
+                     ? context.create_client_session(peer_role_)
+                     : context.create_server_session(framing_ == Framing::kBytes
+                                                         ? InvalidCertificatePolicy::kTreatAsAbsent
+                                                         : InvalidCertificatePolicy::kRefuse));
+  }
   OutputCursor output{core_.output_scratch};
-  const TlsStatus status = handshake_->continue_handshake(input, output);
+  const TlsStatus status = tls_->continue_handshake(input, output);
   // Also after a failure, because the alert tells the peer the cause.
   transmit(output.get_content());
   if (status == TlsStatus::kOk) {
-    state_ = State::kEstablished;
-    peer_role_ = handshake_->get_peer_role();
-    records_.emplace(core_.cipher_library, handshake_->get_parameters());
-    handshake_.reset();
-    unread_ = Buffer::copy_from(input);
-    has_buffered_input_ = true;
-    leave_pending_handshakes();
+    finish_handshake(input);
   } else if (status != TlsStatus::kNeedsInput) {
-    close(ConnectionFailure::kHandshake, "the TLS handshake failed: " + handshake_->get_error());
+    close(ConnectionFailure::kHandshake, "the TLS handshake failed: " + tls_->get_error());
+  }
+}
+
+void Channel::finish_handshake(ByteView input) {
+  state_ = State::kEstablished;
+  peer_role_ = get_peer_role(tls_->get_native_session());
+  records_ = &*tls_;
+  if (const Role role = core_.tls_context->get_role();
+      framing_ == Framing::kMessages && ((role == Role::kRelay && peer_role_ == Role::kWorker) ||
+                                         (role == Role::kWorker && peer_role_ == Role::kRelay))) {
+    own_records_ = std::make_unique<RecordLayer>(core_.cipher_library, tls_->get_parameters());
+    records_ = own_records_.get();
+  }
+  unread_ = Buffer::copy_from(input);
+  has_buffered_input_ = !input.empty();
+  leave_pending_handshakes();
+  if (peer_role_ != Role::kClient && framing_ == Framing::kMessages) {
+    privilege_ = Privilege::kTrusted;
+  } else if (peer_role_ != Role::kClient) {
+    privilege_ = Privilege::kAuthenticated;
+    join_budget(core_.authenticated_clients);
+  } else {
+    reader_.set_max_body_bytes(kMaxUnauthenticatedMessageBytes);
+    join_budget(core_.anonymous_clients);
+  }
+  verify_peer();
+}
+
+void Channel::verify_peer() {
+  const std::uint64_t generation = core_.tls_context->get_trust_generation();
+  if ((state_ != State::kEstablished && state_ != State::kOpen) ||
+      std::exchange(trust_generation_, generation) == generation) {
+    return;
+  }
+  if (const auto error = core_.tls_context->find_peer_error(tls_->get_native_session())) {
+    spdlog::warn("disconnected the {} at {}: {}", get_role_name(peer_role_), peer_address_, *error);
+    close(ConnectionFailure::kHandshake, "the peer's certificate is no longer valid: " + *error);
   }
 }
 
@@ -138,11 +162,8 @@ void Channel::announce_connection() {
   timeout_timer_->cancel();
   if (handler_ != nullptr) {
     handler_->on_connected(*handle_);
-  } else if (const auto on_accept = on_accept_.lock()) {
-    if (peer_role_ == Role::kClient) {
-      reader_.set_max_body_bytes(kMaxUnauthenticatedMessageBytes);
-    }
-    (*on_accept)(create_handle());
+  } else if (const auto acceptor = acceptor_.lock()) {
+    acceptor->on_accept(create_handle());
   } else {
     close_socket();
   }

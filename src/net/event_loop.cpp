@@ -103,12 +103,11 @@ std::unique_ptr<Timer> EventLoop::create_timer(std::function<void()> callback) {
 
 std::unique_ptr<Connection> EventLoop::connect(const std::string& address, Role expected_role,
                                                ConnectionHandler& handler) {
-  return core_->create_channel(core_->tls_context->create_client_session(expected_role), address)
-      .start_outgoing(expected_role, handler);
+  return core_->create_channel(Framing::kMessages, address).start_outgoing(expected_role, handler);
 }
 
 std::unique_ptr<Listener> EventLoop::listen(const std::string& address, AcceptCallback on_accept) {
-  return create_listener(*core_, address, std::move(on_accept));
+  return create_listener(*core_, address, {Framing::kMessages, std::move(on_accept)});
 }
 
 void raise_descriptor_limit() {

@@ -1,22 +1,26 @@
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
+
+#include <system_error>
 
 #include "net/loop_core.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr std::size_t kMaxPendingHandshakes = 1024;
 // At the limit, a handshake older than this is closed, so that silent peers cannot exclude new ones.
 constexpr Duration kMinHandshakeAgeForEviction = 3s;
 constexpr int kMaxAcceptsPerIteration = 32;
 constexpr Duration kAcceptPause = 20ms;
+constexpr Duration kWarningInterval = 10s;
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(LoopCore& core, const std::string& address, Runtime::AcceptCallback on_accept)
+  TcpListener(LoopCore& core, const std::string& address, Acceptor acceptor)
       : core_(core),
+        address_(address),
         socket_(create_listening_socket(address)),
-        on_accept_(std::make_shared<Runtime::AcceptCallback>(std::move(on_accept))),
+        acceptor_(std::make_shared<Acceptor>(std::move(acceptor))),
         watcher_(core.poller, socket_.get(), EV_READ, [this] { accept_connections(); }),
         resume_timer_(core.timers.create_timer([this] { watcher_.set_enabled(true); })) {
     watcher_.set_enabled(true);
@@ -35,18 +39,28 @@ class TcpListener final : public Listener {
           accept4(socket_.get(), &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) {
         if (errno != EAGAIN && errno != ECONNABORTED) {
-          core_.accept_failures.Increment();
-          pause_accepting();
+          handle_accept_failure(errno);
         }
         return;
       }
-      core_.create_channel(core_.tls_context->create_server_session(), format_socket_address(address))
-          .start_incoming(std::move(socket), on_accept_);
+      core_.create_channel(acceptor_->framing, format_socket_address(address))
+          .start_incoming(std::move(socket), acceptor_);
     }
   }
 
+  void handle_accept_failure(int error_number) {
+    core_.accept_failures.Increment();
+    if (const TimePoint now = read_boot_clock(); now >= next_warning_time_) {
+      next_warning_time_ = now + kWarningInterval;
+      spdlog::warn("cannot accept connections on {}: {}", address_,
+                   std::generic_category().message(error_number));
+    }
+    core_.anonymous_clients.evict_connection();
+    pause_accepting();
+  }
+
   bool reserve_handshake() {
-    if (core_.pending_handshakes.size() < kMaxPendingHandshakes) {
+    if (core_.pending_handshakes.size() < core_.max_pending_handshakes) {
       return true;
     }
     Channel& oldest = *core_.pending_handshakes.front();
@@ -64,18 +78,19 @@ class TcpListener final : public Listener {
   }
 
   LoopCore& core_;
+  std::string address_;
+  TimePoint next_warning_time_;
   FileDescriptor socket_;
   // Handshakes that complete after the listener is destroyed find it expired.
-  std::shared_ptr<Runtime::AcceptCallback> on_accept_;
+  std::shared_ptr<Acceptor> acceptor_;
   Watcher watcher_;
   std::unique_ptr<Timer> resume_timer_;
 };
 
 }  // namespace
 
-std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address,
-                                          Runtime::AcceptCallback on_accept) {
-  return std::make_unique<TcpListener>(core, address, std::move(on_accept));
+std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address, Acceptor acceptor) {
+  return std::make_unique<TcpListener>(core, address, std::move(acceptor));
 }
 
 }  // namespace privacy_relay

@@ -1,5 +1,6 @@
 #include "net/loop_core.h"
 
+#include <sys/resource.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -11,10 +12,29 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kScratchBytes = std::size_t{256} << 10U;
-// A handshake step takes up to a millisecond, so a surge of connections must not run in one iteration.
-constexpr Duration kHandshakeBudget = 1ms;
+// The time in one iteration for handshakes, and again for the input in the fair queue.
+constexpr Duration kMinDeferredWorkBudget = 1ms;
+constexpr Duration kMaxDeferredWorkBudget = 50ms;
+constexpr std::size_t kMaxPendingHandshakes = 1024;
+constexpr std::size_t kMaxAnonymousClients = 4096;
+constexpr std::size_t kMaxAuthenticatedClients = 8192;
+constexpr std::size_t kMaxAnonymousBufferedBytes = std::size_t{64} << 20U;
+constexpr std::size_t kMaxAuthenticatedBufferedBytes = std::size_t{192} << 20U;
 // Reading this many nodes takes about half a millisecond.
 constexpr std::size_t kMinLongBatchSize = 24;
+
+// Clients leave descriptors for the connections among nodes. Nodes raise their soft limit to the hard limit.
+std::size_t limit_by_descriptors(std::size_t connection_count, std::size_t divisor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(connection_count, limit.rlim_max / divisor);
+}
+
+prometheus::Counter& add_eviction_counter(const Metrics& metrics, const std::string& client_class) {
+  return metrics.add_counter("client_evictions_total",
+                             "Clients disconnected at the limit of their number or memory.",
+                             {{"class", client_class}});
+}
 
 timespec to_timespec(TimePoint time) {
   const std::int64_t nanoseconds = time.time_since_epoch().count();
@@ -31,9 +51,18 @@ LoopCore::LoopCore(std::shared_ptr<TlsContext> context, const Metrics& metrics)
     : tls_context(std::move(context)),
       input_scratch(kScratchBytes),
       output_scratch(kScratchBytes),
+      max_pending_handshakes(limit_by_descriptors(kMaxPendingHandshakes, 8)),
+      // A new anonymous client replaces an old one, which has had its time to show a token.
+      anonymous_clients(limit_by_descriptors(kMaxAnonymousClients, 8), kMaxAnonymousBufferedBytes,
+                        ClientBudget::EvictionOrder::kOldestFirst,
+                        add_eviction_counter(metrics, "anonymous")),
+      authenticated_clients(limit_by_descriptors(kMaxAuthenticatedClients, 2), kMaxAuthenticatedBufferedBytes,
+                            ClientBudget::EvictionOrder::kNewestFirst,
+                            add_eviction_counter(metrics, "authenticated")),
       accept_failures(metrics.add_counter("accept_failures_total",
                                           "Times that accepting paused for lack of descriptors or memory.")),
       wake_timer_(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)),
+      trust_generation_(tls_context->get_trust_generation()),
       connection_gauge_(metrics.add_gauge("connections", "Wire protocol connections in any state.")),
       metrics_(metrics) {
   if (!wake_timer_ || !mailbox->get_descriptor()) {
@@ -56,6 +85,15 @@ LoopCore::LoopCore(std::shared_ptr<TlsContext> context, const Metrics& metrics)
   });
 }
 
+void LoopCore::run_within_budget(const auto& step) {
+  // An overloaded loop has long iterations. With a fixed budget its handshakes would time out and restart.
+  const TimePoint start = read_boot_clock();
+  const TimePoint end = start + std::clamp<Duration>((start - last_poll_time_) / 4, kMinDeferredWorkBudget,
+                                                     kMaxDeferredWorkBudget);
+  while (step() && read_boot_clock() < end) {
+  }
+}
+
 void LoopCore::run_iteration(TimePoint wake_time) {
   wait_for_coalescing_interval();
   // Only timers that were due before the poll run after it. Otherwise a pause of the process between the
@@ -63,18 +101,33 @@ void LoopCore::run_iteration(TimePoint wake_time) {
   last_poll_time_ = read_boot_clock();
   wake_time = std::min(wake_time, timers.get_next_expiry());
   const bool may_block = wake_time > last_poll_time_ && !nodes_.has_scheduled_service() &&
-                         !clients_.has_scheduled_service() && handshake_queue_.empty();
+                         !clients_.has_scheduled_service() && !has_deferred_work();
   if (may_block) {
     arm_wake_timer(wake_time);
   }
   poller.poll(may_block);
   read_channels();
+  if (!fair_queue.empty()) {
+    run_within_budget([this] { return run_turn(); });
+    poller.rethrow_exception();
+  }
   timers.run_expired(last_poll_time_);
   service_channels();
-  if (!handshake_queue_.empty()) {
-    run_handshakes();
+  if (trust_generation_ != tls_context->get_trust_generation()) {
+    trust_generation_ = tls_context->get_trust_generation();
+    for (const auto& [key, channel] : channels_) {
+      unverified_channels_.push_back(key);
+    }
+  }
+  if (!unverified_channels_.empty() || !outgoing_handshakes_.empty() || !incoming_handshakes_.empty()) {
+    run_within_budget([this] { return verify_next_peer() || run_handshake_step(); });
     service_channels();
   }
+}
+
+bool LoopCore::has_deferred_work() const {
+  return !fair_queue.empty() || !outgoing_handshakes_.empty() || !incoming_handshakes_.empty() ||
+         !unverified_channels_.empty();
 }
 
 // Nodes are read first, so that a relay selects workers with the load that their results have just reported.
@@ -98,7 +151,7 @@ void LoopCore::set_coalescing_interval(Duration interval) {
 }
 
 void LoopCore::wait_for_coalescing_interval() {
-  if (coalescing.is_enabled() && has_transferred_ && !has_backlog_ && handshake_queue_.empty()) {
+  if (coalescing.is_enabled() && has_transferred_ && !has_backlog_ && !has_deferred_work()) {
     if (coalescing.is_sample_due(last_poll_time_)) {
       coalescing.record_sample(read_boot_clock(), read_clock(CLOCK_THREAD_CPUTIME_ID));
     }
@@ -121,34 +174,68 @@ void LoopCore::arm_wake_timer(TimePoint wake_time) {
   }
 }
 
-void LoopCore::run_handshakes() {
-  // An overloaded loop has long iterations. With a fixed budget its handshakes would time out and restart.
+bool LoopCore::run_turn() {
+  poller.invoke_guarded([this] { fair_queue.pop().take_turn(); });
+  return !fair_queue.empty();
+}
+
+// A handshake that has started goes first. In one first-in, first-out queue, an overload would make every
+// handshake time out after most of its work was done.
+void LoopCore::schedule_handshake(Channel& channel, bool is_outgoing, bool has_started) {
+  std::deque<Channel*>& queue = is_outgoing ? outgoing_handshakes_ : incoming_handshakes_;
+  has_started ? queue.push_front(&channel) : queue.push_back(&channel);
+}
+
+// The two directions alternate, so that neither a flood of clients nor a large pool delays the other.
+bool LoopCore::run_handshake_step() {
+  is_incoming_turn_ = outgoing_handshakes_.empty() || (!is_incoming_turn_ && !incoming_handshakes_.empty());
+  std::deque<Channel*>& queue = is_incoming_turn_ ? incoming_handshakes_ : outgoing_handshakes_;
+  if (queue.empty()) {
+    return false;
+  }
   const TimePoint start = read_boot_clock();
-  const TimePoint end =
-      start + std::max(kHandshakeBudget, std::min<Duration>((start - last_poll_time_) / 4, 50ms));
-  do {
-    Channel* channel = handshake_queue_.front();
-    handshake_queue_.pop_front();
-    channel->continue_handshake();
-  } while (!handshake_queue_.empty() && read_boot_clock() < end);
+  Channel* channel = queue.front();
+  queue.pop_front();
+  channel->continue_handshake();
+  if (is_incoming_turn_) {
+    add_background_time(read_boot_clock() - start);
+  }
+  return true;
+}
+
+bool LoopCore::verify_next_peer() {
+  if (unverified_channels_.empty()) {
+    return false;
+  }
+  if (const auto entry = channels_.find(unverified_channels_.back()); entry != channels_.end()) {
+    entry->second->verify_peer();
+  }
+  unverified_channels_.pop_back();
+  return true;
+}
+
+void LoopCore::count_failure(const Channel& channel, ConnectionFailure failure) {
+  if (channel.get_framing() == Framing::kMessages) {
+    failure_counters_.at(to_integer(failure))->Increment();
+  }
 }
 
 void LoopCore::service_channels() {
   // Frames for workers are more urgent than acknowledgments for publishers.
   for (ChannelGroup* group : {&nodes_, &clients_}) {
     group->service_channels([this](Channel& channel) {
+      connection_gauge_.Decrement(channel.get_framing() == Framing::kMessages ? 1 : 0);
       channels_.erase(&channel);
-      connection_gauge_.Decrement();
     });
   }
   poller.rethrow_exception();
 }
 
-Channel& LoopCore::create_channel(SslPointer session, std::string peer_address) {
-  auto channel = std::make_unique<Channel>(*this, std::move(session), std::move(peer_address));
+Channel& LoopCore::create_channel(Framing framing, std::string peer_address) {
+  auto channel = std::make_unique<Channel>(*this, framing, std::move(peer_address));
   Channel& result = *channel;
   channels_.emplace(&result, std::move(channel));
-  connection_gauge_.Increment();
+  connection_gauge_.Increment(framing == Framing::kMessages ? 1 : 0);
   return result;
 }
 

@@ -26,17 +26,15 @@ class LoopCore {
   // It blocks until `wake_time` at most.
   void run_iteration(TimePoint wake_time);
 
-  [[nodiscard]] Channel& create_channel(SslPointer session, std::string peer_address);
+  [[nodiscard]] Channel& create_channel(Framing framing, std::string peer_address);
   [[nodiscard]] ChannelGroup& get_group(Role peer_role) {
     return peer_role == Role::kClient ? clients_ : nodes_;
   }
   void set_coalescing_interval(Duration interval);
-  // A handshake that has started goes first. In one first-in, first-out queue, an overload would make every
-  // handshake time out after most of its work was done.
-  void schedule_handshake(Channel& channel, bool has_started) {
-    has_started ? handshake_queue_.push_front(&channel) : handshake_queue_.push_back(&channel);
-  }
-  void count_failure(ConnectionFailure failure) { failure_counters_.at(to_integer(failure))->Increment(); }
+  void schedule_handshake(Channel& channel, bool is_outgoing, bool has_started);
+  void count_failure(const Channel& channel, ConnectionFailure failure);
+  // Work for anonymous peers yields to all other work, so get_idle_time() includes it.
+  void add_background_time(Duration duration) { background_time_ += duration; }
   // `has_backlog`: the transfer used its whole budget, so the next iteration must not be delayed.
   void note_transfer(bool has_backlog) {
     has_transferred_ = true;
@@ -44,7 +42,9 @@ class LoopCore {
   }
   void add_watcher(int descriptor, int events, std::function<void()> callback);
 
-  [[nodiscard]] Duration get_idle_time() const { return poller.get_blocked_time() + coalescing_time_; }
+  [[nodiscard]] Duration get_idle_time() const {
+    return poller.get_blocked_time() + coalescing_time_ + background_time_;
+  }
 
   void set_partitioned(bool is_partitioned);
   [[nodiscard]] bool is_partitioned_from(Role role) const {
@@ -64,6 +64,11 @@ class LoopCore {
   std::vector<std::uint8_t> output_scratch;
   // Accepted channels whose handshake is incomplete, oldest first.
   std::list<Channel*> pending_handshakes;
+  std::size_t max_pending_handshakes;
+  ClientBudget anonymous_clients;
+  ClientBudget authenticated_clients;
+  // Accepted channels with input, other than nodes and the first turn of publishers.
+  FairQueue<Channel> fair_queue;
   CoalescingPolicy coalescing;
   CipherLibrary cipher_library = CipherLibrary::kFastest;
   bool is_running_tasks = true;
@@ -73,29 +78,40 @@ class LoopCore {
   void wait_for_coalescing_interval();
   void read_channels();
   void arm_wake_timer(TimePoint wake_time);
-  void run_handshakes();
+  [[nodiscard]] bool has_deferred_work() const;
+  // Runs `step` until it returns false or the budget of one kind of deferred work is spent.
+  void run_within_budget(const auto& step);
+  bool run_turn();
+  bool run_handshake_step();
+  bool verify_next_peer();
   void service_channels();
 
   FileDescriptor wake_timer_;
   TimePoint armed_wake_time_ = TimePoint::max();
   TimePoint last_poll_time_;
   Duration coalescing_time_{};
+  Duration background_time_{};
   std::list<Watcher> watchers_;
   ChannelGroup nodes_{poller};
   ChannelGroup clients_{poller};
   absl::flat_hash_map<const Channel*, std::unique_ptr<Channel>> channels_;
-  std::deque<Channel*> handshake_queue_;
+  std::deque<Channel*> outgoing_handshakes_;
+  std::deque<Channel*> incoming_handshakes_;
+  std::uint64_t trust_generation_;
+  // Keys of `channels_`, some of which may have been destroyed.
+  std::vector<const Channel*> unverified_channels_;
   std::array<prometheus::Counter*, 5> failure_counters_{};
   prometheus::Gauge& connection_gauge_;
   // Keeps the series alive.
   Metrics metrics_;
+  bool is_incoming_turn_ = false;
   bool is_partitioned_ = false;
   bool has_transferred_ = false;
   bool has_backlog_ = false;
 };
 
-// Accepts connections for EventLoop::listen().
+// Accepts connections for EventLoop::listen() and HttpServer.
 [[nodiscard]] std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address,
-                                                        Runtime::AcceptCallback on_accept);
+                                                        Acceptor acceptor);
 
 }  // namespace privacy_relay

@@ -19,6 +19,7 @@ class MessageReader {
   [[nodiscard]] Status consume(Buffer& input);
   [[nodiscard]] Message take_message(TimePoint arrival_time);
   [[nodiscard]] bool has_partial_message() const { return is_reading_body_ || offset_ > 0; }
+  [[nodiscard]] std::size_t get_memory_bytes() const { return body_.size(); }
   [[nodiscard]] wire::Error get_error() const;
 
  private:

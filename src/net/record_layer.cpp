@@ -140,7 +140,7 @@ TlsStatus RecordLayer::fail(std::string error) {
   return TlsStatus::kFailed;
 }
 
-void RecordLayer::seal_records(SendQueue& queue, OutputCursor& output) {
+bool RecordLayer::seal_records(SendQueue& queue, OutputCursor& output) {
   while (queue.get_byte_count() > 0 && output.get_free_space().size() >= kMinFreeBytes) {
     if (is_key_update_requested_ || writing_key_.get_record_count() >= max_records_per_key_) {
       seal_record(SSL3_RT_HANDSHAKE, kKeyUpdate, output);
@@ -157,6 +157,7 @@ void RecordLayer::seal_records(SendQueue& queue, OutputCursor& output) {
     }
     finish_record(SSL3_RT_APPLICATION_DATA, output);
   }
+  return true;
 }
 
 void RecordLayer::seal_close_notification(OutputCursor& output) {

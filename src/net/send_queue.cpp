@@ -11,10 +11,23 @@ void SendQueue::push_message(MessageType type, ByteView head, const Buffer& payl
   Buffer prefix = Buffer::allocate(sizeof(header) + head.size());
   std::memcpy(prefix.mutable_view().data(), &header, sizeof(header));
   std::copy(head.begin(), head.end(), prefix.mutable_view().begin() + sizeof(header));
-  byte_count_ += prefix.size() + payload.size();
-  segments_.push_back(std::move(prefix));
-  if (!payload.empty()) {
-    segments_.push_back(payload);
+  push_bytes(std::move(prefix));
+  push_bytes(payload);
+}
+
+void SendQueue::push_bytes(Buffer bytes) {
+  if (!bytes.empty()) {
+    byte_count_ += bytes.size();
+    segments_.push_back(std::move(bytes));
+  }
+}
+
+void SendQueue::move_bytes(MutableByteView destination) {
+  while (!destination.empty()) {
+    const ByteView fragment = get_front().first(std::min(get_front().size(), destination.size()));
+    std::memcpy(destination.data(), fragment.data(), fragment.size());
+    destination = destination.subspan(fragment.size());
+    consume(fragment.size());
   }
 }
 

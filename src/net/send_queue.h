@@ -10,7 +10,15 @@ namespace privacy_relay {
 class SendQueue {
  public:
   void push_message(MessageType type, ByteView head, const Buffer& payload);
+  // Queues `bytes` without a message header.
+  void push_bytes(Buffer bytes);
+  // Removes the first destination.size() bytes, which must not exceed get_byte_count().
+  void move_bytes(MutableByteView destination);
 
+  // Includes what each queued Buffer costs besides its content.
+  [[nodiscard]] std::size_t get_memory_bytes() const {
+    return byte_count_ + segments_.size() * kSegmentOverheadBytes;
+  }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Returns the first contiguous bytes. Requires get_byte_count() > 0.
   [[nodiscard]] ByteView get_front() const { return segments_[first_index_].view().subspan(first_offset_); }
@@ -19,6 +27,8 @@ class SendQueue {
   void consume(std::size_t byte_count);
 
  private:
+  static constexpr std::size_t kSegmentOverheadBytes = 192;
+
   std::vector<Buffer> segments_;
   std::size_t first_index_ = 0;
   std::size_t first_offset_ = 0;

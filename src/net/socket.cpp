@@ -65,7 +65,7 @@ std::optional<SocketAddress> parse_numeric_address(const HostPort& address) {
   return result;
 }
 
-SocketAddress resolve_address(const HostPort& address) {
+std::vector<SocketAddress> resolve_addresses(const HostPort& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
   const int status = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first);
@@ -73,13 +73,19 @@ SocketAddress resolve_address(const HostPort& address) {
     throw std::runtime_error(fmt::format("cannot resolve {}: {}", address.host, gai_strerror(status)));
   }
   const Owned<addrinfo, freeaddrinfo> entries(first);
-  const addrinfo* entry = first;
-  while (entry != nullptr && entry->ai_family != AF_INET) {
-    entry = entry->ai_next;
+  std::array<std::vector<SocketAddress>, 2> families;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    std::memcpy(&families.at(entry->ai_family == AF_INET ? 0 : 1).emplace_back(), entry->ai_addr,
+                entry->ai_addrlen);
   }
-  entry = entry == nullptr ? first : entry;
-  SocketAddress result{};
-  std::memcpy(&result, entry->ai_addr, entry->ai_addrlen);
+  std::vector<SocketAddress> result;
+  for (std::size_t index = 0; index < std::max(families[0].size(), families[1].size()); ++index) {
+    for (const auto& family : families) {
+      if (index < family.size()) {
+        result.push_back(family[index]);
+      }
+    }
+  }
   return result;
 }
 
@@ -140,6 +146,10 @@ std::size_t count_unacknowledged_bytes(const FileDescriptor& socket) {
 void enable_abortive_close(const FileDescriptor& socket, Duration timeout) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void limit_unsent_bytes(const FileDescriptor& socket, int byte_count) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, byte_count);
 }
 
 void set_dropping_packets(const FileDescriptor& socket, bool is_dropping) {

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/file_descriptor.h"
@@ -20,8 +21,13 @@ union SocketAddress {
 
 // Returns nullopt unless the host is an IP address.
 [[nodiscard]] std::optional<SocketAddress> parse_numeric_address(const HostPort& address);
-// Blocks. Prefers IPv4, so that both ends choose the same address. Throws std::runtime_error on failure.
-[[nodiscard]] SocketAddress resolve_address(const HostPort& address);
+// Blocks. Returns at least one address, or throws std::runtime_error. The families alternate, starting with
+// IPv4, so that a client first tries the address to which a listener of that name is bound.
+[[nodiscard]] std::vector<SocketAddress> resolve_addresses(const HostPort& address);
+// The address to which a listener is bound.
+[[nodiscard]] inline SocketAddress resolve_address(const HostPort& address) {
+  return resolve_addresses(address).front();
+}
 [[nodiscard]] std::string format_socket_address(const SocketAddress& address);
 
 // Both throw std::runtime_error. Accepted sockets inherit the options of the listening socket.
@@ -42,6 +48,8 @@ struct ReceiveResult {
 // Closing the socket resets the connection and discards its send queue. So does output that stays
 // unacknowledged for `timeout`.
 void enable_abortive_close(const FileDescriptor& socket, Duration timeout);
+// The kernel accepts no output while `byte_count` bytes wait for the peer's window. Zero removes the limit.
+void limit_unsent_bytes(const FileDescriptor& socket, int byte_count);
 // Fault injection: while set, the kernel drops every packet that arrives for the socket.
 void set_dropping_packets(const FileDescriptor& socket, bool is_dropping);
 

@@ -1,10 +1,13 @@
 """Certificate replacement and the key and token commands, on a real cluster."""
+import os
+import re
 import signal
 import ssl
 import subprocess
 
-from cluster import wait_until
+from cluster import BINARY, wait_until
 from test_streams import read_records, start_subscriber
+from wire_client import Stream
 
 
 def fetch_certificate(node):
@@ -64,3 +67,60 @@ def test_exported_keys_limit_the_tokens_that_a_host_can_issue(cluster, tmp_path)
     assert cluster.controllers[0].send_request("GET", "/v1/faces/1", token=token).status in (401, 403)
     result = cluster.run_command(*arguments, "face", check=False)
     assert result.returncode == 1 and "token-face.secret" in result.stderr
+
+
+def test_a_revoked_worker_loses_its_connections(cluster, tmp_path):
+    worker = cluster.workers[0]
+    cluster.run_command("keys", "export", "--role", "worker", "--node", worker.name,
+                        "--output-directory", tmp_path / "keys")
+    config_path = tmp_path / "worker.toml"
+    config_path.write_text(re.sub(r"(?m)^key_directory.*", "key_directory = 'keys'", cluster.config_path.read_text()))
+    worker.kill()
+    worker.arguments[worker.arguments.index("--config") + 1] = config_path
+    worker.start()
+    worker.wait_until_ready()
+    stream = Stream(cluster, 1)
+    stream.publish_until(lambda: worker.get_metric("connections") >= len(cluster.relays) + 1)
+
+    cluster.run_command("keys", "revoke", "--node", worker.name)
+    ssl.create_default_context(cadata=(cluster.key_directory / "ca.crt").read_text())  # As the Python client does.
+    reload_certificates([node for node in cluster.nodes if node is not worker], "accepted")
+    for relay in cluster.relays:
+        wait_until(lambda: f"the worker at {worker.address}: certificate revoked" in relay.log_path.read_text())
+    wait_until(lambda: cluster.find_leader().get_json("/v1/status")["worker_count"] == len(cluster.workers) - 1)
+    stream.publish_until_verified()
+    stream.finish()
+
+
+def write_config(directory):
+    directory.mkdir()
+    (directory / "config.toml").write_text(
+        'key_directory = "keys"\n'
+        'controllers = [{address = "controller.test:1", http_address = "controller.test:2"}]\n')
+    return directory / "config.toml"
+
+
+def run_keys_command(*arguments, **environment):
+    subprocess.run([BINARY, "keys", *arguments], env={**os.environ, **environment}, check=True)
+
+
+def test_a_flag_wins_over_its_environment_variable(tmp_path):
+    selected, other = write_config(tmp_path / "selected"), write_config(tmp_path / "other")
+    for config_path in (selected, other):
+        run_keys_command("generate", PRIVACY_RELAY_CONFIG=config_path)
+    keys = {path: (path.parent / "keys/relay.key").read_text() for path in (selected, other)}
+    run_keys_command("renew", "--config", selected, PRIVACY_RELAY_CONFIG=other)
+    assert (other.parent / "keys/relay.key").read_text() == keys[other]
+    assert (selected.parent / "keys/relay.key").read_text() != keys[selected]
+
+
+def test_a_certificate_names_only_the_hosts_of_its_role(tmp_path):
+    config_path = write_config(tmp_path / "cluster")
+    run_keys_command("generate", "--config", config_path, "--host", "pool.test", "--host", "controller=api.test")
+
+    def list_names(role):
+        pem = (config_path.parent / f"keys/{role}.crt").read_text()
+        return set(re.findall(rb"[a-z]+\.test", ssl.PEM_cert_to_DER_cert(pem)))
+    assert list_names("controller") == {b"controller.test", b"api.test"}
+    assert list_names("worker") == list_names("relay") == {b"pool.test"}
+    assert list_names("admin") == set()

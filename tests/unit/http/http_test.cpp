@@ -83,6 +83,9 @@ TEST_F(HttpTest, AnswersInvalidRequestsWithTheirStatus) {
                      [](const HttpRequest&) -> HttpResponse { throw std::runtime_error("detail"); });
   EXPECT_EQ(send({.target = "/absent"}).response.status, 404);
   EXPECT_EQ(send({.target = "/items/1"}).response.headers.at("allow"), "PUT");
+  server_->add_route("GET", "/private",
+                     [](const HttpRequest&) { return make_error_response(401, "no token"); });
+  EXPECT_THAT(send({.target = "/private"}).response.headers.at("www-authenticate"), HasSubstr("Bearer"));
   EXPECT_EQ(send({.target = "/throws"}).response.status, 500);
   EXPECT_EQ(
       send({.method = "PUT", .target = "/items/1", .body = std::string(kMaxHttpRequestBodyBytes + 1, 'x')})
