@@ -23,6 +23,7 @@ constexpr Duration kMaxCatchUp = kBurstAllowance / 2;
 
 struct PublishFlags {
   StreamClientFlags client;
+  std::string zone;
   std::string input;
   int max_height = 720;
   SyntheticScene scene;
@@ -172,6 +173,7 @@ class PublishJob : private PublisherHandler {
     const std::size_t frame_bytes = reader_ && reader_->is_video()
                                         ? get_picture_bytes({flags_.max_height * 16 / 9, flags_.max_height})
                                         : next_frame_.size();
+    options.zone = flags_.zone;
     options.bytes_per_second = flags_.bytes_per_second > 0
                                    ? static_cast<double>(flags_.bytes_per_second)
                                    : std::max(options.bytes_per_second,
@@ -227,6 +229,7 @@ void add_publish_command(CLI::App& app) {
                   "Video is reduced to the area of a 16:9 picture this high")
       ->capture_default_str()
       ->check(CLI::Range(18, 1080));
+  command.add_option("--zone", flags->zone, "Prefer a relay of this zone");
   command.add_option("--frames", flags->max_frame_count, "End the stream after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));
   command

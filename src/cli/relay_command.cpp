@@ -28,10 +28,14 @@ std::string offset_port(const std::string& address, std::uint32_t offset) {
   return format_address(result);
 }
 
+struct RelayFlags : PoolNodeFlags {
+  std::string zone;
+};
+
 // One Relay on its own thread. Buffers must not change threads, so the thread also creates and destroys it.
 class RelayThread {
  public:
-  RelayThread(Node& node, const Config& config, const PoolNodeFlags& flags, std::uint32_t loop_index,
+  RelayThread(Node& node, const Config& config, const RelayFlags& flags, std::uint32_t loop_index,
               const Authorizer& authorizer)
       : loop_(node.create_loop()) {
     loop_.set_coalescing_interval(config.relay.coalescing_interval);
@@ -48,6 +52,7 @@ class RelayThread {
     options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
+    options.endpoint.set_zone(flags.zone);
     if (!config.relay.audit_directory.empty()) {
       std::string name = fmt::format("{}.{}", flags.name, loop_index);
       std::replace(name.begin(), name.end(), '/', '_');
@@ -93,7 +98,7 @@ class RelayThread {
   std::future<void> result_;  // Its destructor joins the thread.
 };
 
-void run_relay(const PoolNodeFlags& flags) {
+void run_relay(const RelayFlags& flags) {
   const Config config = load_config(flags.config_path);
   Node node({.role = Role::kRelay,
              .name = flags.name,
@@ -124,9 +129,10 @@ void run_relay(const PoolNodeFlags& flags) {
 }
 
 void add_relay_command(CLI::App& app) {
-  auto flags = std::make_shared<PoolNodeFlags>();
+  auto flags = std::make_shared<RelayFlags>();
   CLI::App* command = app.add_subcommand("relay", "Run a relay between publishers, workers and subscribers");
   add_node_flags(*command, *flags);
+  command->add_option("--zone", flags->zone, "The zone whose publishers this relay preferably serves");
   command->callback([flags] { run_relay(*flags); });
 }
 

@@ -63,7 +63,7 @@ class ControllerSession::Link : private ConnectionHandler {
 class ControllerSession::PendingRequest : public PlacementRequest {
  public:
   PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id, Buffer body,
-                 Duration timeout, ResponseCallback on_response, std::optional<std::size_t> target_index)
+                 Duration timeout, ResponseCallback on_response)
       : session_(session),
         type_(type),
         request_id_(request_id),
@@ -71,11 +71,10 @@ class ControllerSession::PendingRequest : public PlacementRequest {
         deadline_(session.runtime_.now() + timeout),
         on_response_(std::move(on_response)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
-        controller_index_(target_index.value_or(session.leader_index_)),
-        is_single_attempt_(target_index.has_value()) {
+        controller_index_(session.leader_index_) {
     session_.requests_[request_id_] = this;
     send_attempt();
-    if (!is_single_attempt_ && session_.links_[controller_index_]->is_connecting()) {
+    if (session_.links_[controller_index_]->is_connecting()) {
       fan_out_timer_ = session.runtime_.create_timer([this] { fan_out(); });
       fan_out_timer_->arm_at(session.runtime_.now() + kFanOutDelay);
     }
@@ -84,7 +83,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
 
   void handle_response(std::size_t controller_index, const wire::PlacementResponse& response) {
     const wire::Error& error = response.error();
-    if (error.code() == wire::NOT_LEADER && !is_single_attempt_) {
+    if (error.code() == wire::NOT_LEADER) {
       fail_attempt(controller_index, error.description(), {});
     } else if (error.code() == wire::UNAVAILABLE) {
       leader_cause_ = error.description();
@@ -103,11 +102,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
     }
     is_waiting_ = false;
     last_cause_ = fmt::format("{}: {}", session_.links_[controller_index]->get_address(), cause);
-    if (is_single_attempt_) {
-      deadline_ = session_.runtime_.now();
-      timer_->arm_at(deadline_);
-      return;
-    }
     controller_index_ = (controller_index + 1) % session_.links_.size();
     if (session_.leader_index_ == controller_index && retry_delay == Duration{}) {
       session_.leader_index_ = controller_index_;
@@ -124,8 +118,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   void send_attempt() {
     is_waiting_ = true;
     session_.links_[controller_index_]->send(type_, body_);
-    timer_->arm_at(is_single_attempt_ ? deadline_
-                                      : std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
+    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
   }
 
   void fan_out() {
@@ -170,7 +163,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Timer> fan_out_timer_;
   std::size_t controller_index_;
-  bool is_single_attempt_;
   bool is_waiting_ = false;
   std::size_t failure_count_ = 0;
   Duration round_delay_ = kMinRoundDelay;
@@ -212,9 +204,9 @@ ControllerSession::~ControllerSession() = default;
 
 std::unique_ptr<PlacementRequest> ControllerSession::start_request(
     MessageType type, std::uint64_t request_id, const google::protobuf::MessageLite& request,
-    Duration timeout, ResponseCallback on_response, std::optional<std::size_t> target_index) {
+    Duration timeout, ResponseCallback on_response) {
   return std::make_unique<PendingRequest>(*this, type, request_id, serialize_proto(request), timeout,
-                                          std::move(on_response), target_index);
+                                          std::move(on_response));
 }
 
 }  // namespace privacy_relay

@@ -38,19 +38,8 @@ class ControllerSession {
                                                                Duration timeout,
                                                                ResponseCallback on_response) {
     request.set_request_id(runtime_.generate_random());
-    return start_request(type, request.request_id(), request, timeout, std::move(on_response), std::nullopt);
+    return start_request(type, request.request_id(), request, timeout, std::move(on_response));
   }
-
-  // Sends `request` once to one controller, and passes on its NOT_LEADER too.
-  template <typename Request>
-  [[nodiscard]] std::unique_ptr<PlacementRequest> send_to_controller(std::size_t index, MessageType type,
-                                                                     Request request, Duration timeout,
-                                                                     ResponseCallback on_response) {
-    request.set_request_id(runtime_.generate_random());
-    return start_request(type, request.request_id(), request, timeout, std::move(on_response), index);
-  }
-
-  [[nodiscard]] std::size_t get_controller_count() const { return links_.size(); }
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
   // leader that is cut off from the others keeps answering from its old state.
@@ -62,8 +51,7 @@ class ControllerSession {
 
   std::unique_ptr<PlacementRequest> start_request(MessageType type, std::uint64_t request_id,
                                                   const google::protobuf::MessageLite& request,
-                                                  Duration timeout, ResponseCallback on_response,
-                                                  std::optional<std::size_t> target_index);
+                                                  Duration timeout, ResponseCallback on_response);
 
   Runtime& runtime_;
   std::vector<std::unique_ptr<Link>> links_;

@@ -1,9 +1,10 @@
 #include "client/publisher.h"
 
+#include <fmt/format.h>
+
 #include <stdexcept>
 #include <utility>
 
-#include "client/end_notifier.h"
 #include "client/placement.h"
 #include "client/relay_search.h"
 #include "client/resend_queue.h"
@@ -14,8 +15,12 @@ namespace privacy_relay {
 namespace {
 
 constexpr Duration kIdlePingPeriod = 1s;
-// While the publisher waits for the confirmation of the end, which takes at most one frame deadline.
+// While the publisher waits for the confirmation of the end, which takes a frame deadline and a store write.
 constexpr Duration kEndPingPeriod = kFrameDeadline;
+// How long finish() waits for a responsive relay's confirmation, which needs the leader and the store.
+constexpr Duration kEndTimeout = 70s;
+// For the report of an end that no relay has received. It outlasts a restart of the controllers.
+constexpr Duration kEndReportTimeout = 8s;
 constexpr Duration kMovePollPeriod = 50ms;
 // After this much silence the connection may be half open, so the same relay is tried on a new one.
 constexpr Duration kHalfOpenTimeout = 500ms;
@@ -43,6 +48,7 @@ class Publisher::Session : private ConnectionHandler {
     request.set_creator_id(to_integer(options.creator));
     request.set_frames_per_second(options.frames_per_second);
     request.set_bytes_per_second(options.bytes_per_second);
+    request.set_zone(options.zone);
     admission_request_ =
         controllers_.send_request(MessageType::kAdmitRequest, request, options.admission_timeout,
                                   [this](const auto& response) { handle_admission(response); });
@@ -61,6 +67,7 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void finish() {
+    end_deadline_ = std::min(end_deadline_, runtime_.now() + kEndTimeout);
     if (!std::exchange(is_ending_, true) && connection_) {
       send_end();
       schedule_update();
@@ -78,6 +85,7 @@ class Publisher::Session : private ConnectionHandler {
     }
     grant_.placement = response.placement();
     grant_.ticket = response.ticket();
+    grant_.stream_token = response.stream_token();
     schedule_update();
     handler_.on_admitted(grant_.placement);
   }
@@ -139,7 +147,6 @@ class Publisher::Session : private ConnectionHandler {
     frames_.set_omits_payloads(update.omit_payloads());
     schedule_update();
     if (update.is_ended()) {
-      is_end_recorded_ = update.is_end_recorded();
       stop(std::nullopt);
     }
     if (!std::exchange(is_epoch_confirmed_, true)) {
@@ -158,10 +165,20 @@ class Publisher::Session : private ConnectionHandler {
 
   void update_state() {
     is_update_due_ = false;
-    if (end_notifier_ || is_finished_) {
+    if (is_stopped_) {
+      if (!end_request_) {
+        timer_->cancel();
+        handler_.on_finished(std::exchange(result_, std::nullopt));
+      }
       return;
     }
     const TimePoint now = runtime_.now();
+    if (now >= end_deadline_ && is_relay_responsive()) {
+      stop(make_error(wire::UNAVAILABLE,
+                      fmt::format("the cluster has not stored the end of stream {} within {} s",
+                                  grant_.placement.stream_id(), to_seconds(kEndTimeout))));
+      return;
+    }
     if (connection_ && frames_.get_uplink().has_excessive_queue()) {
       connection_->limit_retransmission(kMovePollPeriod);  // Closing now discards the kernel's queue.
       connection_.reset();
@@ -287,40 +304,25 @@ class Publisher::Session : private ConnectionHandler {
     silence_.record_send(runtime_.now());
   }
 
-  // The standby learns the end only after the primary has confirmed it. Until then a failure of the primary
-  // is an ordinary move, in which the last frames are resent instead of becoming black.
   void stop(const std::optional<wire::Error>& error) {
-    move_.reset();
-    previous_connection_.reset();
+    is_stopped_ = true;
     result_ = error;
-    end_notifier_ =
-        std::make_unique<EndNotifier>(runtime_, controllers_, grant_, [this] { report_result(); });
-    // After UNKNOWN_STREAM, the primary may have reported the end to the leader and then failed.
-    if (is_ending_ &&
-        (!error || error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE)) {
-      send_end_notices();
-    }
+    move_.reset();
     connection_.reset();
+    previous_connection_.reset();
     standby_.set_address({});
-  }
-
-  void send_end_notices() {
-    wire::PublishOpen relay_notice =
-        grant_.create_open_message(get_next_epoch(), frames_.get_next_sequence());
-    relay_notice.set_is_ended(true);
-    for (const wire::RelayEndpoint& relay : get_other_relays()) {
-      end_notifier_->notify_relay(relay, standby_.take_connection(relay.address()), relay_notice);
+    schedule_update();
+    if (is_ending_ && error &&
+        (error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE)) {
+      // With the frame count, subscribers complete the stream with black frames.
+      wire::ResumeRequest report = grant_.create_resume_request();
+      report.set_end_sequence(to_integer(frames_.get_next_sequence()));
+      end_request_ = controllers_.send_request(MessageType::kResumeRequest, report, kEndReportTimeout,
+                                               [this](const auto& /*response*/) {
+                                                 end_request_.reset();
+                                                 schedule_update();
+                                               });
     }
-    if (!is_end_recorded_) {
-      end_notifier_->notify_controllers(frames_.get_next_sequence(),
-                                        result_ ? nullptr : std::move(connection_));
-    }
-  }
-
-  void report_result() {
-    is_finished_ = true;
-    end_notifier_.reset();
-    handler_.on_finished(std::exchange(result_, std::nullopt));
   }
 
   Runtime& runtime_;
@@ -347,10 +349,10 @@ class Publisher::Session : private ConnectionHandler {
   std::unique_ptr<RelaySearch> move_;
 
   bool is_ending_ = false;
-  bool is_end_recorded_ = false;
-  std::unique_ptr<EndNotifier> end_notifier_;
+  TimePoint end_deadline_ = TimePoint::max();
+  bool is_stopped_ = false;
+  std::unique_ptr<PlacementRequest> end_request_;
   std::optional<wire::Error> result_;
-  bool is_finished_ = false;
 };
 
 Publisher::Publisher(Runtime& runtime, ControllerSession& controllers, PublisherOptions options,

@@ -16,6 +16,7 @@ struct PublisherOptions {
   TokenProvider get_token;  // Action "publish".
   // How long admission is retried while no controller leads. A refusal is never retried.
   Duration admission_timeout = 10s;
+  std::string zone;  // Admission prefers a primary relay in this zone. Empty for none.
   FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.
 };
 
@@ -36,7 +37,8 @@ class PublisherHandler {
   // A connection to a relay has failed while the stream has no relay. It is called once for each relay
   // during one search, which continues.
   virtual void on_relay_unreachable(const std::string& /*address*/, const std::string& /*cause*/) {}
-  // The last callback. `error` is empty if a relay confirmed finish(). Before on_admitted() it is the
+  // The last callback. `error` is empty if the cluster has stored the end after finish().
+  // Before on_admitted() it is the
   // refusal, such as NO_CAPACITY; later it is, for example, STREAM_REPLACED.
   virtual void on_finished(const std::optional<wire::Error>& error) = 0;
 };

@@ -88,6 +88,7 @@ void StandbyConnection::send_ping(const std::string& token) {
   wire::Ping ping;
   ping.set_stream_id(grant_.placement.stream_id());
   ping.set_token(token);
+  ping.set_stream_token(token.empty() ? "" : grant_.stream_token);
   send_proto(*connection_, MessageType::kPing, ping);
   state_ = State::kAwaitingPong;
   timer_->arm_at(runtime_.now() + kPingPeriod);

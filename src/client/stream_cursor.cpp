@@ -66,6 +66,7 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   }
   source.state = Source::State::kAccepted;
   source.status = update;
+  stream_token_ = update.stream_token();
   adopt_newer_placement(placement_, update.placement());
   is_replaced_ = is_replaced_ || update.is_replaced();
   if (update.has_end_sequence()) {
@@ -122,6 +123,7 @@ void StreamCursor::handle_failure(Source& source, const std::optional<wire::Erro
 void StreamCursor::request_location() {
   wire::LocateRequest request;
   request.set_token(get_token_(creator_));
+  request.set_stream_token(stream_token_);
   request.set_creator_id(to_integer(creator_));
   request.set_stream_id(get_placement().stream_id());
   request_ = controllers_.send_request(MessageType::kLocateRequest, request, kLocateTimeout,
@@ -222,6 +224,7 @@ void StreamCursor::update_sources(TimePoint now) {
 void StreamCursor::subscribe_source(Source& source) {
   wire::Subscribe request;
   request.set_token(get_token_(creator_));
+  request.set_stream_token(stream_token_);
   request.set_creator_id(to_integer(creator_));
   request.set_stream_id(placement_.stream_id());
   request.set_is_watch(&source != current_);

@@ -51,6 +51,7 @@ class StreamCursor : public Subscription {
   std::unique_ptr<Timer> timer_;
   TimePoint wake_time_;
 
+  std::string stream_token_;
   wire::Placement placement_;
   std::map<std::string, std::unique_ptr<Source>> sources_;  // By address.
   Source* current_ = nullptr;                               // The source that sends frames.

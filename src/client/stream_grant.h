@@ -13,10 +13,12 @@ struct StreamGrant {
   TokenProvider get_token;
   wire::Placement placement;  // The newest known one.
   std::string ticket;
+  std::string stream_token;
 
   [[nodiscard]] wire::PublishOpen create_open_message(Epoch epoch, SequenceNumber first_sequence) const {
     wire::PublishOpen open;
     open.set_token(get_token(creator));
+    open.set_stream_token(stream_token);
     open.set_creator_id(to_integer(creator));
     open.set_stream_id(placement.stream_id());
     open.set_epoch(to_integer(epoch));
@@ -27,6 +29,7 @@ struct StreamGrant {
   [[nodiscard]] wire::ResumeRequest create_resume_request() const {
     wire::ResumeRequest request;
     request.set_token(get_token(creator));
+    request.set_stream_token(stream_token);
     request.set_ticket(ticket);
     request.set_failed_generation(placement.generation());
     return request;

@@ -34,6 +34,7 @@ void visit_config(auto& root, auto& config) {
     table.visit_number("max_frames_per_second", relay.max_frames_per_second, 1, 1e7);
     table.visit_number("max_ingress_bytes_per_second", relay.max_ingress_bytes_per_second, 1e3, 1e12);
     table.visit_number("max_egress_bytes_per_second", relay.max_egress_bytes_per_second, 1e3, 1e12);
+    table.visit_number("max_subscriptions_per_token", relay.max_subscriptions_per_token, 4, 50'000);
     table.visit_milliseconds("coalescing_interval_ms", relay.coalescing_interval, 0, 10);
     table.visit_boolean("use_openssl_cipher", relay.use_openssl_cipher);
     table.visit_milliseconds("retention_ms", relay.retention, 0, 60'000);

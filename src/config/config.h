@@ -44,6 +44,8 @@ struct RelayConfig {
   double max_frames_per_second = 12'000;
   double max_ingress_bytes_per_second = 200e6;
   double max_egress_bytes_per_second = 600e6;
+  // Subscriptions and watches of one stream that one token may hold on each event loop.
+  std::uint32_t max_subscriptions_per_token = 10'000;
   // See EventLoop::set_coalescing_interval() (coalescing_interval_ms).
   Duration coalescing_interval = 750us;
   // Encrypts with OpenSSL instead of libIPSec_MB, so that all cryptography is from one library. It is off

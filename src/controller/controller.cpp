@@ -27,13 +27,18 @@ class Controller::Implementation {
                    .lease = config.registry.lease,
                    .face_key = options.face_key},
                   metrics),
-        stream_ends_(runtime, get_peer_addresses(config.get_controller_addresses(), options.index), metrics),
-        stream_end_backup_(runtime, store,
-                           {.is_leader = [this] { return leader_ != nullptr; },
-                            .on_restored = [this](const auto& end) { placement_service_.record_end(end); }},
-                           metrics),
-        placement_service_(runtime, leader_, registry_, stream_ends_, stream_end_backup_, authorizer,
-                           options.ticket_key, metrics),
+        stream_ends_(runtime, store,
+                     {.is_leader = [this] { return leader_ != nullptr; },
+                      .on_new_end =
+                          [this](StreamId stream) {
+                            if (leader_) {
+                              leader_->end_stream(stream);
+                            }
+                          }},
+                     metrics),
+        leader_context_{runtime, health_, capacity_, stream_ends_, overrides_, options.ticket_key},
+        placement_service_(runtime, leader_, registry_, stream_ends_, authorizer,
+                           get_frame_format(config.verifier), options.ticket_key, metrics),
         election_(runtime, store, options.index, create_election_callbacks()),
         context_{
             runtime,
@@ -41,6 +46,7 @@ class Controller::Implementation {
             election_,
             leader_,
             placement_service_,
+            stream_ends_,
             registry_,
             [this](Session& session) { sessions_.erase(session.get_id()); },
             metrics.add_counter("controller_rejected_messages_total", "Malformed or unexpected messages."),
@@ -69,8 +75,8 @@ class Controller::Implementation {
       ++status.relay_count;
       status.ready_relay_count += relay.can_take_streams() ? 1 : 0;
     }
-    status.capacity = health_.get_capacity().get_total();
-    status.admission_limit = get_admission_utilization(health_.get_capacity()) * status.capacity;
+    status.capacity = capacity_.get_total();
+    status.admission_limit = get_admission_limit(capacity_);
     if (leader_) {
       leader_->fill_status(status);
     }
@@ -82,9 +88,8 @@ class Controller::Implementation {
 
   Election::Callbacks create_election_callbacks() {
     return {.on_elected =
-                [this](const Election::Victory& victory) {
-                  leader_ = std::make_unique<Leader>(runtime_, victory, dispatches_per_frame_, health_,
-                                                     overrides_, metrics_);
+                [this](const Election::Term& term) {
+                  leader_ = std::make_unique<Leader>(leader_context_, term, dispatches_per_frame_, metrics_);
                 },
             .on_deposed = [this] { leader_.reset(); },
             .can_lead = [this] { return !health_.is_isolated(); },
@@ -102,8 +107,9 @@ class Controller::Implementation {
 
   void run_housekeeping() {
     for (const auto& [id, session] : sessions_) {
-      session->close_if_idle();
+      session->run_housekeeping();
     }
+    capacity_.update(runtime_.now(), health_.get_membership());
     export_status_gauges(get_status(), metrics_);
   }
 
@@ -112,13 +118,14 @@ class Controller::Implementation {
   double dispatches_per_frame_;
   Overrides overrides_;
   HealthMonitor health_;
+  PoolCapacity capacity_;
   // Declared before the registry, which refers to their connections until it is destroyed.
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   std::uint64_t next_session_id_ = 0;
   Registry registry_;
   std::unique_ptr<Leader> leader_;
   StreamEndLog stream_ends_;
-  StreamEndBackup stream_end_backup_;
+  Leader::Context leader_context_;
   PlacementService placement_service_;
   Election election_;
   SessionContext context_;
@@ -138,7 +145,13 @@ ControllerStatus Controller::get_status() const {
 }
 
 std::vector<WorkerSummary> Controller::list_workers() const {
-  return implementation_->health_.list_workers();
+  std::vector<WorkerSummary> workers = implementation_->health_.list_workers();
+  for (WorkerSummary& worker : workers) {
+    if (worker.state == wire::WORKER_HEALTHY) {
+      worker.capacity = worker.hello.slot_count() * implementation_->capacity_.get_slot_capacity();
+    }
+  }
+  return workers;
 }
 
 std::vector<RelaySummary> Controller::list_relays() const {

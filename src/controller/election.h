@@ -15,14 +15,14 @@ namespace privacy_relay {
 // A leader that cannot reach the store stays in office.
 class Election {
  public:
-  struct Victory {
-    std::uint64_t term = 0;
+  struct Term {
+    std::uint64_t number = 0;
     std::int64_t store_revision = 0;
     double previous_frames_per_second = 0;  // The load that the previous leader had admitted.
   };
 
   struct Callbacks {
-    std::function<void(const Victory&)> on_elected;
+    std::function<void(const Term&)> on_elected;
     std::function<void()> on_deposed;
     // While it returns false, this controller neither renews nor takes over.
     std::function<bool()> can_lead;

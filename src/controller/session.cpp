@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/stream_end.h"
-
 namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kMaxNodeQueuedBytes = std::size_t{32} << 20U;
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{4} << 20U;
+// A client that does not read its responses, or whose requests are refused this often, is not read.
+constexpr std::size_t kMaxResponseQueueBytes = std::size_t{64} << 10U;
+constexpr double kRefusalsPerSecond = 50;
+constexpr Duration kRefusalBurst = 5s;
 constexpr Duration kClientIdleTimeout = 60s;
 constexpr std::size_t kMaxNameBytes = 255;
 
@@ -22,7 +24,8 @@ Session::Session(const SessionContext& context, std::uint64_t id, std::unique_pt
     : context_(context),
       id_(id),
       connection_(std::move(connection)),
-      last_message_at_(context.runtime.now()) {
+      last_message_at_(context.runtime.now()),
+      refusal_limiter_(kRefusalsPerSecond, 1, kRefusalBurst, last_message_at_) {
   connection_->set_handler(*this);
 }
 
@@ -45,7 +48,16 @@ void Session::close(const std::string& reason) {
   }
 }
 
-void Session::close_if_idle() {
+bool Session::may_read_requests() {
+  return refusal_limiter_.has_tokens(context_.runtime.now()) &&
+         connection_->get_queued_bytes() <= kMaxResponseQueueBytes;
+}
+
+void Session::run_housekeeping() {
+  if (is_throttled_ && may_read_requests()) {
+    is_throttled_ = false;
+    connection_->set_reading_enabled(true);
+  }
   if (connection_->get_peer_role() == Role::kClient &&
       context_.runtime.now() - last_message_at_ > kClientIdleTimeout) {
     close("idle");
@@ -66,10 +78,9 @@ void Session::on_message(Connection& connection, const Message& message) {
     return;
   }
   const Role role = connection.get_peer_role();
-  const bool is_valid = role == Role::kRelay        ? handle_relay_message(message)
-                        : role == Role::kWorker     ? handle_worker_message(message)
-                        : role == Role::kController ? handle_peer_message(message)
-                                                    : handle_client_message(message);
+  const bool is_valid = role == Role::kRelay    ? handle_relay_message(message)
+                        : role == Role::kWorker ? handle_worker_message(message)
+                                                : handle_client_message(message);
   if (!is_valid) {
     context_.rejected_message_counter.Increment();
     send_malformed_error(connection, message);
@@ -98,21 +109,14 @@ bool Session::handle_relay_message(const Message& message) {
       return handle_proto<wire::HealthReport>(
           message, [this](const auto& report) { context_.health.handle_report(*relay_, report); });
     case MessageType::kRelayLoad:
-      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
-        relay_->load = load;
-        record_ends(load.recent_ends());
-      });
+      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) { relay_->load = load; });
+    case MessageType::kStreamEnds:
+      return handle_proto<wire::StreamEnds>(message, [this](const auto& ends) { record_ends(ends); });
     case MessageType::kRelayInventory:
       return handle_proto<wire::RelayInventory>(message, [this](const auto& inventory) {
         context_.election.observe_term(inventory.term());
         if (context_.leader) {
           context_.leader->handle_inventory(*relay_, inventory);
-        }
-        // A relay of release 0.1.0 has no recent_ends.
-        for (const wire::StreamStatus& status : inventory.streams()) {
-          if (status.assignment().placement().has_end_sequence()) {
-            context_.placement_service.record_new_end(get_stream_end(status.assignment().placement()));
-          }
         }
       });
     case MessageType::kStreamStatus:
@@ -120,7 +124,6 @@ bool Session::handle_relay_message(const Message& message) {
         if (context_.leader) {
           context_.leader->handle_status(*relay_, status);
         }
-        confirm_end(status.assignment().placement());
       });
     default:
       return false;
@@ -138,29 +141,17 @@ bool Session::handle_worker_message(const Message& message) {
          });
 }
 
-bool Session::handle_peer_message(const Message& message) {
-  // A controller's status page subscribes to streams like a client.
-  if (message.type != MessageType::kStreamEnds) {
-    return handle_client_message(message);
-  }
-  return handle_proto<wire::StreamEnds>(message, [this](const auto& batch) { record_ends(batch.ends()); });
-}
-
-void Session::record_ends(const google::protobuf::RepeatedPtrField<wire::StreamEnd>& ends) {
-  for (const wire::StreamEnd& end : ends) {
-    context_.placement_service.record_end(end);
+void Session::record_ends(const wire::StreamEnds& ends) {
+  for (const wire::StreamEnd& end : ends.ends()) {
+    context_.stream_ends.add_end(end, [weak_session = weak_from_this()](const wire::StreamEnd& stored_end) {
+      if (const std::shared_ptr<Session> session = weak_session.lock()) {
+        session->send_proto(MessageType::kStreamEnd, stored_end);
+      }
+    });
   }
 }
 
-void Session::confirm_end(const wire::Placement& placement) {
-  if (!placement.has_end_sequence()) {
-    return;
-  }
-  const wire::StreamEnd end = get_stream_end(placement);
-  context_.placement_service.record_new_end(end);
-  send_proto(MessageType::kStreamEnd, end);
-}
-
+// A controller's status page subscribes to streams like a client.
 bool Session::handle_client_message(const Message& message) {
   switch (message.type) {
     case MessageType::kAdmitRequest:
@@ -177,12 +168,17 @@ bool Session::handle_client_message(const Message& message) {
 template <typename Request>
 bool Session::handle_placement_request(const Message& message) {
   return handle_proto<Request>(message, [this](const Request& request) {
-    context_.placement_service.handle_request(
+    const bool is_paid = context_.placement_service.handle_request(
         request, [weak_session = weak_from_this()](const wire::PlacementResponse& response) {
           if (const std::shared_ptr<Session> session = weak_session.lock()) {
             session->send_proto(MessageType::kPlacementResponse, response);
           }
         });
+    refusal_limiter_.consume_tokens(is_paid ? 0 : 1, 0);
+    if (!may_read_requests()) {
+      is_throttled_ = true;
+      connection_->set_reading_enabled(false);
+    }
   });
 }
 

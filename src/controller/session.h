@@ -17,6 +17,7 @@ struct SessionContext {
   Election& election;
   const std::unique_ptr<Leader>& leader;
   PlacementService& placement_service;
+  StreamEndLog& stream_ends;
   Registry& registry;
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
@@ -30,8 +31,8 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
 
   void send(MessageType type, const Buffer& body) override;
   void close(const std::string& reason) override;
-  // Closes a client's connection that has been idle for long.
-  void close_if_idle();
+  // Closes a client's connection that has been idle for long, and resumes reading from a throttled one.
+  void run_housekeeping();
 
   [[nodiscard]] std::uint64_t get_id() const { return id_; }
 
@@ -42,15 +43,13 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   // Each returns false if the type is unexpected or the body is invalid.
   [[nodiscard]] bool handle_relay_message(const Message& message);
   [[nodiscard]] bool handle_worker_message(const Message& message);
-  [[nodiscard]] bool handle_peer_message(const Message& message);
   [[nodiscard]] bool handle_client_message(const Message& message);
   template <typename Request>
   [[nodiscard]] bool handle_placement_request(const Message& message);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
-  void record_ends(const google::protobuf::RepeatedPtrField<wire::StreamEnd>& ends);
-  // Records and acknowledges the end in a relay's status, if it has one.
-  void confirm_end(const wire::Placement& placement);
+  [[nodiscard]] bool may_read_requests();
+  void record_ends(const wire::StreamEnds& ends);
   void unregister_node();
   // Closes the session of a record that a new connection replaces, and removes the record.
   static void evict_peer(Peer& peer);
@@ -60,6 +59,8 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> close_timer_;  // Not null once the session is closing.
   TimePoint last_message_at_;
+  RateLimiter refusal_limiter_;  // For the requests that no token's quota pays for.
+  bool is_throttled_ = false;
   RelayMember* relay_ = nullptr;
   WorkerMember* worker_ = nullptr;
 };

@@ -186,6 +186,7 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     const Duration latency = now - probe.send_time;
     const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
     link.load.record_service(now, latency - wait, pool_.get_averages());
+    pool_.get_meter().record_result(header, latency, true);
     const bool is_slot_reassigned = header.queued_count + header.queued_burst_count > 0;
     // The leader would take this relay's own delay for a slow pool, and shed streams on every relay.
     const bool is_relay_delayed = stall_detector_.has_stalled_since(probe.send_time, now);

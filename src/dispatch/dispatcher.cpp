@@ -64,6 +64,13 @@ class PoolDispatcher : public Dispatcher, HealthView::Delegate, WorkerLink::Dele
     return health_.get_update_age(runtime_.now()) > kImminentIsolationUpdateAge;
   }
 
+  [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_size(); }
+
+  void fill_pool_report(wire::PoolReport& report) override {
+    pool_.get_meter().fill_report(runtime_.now(), report);
+    report.set_face_load_seconds(to_seconds(pool_.get_cold_load_latency()));
+  }
+
  private:
   class StreamRoute : public Route {
    public:

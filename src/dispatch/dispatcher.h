@@ -7,6 +7,7 @@
 
 #include "base/face.h"
 #include "base/metrics.h"
+#include "dispatch/pool_meter.h"
 #include "protocol/controller_links.h"
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
@@ -51,6 +52,9 @@ class Dispatcher {
   // True shortly before is_isolated(), and while that is true for lack of controllers. When a majority of the
   // controllers fails, it is true on every relay before any of them becomes isolated.
   [[nodiscard]] virtual bool is_isolation_imminent() const = 0;
+  [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
+  // Sets the face load time, and the sums over the results since the previous call.
+  virtual void fill_pool_report(wire::PoolReport& report) = 0;
 };
 
 // Registers itself with `links`. `verifiers` has one entry for each transform version in use.

@@ -23,8 +23,11 @@ class PoolMeter {
     const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
     ++sums_.result_count;
     sums_.canary_count += is_canary ? 1 : 0;
-    sums_.backlogged_count += wait > kBacklogWait ? 1 : 0;
-    sums_.service += std::min(latency - wait, kFrameDeadline);
+    sums_.backlogged_count +=
+        wait > kBacklogWait && header.queued_count + header.queued_burst_count == 0 ? 1 : 0;
+    const double service_seconds = to_seconds(std::min(latency - wait, kFrameDeadline));
+    sums_.service_seconds += service_seconds;
+    sums_.squared_service_seconds += service_seconds * service_seconds;
     sums_.worker_share += 1 / (header.busy_slot_count + 1.0);
   }
 
@@ -35,7 +38,8 @@ class PoolMeter {
     report.set_result_count(sums.result_count);
     report.set_canary_count(sums.canary_count);
     report.set_backlogged_count(sums.backlogged_count);
-    report.set_service_seconds(to_seconds(sums.service));
+    report.set_service_seconds(sums.service_seconds);
+    report.set_squared_service_seconds(sums.squared_service_seconds);
     report.set_worker_share(sums.worker_share);
   }
 
@@ -46,7 +50,8 @@ class PoolMeter {
     std::uint32_t result_count = 0;
     std::uint32_t canary_count = 0;
     std::uint32_t backlogged_count = 0;
-    Duration service{};
+    double service_seconds = 0;
+    double squared_service_seconds = 0;
     double worker_share = 0;
   };
 

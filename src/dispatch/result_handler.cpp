@@ -46,7 +46,7 @@ std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, S
   }
   if (!attempt.is_wrong()) {
     link.load.record_service(now, service, context_.pool.get_averages());
-    context_.results.record_result(service, wait);
+    context_.pool.get_meter().record_result(header, latency, false);
     if (!attempt.is_cold && !frame.is_burst) {
       context_.pool_wait.record_wait(wait);
       context_.timing.record_latency(latency);

@@ -59,6 +59,9 @@ WorkerLink* WorkerPool::apply_status(const wire::WorkerHello& worker, const Pool
     link->load = {};
     link->is_draining = false;
   }
+  const int change = static_cast<int>(status.is_healthy) - static_cast<int>(link->status.is_healthy);
+  size_.worker_count += change;
+  size_.slot_count += change * static_cast<int>(link->get_slot_count());
   link->status = status;
   update_eligibility(*link);
   return link;

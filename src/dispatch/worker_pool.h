@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "dispatch/pool_meter.h"
 #include "dispatch/worker_link.h"
 #include "protocol/pool_parameters.h"
 
@@ -50,6 +51,8 @@ class WorkerPool {
   void run_maintenance(Duration elapsed, std::size_t stream_count);
   void fill_worker_counts(wire::HealthReport& report) const;
 
+  [[nodiscard]] PoolSize get_size() const { return size_; }
+  [[nodiscard]] PoolMeter& get_meter() { return meter_; }
   [[nodiscard]] PoolAverages& get_averages() { return averages_; }
   [[nodiscard]] const PoolAverages& get_averages() const { return averages_; }
   // The number of agreeing results that a frame needs: 1 for checker, 2 for witness.
@@ -75,6 +78,8 @@ class WorkerPool {
   std::uint64_t eligibility_version_ = 1;
   std::uint64_t candidates_version_ = 0;
   PoolAverages averages_;
+  PoolSize size_;
+  PoolMeter meter_;
   double mean_load_seconds_ = 0.02;
   double cold_load_seconds_ = 0.02;
   double load_tokens_ = 0;

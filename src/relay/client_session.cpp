@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/codec.h"
+#include "protocol/stream_token.h"
 
 namespace privacy_relay {
 namespace {
@@ -24,32 +25,30 @@ constexpr double kReadRateFactor = 2;
 constexpr double kEmptyMessageCost = 0.1;
 constexpr double kControlFramesPerSecond = 5;
 constexpr double kControlBytesPerSecond = 16 << 10;
-// The limits of a connection without a publisher.
-constexpr double kRequestsPerSecond = 2000;
-constexpr double kRequestBytesPerSecond = 1 << 20;
+// The limits of a connection without a publisher, for pings and refused requests.
+constexpr double kRequestsPerSecond = 50;
 // Replies are dropped for a client that does not read them.
 constexpr std::size_t kMaxReplyQueueBytes = std::size_t{64} << 10U;
 
 }  // namespace
 
-ClientSession::ClientSession(RelayContext& context, StreamTable& streams, OverloadGuard& overload_guard,
+ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
                              std::unique_ptr<Connection> connection)
     : context_(context),
       streams_(streams),
-      overload_guard_(overload_guard),
       connection_(std::move(connection)),
-      read_limiter_(kRequestsPerSecond * kEmptyMessageCost, kRequestBytesPerSecond, kBurstAllowance,
+      read_limiter_(kRequestsPerSecond * kEmptyMessageCost, kControlBytesPerSecond, kBurstAllowance,
                     context.runtime.now()) {
   connection_->set_handler(*this);
   subscriptions_.emplace(context, streams, *connection_);
 }
 
 ClientSession::~ClientSession() {
-  close();
+  detach_publisher(false);
 }
 
 void ClientSession::on_message(Connection& /*connection*/, const Message& message) {
-  if (has_failed_) {
+  if (has_failed_ || is_closing_) {
     // A refused publisher must not keep the relay decrypting frames. A slow subscriber is read on, so that
     // the relay notices when it closes the connection.
     connection_->set_reading_enabled(subscriptions_->is_slow());
@@ -59,7 +58,9 @@ void ClientSession::on_message(Connection& /*connection*/, const Message& messag
   if (published_stream_ != nullptr) {
     idle_duration_ = {};
   }
-  limit_read_rate(message, now);
+  if (message.type != MessageType::kSubscribe && message.type != MessageType::kUnsubscribe) {
+    limit_read_rate(message, now);
+  }
   const bool is_valid = message.type == MessageType::kInputFrame ? handle_input_frame(message, now)
                                                                  : handle_control_message(message);
   if (!is_valid) {
@@ -83,8 +84,8 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   if (!header || published_stream_ == nullptr) {
     return false;
   }
-  overload_guard_.record_frame(now);
-  fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)), now));
+  fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)),
+                                                message.arrival_time, now));
   if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
     send_acknowledgment(now);
   }
@@ -109,14 +110,19 @@ bool ClientSession::handle_control_message(const Message& message) {
       return true;
     case MessageType::kSubscribe:
       return handle_proto<wire::Subscribe>(message, [&](const auto& request) {
-        subscriptions_->subscribe(request);
+        if (!subscriptions_->subscribe(request)) {
+          limit_read_rate(message, context_.runtime.now());
+        }
         if (!subscriptions_->empty()) {
           connection_->mark_authenticated();
         }
       });
     case MessageType::kUnsubscribe:
-      return handle_proto<wire::Unsubscribe>(
-          message, [&](const auto& request) { subscriptions_->unsubscribe(request.subscription_id()); });
+      return handle_proto<wire::Unsubscribe>(message, [&](const auto& request) {
+        if (!subscriptions_->unsubscribe(request.subscription_id())) {
+          limit_read_rate(message, context_.runtime.now());
+        }
+      });
     default:
       return false;
   }
@@ -126,14 +132,16 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   if (connection_->get_queued_bytes() > kMaxReplyQueueBytes) {
     return;
   }
-  const Stream* stream = streams_.find_stream(StreamId{ping.stream_id()});
-  if (stream != nullptr && !ping.token().empty() &&
-      !context_.authorizer.find_denial(ping.token(), Action::kPublish,
-                                       CreatorId{stream->get_assignment().placement().creator_id()})) {
+  Stream* stream = streams_.find_stream(StreamId{ping.stream_id()});
+  if (stream != nullptr && !ping.token().empty() && standby_stream_ != StreamId{ping.stream_id()} &&
+      !find_publish_denial(ping.token(), ping.stream_token(),
+                           CreatorId{stream->get_assignment().placement().creator_id()}, stream)) {
+    standby_connection_number_ = stream->add_standby_connection();
     standby_stream_ = StreamId{ping.stream_id()};
     connection_->mark_authenticated();
   }
-  if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()}) {
+  if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()} &&
+      stream->keeps_standby_connection(standby_connection_number_)) {
     idle_duration_ = {};
   }
   wire::Pong pong;
@@ -143,16 +151,26 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   send_acknowledgment(context_.runtime.now());
 }
 
+// A stream token can be checked only against its stream. Without that, the answer is UNKNOWN_STREAM.
+std::optional<std::string> ClientSession::find_publish_denial(const std::string& token,
+                                                              const std::string& stream_token,
+                                                              CreatorId creator, const Stream* stream) const {
+  if (stream == nullptr ? !stream_token.empty()
+                        : is_same_stream_token(stream->get_assignment().publish_token(), stream_token)) {
+    return std::nullopt;
+  }
+  return context_.authorizer.find_denial(token, Action::kPublish, creator);
+}
+
 void ClientSession::open_publisher(const wire::PublishOpen& open) {
+  Stream* stream = streams_.find_stream(StreamId{open.stream_id()});
   if (const auto denial =
-          context_.authorizer.find_denial(open.token(), Action::kPublish, CreatorId{open.creator_id()})) {
+          find_publish_denial(open.token(), open.stream_token(), CreatorId{open.creator_id()}, stream)) {
     fail_on_error(make_error(wire::UNAUTHORIZED, *denial));
     return;
   }
-  Stream* stream = streams_.find_stream(StreamId{open.stream_id()});
   if (stream == nullptr || stream->get_assignment().placement().creator_id() != open.creator_id()) {
-    fail_on_error(make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} of creator {} is not on this relay",
-                                                               open.stream_id(), open.creator_id())));
+    fail_on_error(make_unknown_stream_error(open.stream_id(), open.creator_id()));
     return;
   }
   if (const auto error = stream->open_publisher(*this, open)) {
@@ -216,6 +234,10 @@ void ClientSession::sweep(TimePoint now) {
   if (is_closed()) {
     return;
   }
+  if (is_closing_) {
+    close();
+    return;
+  }
   subscriptions_->sweep();
   if (subscriptions_->is_slow() && !has_failed_) {
     fail_on_error(
@@ -255,8 +277,12 @@ void ClientSession::detach_publisher(bool has_moved) {
 
 void ClientSession::close() {
   detach_publisher(false);
-  subscriptions_.reset();
-  connection_.reset();
+  is_closing_ = true;
+  subscriptions_->tear_down();
+  if (subscriptions_->empty()) {
+    subscriptions_.reset();
+    connection_.reset();
+  }
 }
 
 }  // namespace privacy_relay

@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "relay/overload_guard.h"
 #include "relay/subscription_table.h"
 
 namespace privacy_relay {
@@ -11,8 +10,7 @@ namespace privacy_relay {
 // One client connection: at most one publisher, and any number of subscriptions.
 class ClientSession : private ConnectionHandler, private PublisherPort {
  public:
-  ClientSession(RelayContext& context, StreamTable& streams, OverloadGuard& overload_guard,
-                std::unique_ptr<Connection> connection);
+  ClientSession(RelayContext& context, StreamTable& streams, std::unique_ptr<Connection> connection);
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
@@ -33,8 +31,12 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   [[nodiscard]] bool handle_input_frame(const Message& message, TimePoint now);
 
   void answer_ping(const wire::Ping& ping);
+  [[nodiscard]] std::optional<std::string> find_publish_denial(const std::string& token,
+                                                               const std::string& stream_token,
+                                                               CreatorId creator, const Stream* stream) const;
   void open_publisher(const wire::PublishOpen& open);
   void send_acknowledgment(TimePoint now);
+  // Charges a message that no token's quota has paid for.
   void limit_read_rate(const Message& message, TimePoint now);
   // Sends `error` and stops serving the client, if there is an error.
   void fail_on_error(const std::optional<wire::Error>& error);
@@ -43,13 +45,13 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
 
   RelayContext& context_;
   StreamTable& streams_;
-  OverloadGuard& overload_guard_;
   std::unique_ptr<Connection> connection_;
   std::optional<SubscriptionTable> subscriptions_;  // Refers to connection_.
 
   Stream* published_stream_ = nullptr;
   // The stream whose publisher keeps this connection for a later move.
   std::optional<StreamId> standby_stream_;
+  std::uint64_t standby_connection_number_ = 0;
   TimePoint acknowledgment_time_;
   RateLimiter read_limiter_;
   bool is_throttled_ = false;
@@ -57,6 +59,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   // After an error the connection stays open until the client closes it or stops reading. Closing it with
   // unread input would reset it, and the client would lose the error.
   bool has_failed_ = false;
+  bool is_closing_ = false;  // Until every subscription has been removed.
   std::size_t last_queued_bytes_ = 0;
   Duration idle_duration_{};
 };

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kSliceBytes = std::size_t{1} << 20U;
 // The cost of a system call, in payload bytes.
 constexpr std::size_t kWriteCostBytes = std::size_t{8} << 10U;
+// The cost of visiting a subscription that has nothing to send.
+constexpr std::size_t kVisitCostBytes = 64;
 // On a loop with long iterations the slices grow, so that a round takes no longer than this.
 constexpr Duration kMaxRoundDuration = 50ms;
 
@@ -18,27 +20,36 @@ constexpr Duration kMaxRoundDuration = 50ms;
 Fanout::Fanout(Runtime& runtime, const OutputWindow& window)
     : runtime_(runtime), window_(window), round_timer_(runtime.create_timer([this] { continue_round(); })) {}
 
-void Fanout::add_subscription(StreamSubscription& subscription) {
+std::size_t Fanout::add_subscription(StreamSubscription& subscription) {
   subscription.fanout = this;
-  subscriptions_.push_back(&subscription);
+  subscription.position = subscriptions_.insert(subscriptions_.end(), &subscription);
   receiver_count_ += subscription.is_watch ? 0 : 1;
+  ++counts_by_quota_key_[subscription.quota_key];
   send_status(subscription);
-  subscription.egress->send_frames(subscription.cursor, window_);
+  return subscription.egress->send_frames(subscription.cursor, window_);
 }
 
 void Fanout::remove_subscription(StreamSubscription& subscription) {
-  const auto position = std::find(subscriptions_.begin(), subscriptions_.end(), &subscription);
-  next_index_ -= static_cast<std::size_t>(position - subscriptions_.begin()) < next_index_ ? 1 : 0;
-  subscriptions_.erase(position);
+  if (next_position_ == subscription.position) {
+    ++next_position_;
+  }
+  subscriptions_.erase(subscription.position);
   receiver_count_ -= subscription.is_watch ? 0 : 1;
+  if (--counts_by_quota_key_[subscription.quota_key] == 0) {
+    counts_by_quota_key_.erase(subscription.quota_key);
+  }
   subscription.fanout = nullptr;
+}
+
+std::uint32_t Fanout::count_subscriptions(std::uint64_t quota_key) const {
+  const auto entry = counts_by_quota_key_.find(quota_key);
+  return entry == counts_by_quota_key_.end() ? 0 : entry->second;
 }
 
 void Fanout::set_status(wire::SubscriptionUpdate status) {
   status_ = std::move(status);
-  for (StreamSubscription* subscription : subscriptions_) {
-    send_status(*subscription);
-  }
+  ++status_version_;
+  send_frames();
 }
 
 void Fanout::send_frames() {
@@ -50,26 +61,27 @@ void Fanout::send_frames() {
 
 void Fanout::start_round() {
   is_round_active_ = true;
-  next_index_ = 0;
+  next_position_ = subscriptions_.begin();
+  visited_count_ = 0;
+  round_status_version_ = status_version_;
   round_end_ = window_.get_emitted_end();
 }
 
 void Fanout::continue_round() {
   // The clock is not read for a round that fits into one slice.
-  const bool is_first_slice = next_index_ == 0;
+  const bool is_first_slice = visited_count_ == 0;
   const double due_fraction =
       is_first_slice ? 0 : to_seconds(runtime_.now() - round_start_time_) / to_seconds(kMaxRoundDuration);
   const auto due_count = static_cast<std::size_t>(due_fraction * static_cast<double>(subscriptions_.size()));
   std::size_t cost = 0;
-  while (next_index_ < subscriptions_.size() && (cost < kSliceBytes || next_index_ < due_count)) {
-    StreamSubscription& subscription = *subscriptions_[next_index_++];
-    cost += subscription.egress->send_frames(subscription.cursor, window_) +
-            (subscription.is_watch ? 0 : kWriteCostBytes);
+  while (next_position_ != subscriptions_.end() && (cost < kSliceBytes || visited_count_ < due_count)) {
+    cost += send_output(**next_position_++);
+    ++visited_count_;
   }
-  if (next_index_ >= subscriptions_.size()) {
+  if (next_position_ == subscriptions_.end()) {
     sent_end_ = round_end_;
     is_round_active_ = false;
-    if (sent_end_ == window_.get_emitted_end()) {
+    if (sent_end_ == window_.get_emitted_end() && round_status_version_ == status_version_) {
       return;
     }
     start_round();
@@ -79,23 +91,32 @@ void Fanout::continue_round() {
   round_timer_->arm_at(now);
 }
 
+std::size_t Fanout::send_output(StreamSubscription& subscription) {
+  const bool has_new_status = subscription.status_version != status_version_;
+  if (has_new_status) {
+    send_status(subscription);
+  }
+  return subscription.egress->send_frames(subscription.cursor, window_) +
+         (has_new_status || !subscription.is_watch ? kWriteCostBytes : kVisitCostBytes);
+}
+
 void Fanout::list_working_set(WorkingSet& working_set) const {
   // Most streams have only an egress subscription.
   if (!subscriptions_.empty()) {
-    working_set.add_range(subscriptions_.data(), 1);
     working_set.add_object(*subscriptions_.front());
   }
 }
 
 void Fanout::close(const wire::Error& error) {
-  for (StreamSubscription* subscription : std::exchange(subscriptions_, {})) {
-    subscription->egress->send_failure(subscription->cursor.subscription_id, error);
-    subscription->fanout = nullptr;
+  while (!subscriptions_.empty()) {
+    StreamSubscription& subscription = *subscriptions_.front();
+    subscription.egress->send_failure(subscription.cursor.subscription_id, error);
+    remove_subscription(subscription);
   }
-  receiver_count_ = 0;
 }
 
 void Fanout::send_status(StreamSubscription& subscription) {
+  subscription.status_version = status_version_;
   EgressCursor& cursor = subscription.cursor;
   // Only the relay that has the publisher knows which frame is next.
   if (!subscription.is_watch && !cursor.next_sequence && status_.epoch() > 0 && !status_.is_superseded()) {

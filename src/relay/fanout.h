@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <list>
 #include <memory>
-#include <vector>
 
 #include "relay/egress.h"
 
@@ -16,20 +18,25 @@ struct StreamSubscription {
   EgressCursor cursor;
   bool is_watch = false;
   double reserved_bytes_per_second = 0;
+  std::uint64_t quota_key = 0;
+
+  // Written by Fanout.
+  std::list<StreamSubscription*>::iterator position;
+  std::uint64_t status_version = 0;
 };
 
 // Sends one stream's output and status to each of its subscriptions.
 //
-// A round sends the new frames to each subscription in turn. With many viewers it is spread over several
-// iterations of the event loop, so that the frames of other streams do not wait for all of it.
+// A round sends the new status and frames to each subscription in turn. With many viewers it is spread over
+// several iterations of the event loop, so that the frames of other streams do not wait for all of it.
 class Fanout {
  public:
   Fanout(Runtime& runtime, const OutputWindow& window);
   Fanout(const Fanout&) = delete;
   Fanout& operator=(const Fanout&) = delete;
 
-  // Sends it the status, and the retained frames from its cursor on.
-  void add_subscription(StreamSubscription& subscription);
+  // Sends it the status, and the retained frames from its cursor on. Returns their payload bytes.
+  std::size_t add_subscription(StreamSubscription& subscription);
   void remove_subscription(StreamSubscription& subscription);
   // `status` has the fields that are equal for all subscriptions.
   void set_status(wire::SubscriptionUpdate status);
@@ -40,24 +47,32 @@ class Fanout {
 
   void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] bool has_receiver() const { return receiver_count_ > 0; }
+  [[nodiscard]] std::size_t get_subscription_count() const { return subscriptions_.size(); }
+  [[nodiscard]] std::uint32_t count_subscriptions(std::uint64_t quota_key) const;
   // Output from this number on may still be due to a subscription, and must not be evicted.
   [[nodiscard]] SequenceNumber get_sent_end() const { return sent_end_; }
 
  private:
   void start_round();
   void continue_round();
+  // Returns the cost in payload bytes.
+  std::size_t send_output(StreamSubscription& subscription);
   void send_status(StreamSubscription& subscription);
 
   Runtime& runtime_;
   const OutputWindow& window_;
   wire::SubscriptionUpdate status_;
-  std::vector<StreamSubscription*> subscriptions_;
+  std::uint64_t status_version_ = 1;
+  std::list<StreamSubscription*> subscriptions_;
+  absl::btree_map<std::uint64_t, std::uint32_t> counts_by_quota_key_;
   std::size_t receiver_count_ = 0;
 
   std::unique_ptr<Timer> round_timer_;
   bool is_round_active_ = false;
   TimePoint round_start_time_;
-  std::size_t next_index_ = 0;  // In subscriptions_.
+  std::list<StreamSubscription*>::iterator next_position_ = subscriptions_.end();
+  std::size_t visited_count_ = 0;
+  std::uint64_t round_status_version_ = 0;
   SequenceNumber round_end_{};  // The window's emitted end when the round started.
   SequenceNumber sent_end_{};   // The round_end_ of the last complete round.
 };

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "frame/frame.h"
+#include "frame/picture.h"
 #include "relay/audit_record.h"
 
 namespace privacy_relay {
@@ -12,9 +12,9 @@ namespace {
 constexpr double kFrameRateTolerance = 1.02;
 constexpr double kByteRateTolerance = 1.1;
 
-Dimensions get_input_dimensions(const InputFrameHeader& header, const Buffer& input) {
-  if (!input.empty()) {
-    return parse_dimensions(input.view()).value_or(Dimensions{});
+Dimensions get_input_dimensions(FrameFormat format, const InputFrameHeader& header, const Buffer& input) {
+  if (!input.empty() || format == FrameFormat::kPicture) {
+    return parse_dimensions(format, input.view()).value_or(Dimensions{});
   }
   const std::size_t tile_count = get_tile_count(header.dimensions);
   return tile_count > 0 && tile_count <= kMaxTileCount ? header.dimensions : Dimensions{};
@@ -30,7 +30,8 @@ FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assi
       delegate_(delegate),
       rate_limiter_(assignment.frames_per_second() * kFrameRateTolerance,
                     assignment.bytes_per_second() * kByteRateTolerance, kBurstAllowance,
-                    context.runtime.now()) {}
+                    context.runtime.now()),
+      arrival_estimator_(frames_per_second_) {}
 
 void FramePipeline::open_route() {
   if (route_) {
@@ -49,17 +50,23 @@ void FramePipeline::close_route() {
   }
 }
 
-void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint now) {
+void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time,
+                                 TimePoint now) {
   if (header.sequence < window_.get_next_sequence()) {
     context_.metrics.duplicate_frames.Increment();
     return;
   }
-  const TimePoint deadline = now + kFrameDeadline - std::chrono::microseconds(header.age_microseconds);
-  OutputSlot slot{.sequence = header.sequence,
-                  .dimensions = get_input_dimensions(header, input),
-                  .arrival_time = now,
-                  .deadline = deadline};
-  const std::optional<BlackReason> black_reason = find_black_reason(slot, input);
+  const TimePoint arrival_time = arrival_estimator_.estimate_arrival(receive_time, context_.poll_time, now);
+  const Duration age = std::chrono::microseconds(header.age_microseconds);
+  // The estimate and the age may both include the wait at the publisher, so they are not added.
+  const TimePoint deadline = std::min(arrival_time, receive_time - age) + kFrameDeadline;
+  OutputSlot slot{
+      .sequence = header.sequence,
+      .dimensions = get_input_dimensions(get_frame_format(context_.options.verifier), header, input),
+      .arrival_time = arrival_time,
+      .deadline = deadline};
+  const std::optional<BlackReason> black_reason =
+      age >= kFrameDeadline ? BlackReason::kExpired : find_black_reason(slot, input, now);
   if (black_reason) {
     slot.output = BlackFrame{slot.dimensions, *black_reason};
   }
@@ -83,24 +90,25 @@ void FramePipeline::list_outcome_working_set(WorkingSet& working_set) const {
   working_set.add_object(window_.get_last_slot());
 }
 
-std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& slot, const Buffer& input) {
-  if (slot.deadline <= slot.arrival_time) {
-    return BlackReason::kExpired;
-  }
+std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& slot, const Buffer& input,
+                                                            TimePoint now) {
   if (is_shed_for_cpu_ || (may_omit_payloads_ && input.empty())) {
     return BlackReason::kShed;
   }
-  if (!rate_limiter_.has_tokens(slot.arrival_time)) {
+  if (slot.deadline <= now) {
+    return BlackReason::kDeadline;
+  }
+  if (!rate_limiter_.has_tokens(now)) {
     return BlackReason::kRateLimited;
   }
-  if (!validate_frame(input.view())) {
+  if (!is_valid_frame(get_frame_format(context_.options.verifier), input.view())) {
     return BlackReason::kInvalidInput;
   }
   rate_limiter_.consume_tokens(1, input.size());
   if (is_forced_black_) {
     return BlackReason::kForced;
   }
-  if (!context_.faces.has_quorum_lease(slot.arrival_time)) {
+  if (!context_.faces.has_quorum_lease(now)) {
     return BlackReason::kNoLease;
   }
   if (context_.shed_from_stream != StreamId{} && stream_ >= context_.shed_from_stream) {

@@ -4,6 +4,7 @@
 
 #include "protocol/client_messages.h"
 #include "protocol/rate_limiter.h"
+#include "relay/arrival_estimator.h"
 #include "relay/output_window.h"
 #include "relay/relay_context.h"
 
@@ -29,8 +30,8 @@ class FramePipeline : private OutcomeSink {
   // Releases the workers and the face. Frames that still wait become black.
   void close_route();
 
-  // `now` must have been read after the frame was received (P4).
-  void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint now);
+  // `receive_time` is the Message::arrival_time. `now` must have been read after the frame was received (P4).
+  void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now);
   // Declares that no frame below `sequence` will arrive.
   void skip_to(SequenceNumber sequence);
   void set_forced_black(bool is_forced_black);
@@ -54,7 +55,8 @@ class FramePipeline : private OutcomeSink {
   void list_outcome_working_set(WorkingSet& working_set) const override;
 
   // Returns why the frame must not be dispatched, if there is a reason.
-  [[nodiscard]] std::optional<BlackReason> find_black_reason(const OutputSlot& slot, const Buffer& input);
+  [[nodiscard]] std::optional<BlackReason> find_black_reason(const OutputSlot& slot, const Buffer& input,
+                                                             TimePoint now);
   void emit_resolved_slots(TimePoint now);
   void record_emission(const OutputSlot& slot);
 
@@ -64,6 +66,7 @@ class FramePipeline : private OutcomeSink {
   double frames_per_second_;
   Delegate& delegate_;
   RateLimiter rate_limiter_;
+  ArrivalEstimator arrival_estimator_;
   bool is_forced_black_ = false;
   bool is_shed_for_cpu_ = false;
   // Never cleared: a publisher may obey omit_payloads after shedding has ended, even between whole frames.

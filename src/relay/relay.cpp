@@ -18,7 +18,9 @@ namespace {
 
 // Each period of delay in noticing isolation adds to the black frames of every stream on the relay.
 constexpr Duration kReadinessPeriod = 20ms;
-constexpr Duration kLoadReportPeriod = 250ms;
+constexpr Duration kLoadReportPeriod = 200ms;
+// The leader must shed before the queues of the remaining workers grow, so such a loss is reported at once.
+constexpr double kUrgentSlotLoss = 0.1;
 constexpr Duration kDrainTimeout = 5s;
 // Relays reconnect to a returning controller within 750 ms of each other (journal/failover.md).
 constexpr Duration kRecoveryDuration = 1s;
@@ -65,7 +67,7 @@ class Relay::Server : private ControllerLinks::Observer {
         faces_(backend.create_face_directory(links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
         streams_(context_, links_),
-        overload_guard_(context_, streams_, [this] { report_load(); }),
+        overload_guard_(context_, streams_),
         listener_(runtime.listen(
             options.listen_address,
             [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); })),
@@ -90,14 +92,11 @@ class Relay::Server : private ControllerLinks::Observer {
       relay_links_.add_connection(std::move(connection));
       return;
     }
-    sessions_.push_back(
-        std::make_unique<ClientSession>(context_, streams_, overload_guard_, std::move(connection)));
+    sessions_.push_back(std::make_unique<ClientSession>(context_, streams_, std::move(connection)));
   }
 
   void on_link_up(std::size_t controller_index) override {
-    wire::RelayLoad load = load_;
-    load.mutable_recent_ends()->Add(streams_.get_recent_ends().begin(), streams_.get_recent_ends().end());
-    links_.send(controller_index, MessageType::kRelayLoad, load);
+    links_.send(controller_index, MessageType::kRelayLoad, load_);
   }
 
   void on_link_down(std::size_t controller_index) override { draining_controllers_.erase(controller_index); }
@@ -129,13 +128,15 @@ class Relay::Server : private ControllerLinks::Observer {
   void update_readiness() {
     const wire::Redirect redirect = select_redirect();
     const TimePoint now = context_.runtime.now();
+    context_.poll_time = now;
     has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
     if (has_been_ready_ && redirect == wire::REDIRECT_IMMEDIATE) {
       recovery_end_time_ = now + kRecoveryDuration;
     }
     context_.is_readiness_unstable = now < recovery_end_time_ || dispatcher_->is_isolation_imminent();
     if (std::exchange(context_.redirect, redirect) == redirect) {
-      if (load_.is_readiness_unstable() != context_.is_readiness_unstable) {
+      if (load_.is_readiness_unstable() != context_.is_readiness_unstable ||
+          dispatcher_->get_pool_size().slot_count < (1 - kUrgentSlotLoss) * load_.pool().slot_count()) {
         report_load();
       }
       return;
@@ -152,6 +153,8 @@ class Relay::Server : private ControllerLinks::Observer {
   void sweep() {
     streams_.sweep();
     const TimePoint now = context_.runtime.now();
+    overload_guard_.sweep(now);
+    context_.teardown_budget = kTeardownsPerSweep;
     for (const auto& session : sessions_) {
       session->sweep(now);
     }
@@ -174,6 +177,10 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_is_readiness_unstable(context_.is_readiness_unstable);
     load_.set_subscriber_count(context_.receiver_count);
     overload_guard_.fill_load(load_);
+    const PoolSize pool_size = dispatcher_->get_pool_size();
+    load_.mutable_pool()->set_worker_count(pool_size.worker_count);
+    load_.mutable_pool()->set_slot_count(pool_size.slot_count);
+    dispatcher_->fill_pool_report(*load_.mutable_pool());
     links_.broadcast(MessageType::kRelayLoad, load_);
   }
 

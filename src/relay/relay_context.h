@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/client.pb.h"
+#include "protocol/request_quotas.h"
 #include "relay/relay.h"
 #include "relay/relay_metrics.h"
 
@@ -9,6 +10,13 @@ namespace privacy_relay {
 // The period at which a relay visits every stream and connection. Timeouts are counted in sweeps, not in
 // elapsed time, so that a process that resumes after a pause does not blame its peers for the silence.
 inline constexpr Duration kSweepPeriod = 100ms;
+// The subscriptions that closed connections may remove from one sweep to the next. Each takes about 0.2 µs.
+inline constexpr std::uint32_t kTeardownsPerSweep = 10'000;
+
+// Lets every subscription that one token may hold be renewed at once, with its retained output.
+[[nodiscard]] inline RequestQuotas create_subscribe_quotas(const RelayConfig& config) {
+  return {config.max_subscriptions_per_token / 4.0, config.max_egress_bytes_per_second / 10, 8s};
+}
 
 // What the streams and connections of one relay share.
 struct RelayContext {
@@ -18,6 +26,7 @@ struct RelayContext {
   Dispatcher& dispatcher;
   FaceDirectory& faces;
   RelayMetrics metrics;
+  RequestQuotas subscribe_quotas = create_subscribe_quotas(options.config);
 
   // REDIRECT_NONE if and only if the relay is ready.
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
@@ -26,6 +35,9 @@ struct RelayContext {
   double reserved_egress_bytes_per_second = 0;
   std::uint32_t receiver_count = 0;
   std::uint32_t subscription_count = 0;  // Receivers and watches.
+  std::uint32_t teardown_budget = kTeardownsPerSweep;
+  // The last run of a short timer. Timers follow reads, so the connections had been read by then.
+  TimePoint poll_time;
 };
 
 }  // namespace privacy_relay

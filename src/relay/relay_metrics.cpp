@@ -10,7 +10,7 @@
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kSlowFrameDelay = kFrameDeadline * 3 / 4;
+constexpr Duration kLateFrameDelay = kFrameDeadline * 2 / 3;
 constexpr auto kDelayBounds =
     std::to_array<Duration>({1ms, 2ms, 5ms, 10ms, 15ms, 20ms, 30ms, 45ms, 60ms, 80ms, 100ms, 125ms, 150ms});
 
@@ -38,14 +38,18 @@ void OutputStatistics::record_frame(std::optional<BlackReason> black_reason, Dur
   ++(black_reason ? black_counts_[to_integer(*black_reason)] : verified_count_);
   ++delay_counts_[std::min<std::size_t>(delay / kDelayResolution, delay_counts_.size() - 1)];
   delay_sum_ += delay;
-  dispatched_frame_count_ += delay > Duration::zero() ? 1 : 0;
-  slow_frame_count_ += delay > kSlowFrameDelay ? 1 : 0;
+  if (!black_reason || black_reason == BlackReason::kDeadline) {
+    ++attempted_frame_count_;
+    late_frame_count_ += delay > kLateFrameDelay ? 1 : 0;
+  }
 }
 
 void OutputStatistics::flush(TimePoint now, wire::RelayLoad& load) {
   load.set_verified_frame_count(load.verified_frame_count() + verified_count_);
   verified_counter_.Increment(static_cast<double>(std::exchange(verified_count_, 0)));
+  load.mutable_black_frame_counts()->Resize(kBlackReasonNames.size(), 0);
   for (std::size_t index = 0; index < black_counts_.size(); ++index) {
+    (*load.mutable_black_frame_counts())[static_cast<int>(index)] += black_counts_[index];
     load.set_black_frame_count(load.black_frame_count() + black_counts_[index]);
     black_counters_[index]->Increment(static_cast<double>(std::exchange(black_counts_[index], 0)));
   }

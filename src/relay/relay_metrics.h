@@ -18,10 +18,10 @@ class OutputStatistics {
   explicit OutputStatistics(const Metrics& metrics);
 
   void record_frame(std::optional<BlackReason> black_reason, Duration delay);
-  // Totals since the start, of frames that were not black on arrival, and of those that used most of the
-  // deadline.
-  [[nodiscard]] std::uint64_t get_dispatched_frame_count() const { return dispatched_frame_count_; }
-  [[nodiscard]] std::uint64_t get_slow_frame_count() const { return slow_frame_count_; }
+  // Totals since the start, of the frames that were verified or missed their deadline, and of those among
+  // them that used most of the deadline.
+  [[nodiscard]] std::uint64_t get_attempted_frame_count() const { return attempted_frame_count_; }
+  [[nodiscard]] std::uint64_t get_late_frame_count() const { return late_frame_count_; }
   void record_egress(std::size_t byte_count) { egress_bytes_ += byte_count; }
   // Updates the Prometheus series, and the counters, percentiles and egress rate of `load`.
   void flush(TimePoint now, wire::RelayLoad& load);
@@ -39,8 +39,8 @@ class OutputStatistics {
   prometheus::Counter& egress_counter_;
   prometheus::Histogram& delay_histogram_;
 
-  std::uint64_t dispatched_frame_count_ = 0;
-  std::uint64_t slow_frame_count_ = 0;
+  std::uint64_t attempted_frame_count_ = 0;
+  std::uint64_t late_frame_count_ = 0;
 
   // Since the last flush.
   std::uint64_t verified_count_ = 0;

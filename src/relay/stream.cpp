@@ -15,16 +15,19 @@ constexpr Duration kAbsenceTimeout = 10s;
 constexpr Duration kClosedRetention = 5s;
 // After a graceful move, the news of a higher epoch can overtake the last frames of the old connection.
 constexpr Duration kStaleEpochTimeout = 2s;
+// That allowance returns this many times more slowly than it is used. Otherwise a publisher that alternates
+// between its relays could use both, while admission counts one.
+constexpr int kStaleEpochRecoveryRatio = 50;
+constexpr std::uint64_t kMaxStandbyConnectionCount = 4;
 // Subscribers expand each skipped number into a black frame, so gaps are limited to this many numbers plus
 // twice the declared frame rate.
 constexpr double kGapAllowanceFrames = 65'536;
 
 }  // namespace
 
-Stream::Stream(RelayContext& context, const wire::Assignment& assignment,
-               std::function<void(const Stream&)> on_status_change)
+Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delegate& delegate)
     : context_(context),
-      on_status_change_(std::move(on_status_change)),
+      delegate_(delegate),
       pipeline_(context, assignment, *this),
       fanout_(context.runtime, pipeline_.get_window()) {
   assign(assignment);
@@ -44,22 +47,20 @@ void Stream::assign(const wire::Assignment& assignment) {
   assignment_ = assignment;
   pipeline_.set_forced_black(assignment.is_forced_black());
   is_released_ = false;
-  if (end_sequence_) {
+  if (has_publisher_end() || phase_ == Phase::kReplaced) {
     return;
   }
-  absence_duration_ = {};
+  wait_duration_ = {};
   // The leader knows better than this relay's timeout whether the stream continues.
-  if (is_new_placement && publisher_ == nullptr && (state_ == wire::STREAM_ENDED || !is_primary())) {
-    state_ = wire::STREAM_RESERVED;
-    is_superseded_ = epoch_ != Epoch{};
+  if (is_new_placement && publisher_ == nullptr && (phase_ == Phase::kAbandoned || !is_primary())) {
+    enter_phase(Phase::kReserved);
+  } else {
+    update_publisher();
+    update_subscriptions();
   }
   if (!is_closed()) {
-    closed_duration_ = {};
-    released_duration_ = {};
     pipeline_.open_route();
   }
-  update_publisher();
-  update_subscriptions();
 }
 
 void Stream::hand_over() {
@@ -68,39 +69,47 @@ void Stream::hand_over() {
 }
 
 void Stream::release(const wire::ReleaseStream& release) {
-  if (release.reason() == wire::RELEASE_ENDED && publisher_ != nullptr && !end_sequence_) {
+  const bool has_ended = has_publisher_end() || phase_ == Phase::kReplaced;
+  if (release.reason() == wire::RELEASE_UNUSED && publisher_ != nullptr && !has_ended) {
     // The leader believed another relay's timeout, and has not heard that the publisher is here.
-    on_status_change_(*this);
+    delegate_.on_status_change(*this);
     return;
   }
   is_released_ = true;
   if (release.placement().generation() > assignment_.placement().generation()) {
     *assignment_.mutable_placement() = release.placement();
   }
-  if (!end_sequence_ && release.reason() == wire::RELEASE_REPLACED) {
-    is_replaced_ = true;
+  if (has_ended) {
+    update_subscriptions();
+  } else if (release.reason() == wire::RELEASE_REPLACED) {
     evict_publisher(wire::STREAM_REPLACED, "was replaced by a newer stream of the creator");
     // Only the relay that had the publisher knows the number of frames.
-    if (state_ == wire::STREAM_ACTIVE) {
+    if (phase_ == Phase::kActive) {
       end_sequence_ = pipeline_.get_window().get_next_sequence();
     }
+    enter_phase(Phase::kReplaced);
+  } else {
+    if (release.reason() == wire::RELEASE_ENDED) {
+      // The leader no longer counts the stream, so a publisher that reported its end elsewhere must stop.
+      evict_publisher(wire::UNKNOWN_STREAM, "has been ended by its publisher");
+    }
+    enter_phase(publisher_ == nullptr ? Phase::kReserved : phase_);
   }
-  if (publisher_ == nullptr && !end_sequence_) {
-    state_ = wire::STREAM_RESERVED;
-    is_superseded_ = epoch_ != Epoch{};
+}
+
+void Stream::confirm_end() {
+  if (phase_ == Phase::kStoringEnd) {
+    enter_phase(Phase::kEnded);
   }
-  update_publisher();
-  update_subscriptions();
-  complete_end();  // A replaced stream without waiting frames has no later output that would end it.
 }
 
 bool Stream::can_open() const {
   // A publisher that missed the confirmation of its PublishEnd repeats it.
-  return !is_replaced_ && (!is_closed() || end_sequence_);
+  return !is_closed() || has_publisher_end();
 }
 
 std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, const wire::PublishOpen& open) {
-  if (is_replaced_) {
+  if (phase_ == Phase::kReplaced) {
     return make_stream_error(wire::STREAM_REPLACED, "was replaced by a newer stream of the creator");
   }
   if (!can_open() && !open.is_ended()) {
@@ -127,26 +136,22 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
   epoch_ = Epoch{open.epoch()};
   epoch_first_sequence_ = first_sequence;
   is_handing_over_ = false;
-  is_superseded_ = false;
-  is_end_confirmed_ = false;
-  absence_duration_ = {};
-  stale_epoch_duration_ = {};
+  wait_duration_ = {};
   if (open.is_ended()) {
     return end_publishing(first_sequence);
   }
   if (open.epoch() > 1) {
     context_.metrics.moved_streams.Increment();
   }
-  if (!is_closed()) {
-    state_ = wire::STREAM_ACTIVE;
-    on_status_change_(*this);
+  if (phase_ == Phase::kActive) {
+    delegate_.on_status_change(*this);  // Only the epoch has changed.
   }
-  update_publisher();
-  update_subscriptions();
+  enter_phase(has_publisher_end() ? phase_ : Phase::kActive);
   return std::nullopt;
 }
 
-std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint now) {
+std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, Buffer input,
+                                                TimePoint receive_time, TimePoint now) {
   const SequenceNumber next_sequence = pipeline_.get_window().get_next_sequence();
   if (end_sequence_ && header.sequence >= *end_sequence_) {
     return make_stream_error(wire::MALFORMED,
@@ -160,7 +165,7 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
     context_.metrics.skipped_frames.Increment(
         static_cast<double>(to_integer(header.sequence) - to_integer(next_sequence)));
   }
-  pipeline_.ingest_frame(header, std::move(input), now);
+  pipeline_.ingest_frame(header, std::move(input), receive_time, now);
   // Not after a result, whose working set then needs no retained slot.
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   return std::nullopt;
@@ -193,35 +198,44 @@ std::optional<wire::Error> Stream::end_publishing(SequenceNumber end_sequence) {
                              fmt::format("has more than end_sequence {} frames", to_integer(end_sequence)));
   }
   end_sequence_ = end_sequence;
-  update_subscriptions();
+  enter_phase(std::max(phase_, Phase::kEnding));
   complete_end();
   return std::nullopt;
 }
 
 void Stream::complete_end() {
-  if (!end_sequence_ || pipeline_.get_window().has_waiting_slots()) {
+  if (phase_ != Phase::kEnding || pipeline_.get_window().has_waiting_slots()) {
     return;
   }
-  if (!std::exchange(is_end_confirmed_, true)) {
-    update_publisher();
-  }
-  set_state(wire::STREAM_ENDED);
+  wire::StreamEnd end;
+  end.set_stream_id(assignment_.placement().stream_id());
+  end.set_creator_id(assignment_.placement().creator_id());
+  end.set_end_sequence(to_integer(get_emitted_end()));
+  delegate_.on_end(end);
+  enter_phase(Phase::kStoringEnd);
 }
 
-void Stream::confirm_end_record(std::size_t controller_index, std::size_t majority_size) {
-  end_recorders_.insert(controller_index);
-  if (end_recorders_.size() >= majority_size && !std::exchange(is_end_recorded_, true)) {
-    update_publisher();
+void Stream::enter_phase(Phase phase) {
+  const wire::StreamState previous_state = get_state();
+  phase_ = phase;
+  // An end is reported after a release too: the leader may have adopted the stream again from an earlier
+  // STREAM_ACTIVE that crossed the release.
+  if (get_state() != previous_state && (!is_released_ || get_state() == wire::STREAM_ENDED)) {
+    delegate_.on_status_change(*this);
   }
+  update_publisher();
+  update_subscriptions();
 }
 
 void Stream::detach_publisher(bool has_moved) {
   publisher_ = nullptr;
-  if (has_moved && !end_sequence_) {
-    is_superseded_ = true;
-    set_state(wire::STREAM_RESERVED);
-    update_subscriptions();
+  if (has_moved && phase_ == Phase::kActive) {
+    enter_phase(Phase::kReserved);
   }
+}
+
+bool Stream::keeps_standby_connection(std::uint64_t number) const {
+  return standby_connection_count_ - number < kMaxStandbyConnectionCount;
 }
 
 void Stream::evict_publisher(wire::ErrorCode code, const std::string& description) {
@@ -239,8 +253,8 @@ void Stream::update_publisher() {
   const bool is_moved_by_leader =
       (is_released_ || is_handing_over_) && context_.redirect == wire::REDIRECT_NONE;
   update.set_redirect(is_moved_by_leader ? wire::REDIRECT_GRACEFUL : context_.redirect);
-  update.set_is_ended(is_end_confirmed_);
-  update.set_is_end_recorded(is_end_recorded_);
+  update.set_is_ended(phase_ == Phase::kEnded);
+  update.set_is_end_recorded(phase_ == Phase::kEnded);
   update.set_omit_payloads(pipeline_.is_shed_for_cpu());
   publisher_->send_publish_update(update);
 }
@@ -272,68 +286,76 @@ void Stream::update_subscriptions() {
   *status.mutable_placement() = assignment_.placement();
   status.set_epoch(to_integer(epoch_));
   status.set_epoch_first_sequence(to_integer(epoch_first_sequence_));
-  status.set_is_superseded(is_superseded_);
+  // After kAbandoned, subscribers are not told an end: the publisher may be on a relay unknown to this one.
+  status.set_is_superseded(phase_ == Phase::kAbandoned ||
+                           (epoch_ != Epoch{} && phase_ != Phase::kActive && !end_sequence_));
   if (end_sequence_) {
     status.set_end_sequence(to_integer(*end_sequence_));
   }
-  status.set_is_replaced(is_replaced_);
+  status.set_is_replaced(phase_ == Phase::kReplaced);
+  status.set_frames_per_second(assignment_.frames_per_second());
+  status.set_format(static_cast<wire::FrameFormat>(get_frame_format(context_.options.verifier)));
+  status.set_stream_token(assignment_.subscribe_token());
   fanout_.set_status(std::move(status));
 }
 
 void Stream::sweep(TimePoint now) {
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   pipeline_.sweep(now);
-  if (is_closed()) {
+  const Wait wait = get_wait();
+  wait_duration_ = std::exchange(wait_, wait) == wait ? wait_duration_ + kSweepPeriod : kSweepPeriod;
+  stale_epoch_duration_ =
+      has_stale_publisher()
+          ? stale_epoch_duration_ + kSweepPeriod
+          : std::max(stale_epoch_duration_ - kSweepPeriod / kStaleEpochRecoveryRatio, Duration{});
+  if (wait == Wait::kDestruction && !pipeline_.get_window().has_waiting_slots()) {
+    pipeline_.close_route();
+  } else if (wait == Wait::kPublisher && wait_duration_ > kAbsenceTimeout) {
+    context_.metrics.abandoned_streams.Increment();
+    enter_phase(Phase::kAbandoned);
+  } else if (wait == Wait::kMove && wait_duration_ > kAbsenceTimeout) {
+    // The leader no longer counts this load.
+    evict_publisher(wire::UNKNOWN_STREAM, "has moved to other relays");
+    detach_publisher(true);
+  } else if (has_stale_publisher() && stale_epoch_duration_ > kStaleEpochTimeout) {
+    stale_epoch_duration_ = kStaleEpochTimeout;
+    evict_publisher(wire::STALE_EPOCH,
+                    fmt::format("was opened on another relay with epoch {}", assignment_.epoch()));
+    detach_publisher(true);
+  }
+}
+
+Stream::Wait Stream::get_wait() const {
+  if (publisher_ != nullptr && phase_ != Phase::kEnded) {
     // A released stream is served until its publisher has found another relay.
-    if (publisher_ == nullptr || end_sequence_) {
-      closed_duration_ += kSweepPeriod;
-      if (!pipeline_.get_window().has_waiting_slots()) {
-        pipeline_.close_route();
-      }
-    } else if ((released_duration_ += kSweepPeriod) > kAbsenceTimeout) {
-      // The leader no longer counts this load, and can neither force nor end the stream here.
-      evict_publisher(wire::UNKNOWN_STREAM, "has moved to other relays");
-      detach_publisher(true);
-    }
-  } else if (publisher_ != nullptr && !end_sequence_ && epoch_ < Epoch{assignment_.epoch()}) {
-    // The publisher has moved, and its PublishMoved was lost with a half-open connection.
-    if ((stale_epoch_duration_ += kSweepPeriod) > kStaleEpochTimeout) {
-      evict_publisher(wire::STALE_EPOCH,
-                      fmt::format("was opened on another relay with epoch {}", assignment_.epoch()));
-      detach_publisher(true);
-    }
-  } else if (publisher_ == nullptr && !end_sequence_ && (is_primary() || state_ == wire::STREAM_ACTIVE)) {
-    absence_duration_ += kSweepPeriod;
-    if (absence_duration_ > kAbsenceTimeout) {
-      abandon();
-    }
+    return is_released_ && phase_ == Phase::kActive ? Wait::kMove : Wait::kNothing;
   }
+  if (is_closed()) {
+    return Wait::kDestruction;
+  }
+  return phase_ == Phase::kActive || (phase_ == Phase::kReserved && is_primary()) ? Wait::kPublisher
+                                                                                  : Wait::kNothing;
 }
 
-// Subscribers are not told an end: the publisher may be on a relay that this one has not heard of.
-void Stream::abandon() {
-  context_.metrics.abandoned_streams.Increment();
-  is_superseded_ = true;
-  set_state(wire::STREAM_ENDED);
-  update_subscriptions();
+// The publisher has moved and its PublishMoved was lost, or it publishes to both relays.
+bool Stream::has_stale_publisher() const {
+  const Epoch primary_epoch{assignment_.epoch()};
+  return publisher_ != nullptr && phase_ == Phase::kActive &&
+         (epoch_ < primary_epoch || (epoch_ == primary_epoch && !is_primary()));
 }
 
-void Stream::set_state(wire::StreamState state) {
-  // An end is reported after a release too: the leader may have adopted the stream again from an earlier
-  // STREAM_ACTIVE that crossed the release.
-  if (std::exchange(state_, state) != state && (!is_released_ || state == wire::STREAM_ENDED)) {
-    on_status_change_(*this);
+wire::StreamState Stream::get_state() const {
+  if (phase_ == Phase::kActive || phase_ == Phase::kEnding) {
+    return wire::STREAM_ACTIVE;
   }
+  return phase_ == Phase::kReserved ? wire::STREAM_RESERVED : wire::STREAM_ENDED;
 }
 
 wire::StreamStatus Stream::get_status() const {
   wire::StreamStatus status;
   *status.mutable_assignment() = assignment_;
-  if (state_ == wire::STREAM_ENDED && end_sequence_ && !is_replaced_) {
-    status.mutable_assignment()->mutable_placement()->set_end_sequence(to_integer(*end_sequence_));
-  }
-  status.set_state(state_);
-  status.set_is_abandoned(state_ == wire::STREAM_ENDED && !end_sequence_ && epoch_ != Epoch{});
+  status.set_state(get_state());
+  status.set_is_abandoned(phase_ == Phase::kAbandoned && epoch_ != Epoch{});
   status.set_epoch(to_integer(epoch_));
   return status;
 }
@@ -343,7 +365,7 @@ bool Stream::is_drained() const {
 }
 
 bool Stream::can_destroy() const {
-  return closed_duration_ > kClosedRetention;
+  return wait_ == Wait::kDestruction && wait_duration_ > kClosedRetention;
 }
 
 bool Stream::is_primary() const {

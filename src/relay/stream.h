@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 
 #include "relay/fanout.h"
 #include "relay/frame_pipeline.h"
@@ -20,13 +19,20 @@ class PublisherPort {
 
 // The lifecycle of one stream on one relay, as its primary or its standby.
 //
-// A stream is closed when it ends or the leader releases it. It then remains for a few seconds, so that
-// subscribers can fetch its last frames and the publisher can report the end to the standby.
+// The phase follows the publisher. Independently of it, the leader may release the stream. A released or
+// ended stream remains for a few seconds, so that subscribers can fetch its last frames.
 class Stream : private FramePipeline::Delegate {
  public:
-  // `on_status_change` runs when get_status() changes by itself or because of the publisher.
-  Stream(RelayContext& context, const wire::Assignment& assignment,
-         std::function<void(const Stream&)> on_status_change);
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+    // get_status() has changed because of the publisher or a timeout.
+    virtual void on_status_change(const Stream& stream) = 0;
+    // The publisher's last frame has been emitted. The delegate answers with confirm_end().
+    virtual void on_end(const wire::StreamEnd& end) = 0;
+  };
+
+  Stream(RelayContext& context, const wire::Assignment& assignment, Delegate& delegate);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   // Disconnects the publisher and fails the remaining subscriptions.
@@ -36,20 +42,23 @@ class Stream : private FramePipeline::Delegate {
   // Asks the current publisher to move to the standby.
   void hand_over();
   void release(const wire::ReleaseStream& release);
+  // The store holds the end, so the publisher may be told.
+  void confirm_end();
 
   // These three return an error that ends the publisher's connection, or nullopt.
   [[nodiscard]] std::optional<wire::Error> open_publisher(PublisherPort& publisher,
                                                           const wire::PublishOpen& open);
   [[nodiscard]] std::optional<wire::Error> ingest_frame(const InputFrameHeader& header, Buffer input,
-                                                        TimePoint now);
+                                                        TimePoint receive_time, TimePoint now);
   [[nodiscard]] std::optional<wire::Error> end_publishing(SequenceNumber end_sequence);
   // `has_moved` is true if the publisher said that it continues on another relay.
   void detach_publisher(bool has_moved);
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
   void update_publisher();
-  // The controller has recorded the end. The publisher is told when `majority_size` controllers have.
-  void confirm_end_record(std::size_t controller_index, std::size_t majority_size);
   void set_shed_for_cpu(bool is_shed);
+  // Numbers the publisher's standby connections. Only the newest few are kept open.
+  [[nodiscard]] std::uint64_t add_standby_connection() { return ++standby_connection_count_; }
+  [[nodiscard]] bool keeps_standby_connection(std::uint64_t number) const;
 
   void sweep(TimePoint now);
   // Adds the objects that ingest_frame() accesses.
@@ -57,7 +66,7 @@ class Stream : private FramePipeline::Delegate {
 
   [[nodiscard]] wire::StreamStatus get_status() const;
   [[nodiscard]] const wire::Assignment& get_assignment() const { return assignment_; }
-  [[nodiscard]] wire::StreamState get_state() const { return state_; }
+  [[nodiscard]] wire::StreamState get_state() const;
   [[nodiscard]] SequenceNumber get_emitted_end() const { return pipeline_.get_window().get_emitted_end(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
@@ -68,45 +77,59 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] bool can_destroy() const;
 
  private:
-  [[nodiscard]] bool is_closed() const { return is_released_ || state_ == wire::STREAM_ENDED; }
+  //  kReserved ◀──▶ kActive ──▶ kEnding ──▶ kStoringEnd ──▶ kEnded
+  //      ▲ │           │
+  //      │ └─────┬─────┴──▶ kReplaced
+  //      └── kAbandoned
+  enum class Phase : std::uint8_t {
+    kReserved,    // No publisher has opened the stream here, or it has moved away.
+    kActive,      // Opened here. The publisher's connection may be lost for a while.
+    kAbandoned,   // The publisher was absent for too long. It may be on another relay.
+    kReplaced,    // The creator went live again.
+    kEnding,      // The publisher has sent its end, and frames still wait for their results.
+    kStoringEnd,  // Every frame has been emitted, and the store does not hold the end yet.
+    kEnded,
+  };
+
+  // What the stream waits for. Each has a timeout.
+  enum class Wait : std::uint8_t { kNothing, kPublisher, kMove, kDestruction };
+
+  [[nodiscard]] bool has_publisher_end() const { return phase_ >= Phase::kEnding; }
+  [[nodiscard]] bool is_closed() const { return is_released_ || get_state() == wire::STREAM_ENDED; }
   [[nodiscard]] bool is_primary() const;
+  [[nodiscard]] bool has_stale_publisher() const;
+  [[nodiscard]] Wait get_wait() const;
   [[nodiscard]] wire::Error make_stream_error(wire::ErrorCode code, const std::string& description) const;
   // Accepts that no frame below `sequence` will arrive, unless the gap is implausibly large.
   [[nodiscard]] std::optional<wire::Error> skip_to(SequenceNumber sequence);
-  void set_state(wire::StreamState state);
+  // The only writer of phase_. It informs the leader, the publisher and the subscribers.
+  void enter_phase(Phase phase);
   void evict_publisher(wire::ErrorCode code, const std::string& description);
   void complete_end();
-  void abandon();
   void on_output() override;
   void list_output_working_set(WorkingSet& working_set) const override;
   void update_subscriptions();
 
   RelayContext& context_;
   wire::Assignment assignment_;
-  std::function<void(const Stream&)> on_status_change_;
+  Delegate& delegate_;
   FramePipeline pipeline_;
   Fanout fanout_;
 
-  wire::StreamState state_ = wire::STREAM_RESERVED;
+  Phase phase_ = Phase::kReserved;
   bool is_released_ = false;
-  Duration released_duration_{};  // While the publisher has not left.
-  Duration closed_duration_{};
+  Wait wait_ = Wait::kNothing;
+  Duration wait_duration_{};
 
   PublisherPort* publisher_ = nullptr;
   Epoch epoch_{};
   SequenceNumber epoch_first_sequence_{};
   bool is_handing_over_ = false;
-  bool is_superseded_ = false;
-  Duration absence_duration_{};
-  Duration stale_epoch_duration_{};  // While the publisher's epoch is below the assignment's.
+  Duration stale_epoch_duration_{};  // Grows while has_stale_publisher(), and otherwise decays slowly.
   TimePoint first_open_time_;
-
   std::uint64_t skipped_count_ = 0;
-  std::optional<SequenceNumber> end_sequence_;
-  bool is_end_confirmed_ = false;
-  std::set<std::size_t> end_recorders_;  // Controller indices.
-  bool is_end_recorded_ = false;
-  bool is_replaced_ = false;
+  std::optional<SequenceNumber> end_sequence_;  // From kEnding on, and in kReplaced after kActive.
+  std::uint64_t standby_connection_count_ = 0;
 };
 
 }  // namespace privacy_relay

@@ -1,29 +1,33 @@
 #include "relay/stream_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
 #include "protocol/codec.h"
-#include "protocol/stream_end.h"
 
 namespace privacy_relay {
 namespace {
-
-// More than all primary and standby streams of a relay at the target load.
-constexpr std::size_t kMaxRecentEndCount = 512;
 
 bool is_valid_rate(double rate) {
   return std::isfinite(rate) && rate > 0;
 }
 
-bool has_end_sequence(const wire::StreamStatus& status) {
-  return status.assignment().placement().has_end_sequence();
-}
-
 }  // namespace
 
-StreamTable::StreamTable(RelayContext& context, ControllerLinks& links) : context_(context), links_(links) {
+wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t creator_id) {
+  return make_error(wire::UNKNOWN_STREAM,
+                    fmt::format("stream {} of creator {} is not on this relay", stream_id, creator_id));
+}
+
+StreamTable::StreamTable(RelayContext& context, ControllerLinks& links)
+    : context_(context), links_(links), pending_ends_(context.runtime, links, [this](StreamId id) {
+        if (Stream* stream = find_stream(id)) {
+          stream->confirm_end();
+        }
+      }) {
   links_.add_observer(*this);
 }
 
@@ -99,11 +103,6 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
     if (Stream* stream = release ? find_stream(StreamId{release->stream_id()}) : nullptr) {
       stream->release(*release);
     }
-  } else if (message.type == MessageType::kStreamEnd) {
-    const auto end = parse_proto<wire::StreamEnd>(message);
-    if (Stream* stream = end ? find_stream(StreamId{end->stream_id()}) : nullptr) {
-      stream->confirm_end_record(controller_index, links_.get_majority_size());
-    }
   }
 }
 
@@ -136,50 +135,32 @@ void StreamTable::assign_stream(const wire::AssignStream& request) {
     context_.metrics.malformed_controller_messages.Increment();
     return;
   }
-  const auto [entry, is_new] =
-      streams_.try_emplace(StreamId{assignment.placement().stream_id()}, context_, assignment,
-                           [this](const Stream& stream) { send_status(stream); });
+  const auto [entry, is_new] = streams_.try_emplace(StreamId{assignment.placement().stream_id()}, context_,
+                                                    assignment, static_cast<Stream::Delegate&>(*this));
   if (!is_new) {
     entry->second.assign(assignment);
   }
   if (request.hand_over()) {
     entry->second.hand_over();
   }
-  send_status(entry->second);
+  on_status_change(entry->second);
 }
 
 void StreamTable::send_inventory(std::size_t controller_index) {
   wire::RelayInventory inventory;
   inventory.set_term(term_);
   for (const auto& [id, stream] : streams_) {
-    // A new leader needs the end of a released stream for subscribers that still look for it.
-    wire::StreamStatus status = stream.get_status();
-    if (!stream.is_released() || has_end_sequence(status)) {
-      *inventory.add_streams() = std::move(status);
+    if (!stream.is_released()) {
+      *inventory.add_streams() = stream.get_status();
     }
   }
   links_.send(controller_index, MessageType::kRelayInventory, inventory);
 }
 
-void StreamTable::remember_end(const wire::Placement& placement) {
-  if (std::any_of(recent_ends_.begin(), recent_ends_.end(),
-                  [&](const wire::StreamEnd& end) { return end.stream_id() == placement.stream_id(); })) {
-    return;
-  }
-  if (recent_ends_.size() == kMaxRecentEndCount) {
-    recent_ends_.pop_front();
-  }
-  recent_ends_.push_back(get_stream_end(placement));
-}
-
 // Without a leader the change is not lost: the next inventory contains it.
-void StreamTable::send_status(const Stream& stream) {
-  const wire::StreamStatus status = stream.get_status();
-  if (has_end_sequence(status)) {
-    remember_end(status.assignment().placement());
-    links_.broadcast(MessageType::kStreamStatus, status);
-  } else if (leader_index_) {
-    links_.send(*leader_index_, MessageType::kStreamStatus, status);
+void StreamTable::on_status_change(const Stream& stream) {
+  if (leader_index_) {
+    links_.send(*leader_index_, MessageType::kStreamStatus, stream.get_status());
   }
 }
 

@@ -1,16 +1,18 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 
 #include "relay/cpu_limiter.h"
+#include "relay/pending_ends.h"
 #include "relay/stream.h"
 
 namespace privacy_relay {
 
+[[nodiscard]] wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t creator_id);
+
 // The streams that the admission leader has assigned to this relay. It obeys only the highest term.
-class StreamTable : private ControllerLinks::Observer {
+class StreamTable : private ControllerLinks::Observer, private Stream::Delegate {
  public:
   StreamTable(RelayContext& context, ControllerLinks& links);
 
@@ -21,7 +23,6 @@ class StreamTable : private ControllerLinks::Observer {
   // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.
   CpuLimiter::StreamRates shed_down_to(double frames_per_second);
   [[nodiscard]] bool is_drained() const;
-  [[nodiscard]] const std::deque<wire::StreamEnd>& get_recent_ends() const { return recent_ends_; }
 
  private:
   void on_link_down(std::size_t controller_index) override;
@@ -33,15 +34,15 @@ class StreamTable : private ControllerLinks::Observer {
                                                            const Message& message);
   void assign_stream(const wire::AssignStream& request);
   void send_inventory(std::size_t controller_index);
-  void remember_end(const wire::Placement& placement);
-  void send_status(const Stream& stream);
+  void on_status_change(const Stream& stream) override;
+  void on_end(const wire::StreamEnd& end) override { pending_ends_.add_end(end); }
 
   RelayContext& context_;
   ControllerLinks& links_;
   std::uint64_t term_ = 0;
   // The controller whose current connection has received the inventory for term_.
   std::optional<std::size_t> leader_index_;
-  std::deque<wire::StreamEnd> recent_ends_;  // Oldest first. They outlive their streams.
+  PendingEnds pending_ends_;
   std::map<StreamId, Stream> streams_;
 };
 

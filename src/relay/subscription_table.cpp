@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/codec.h"
+#include "protocol/stream_token.h"
 
 namespace privacy_relay {
 namespace {
@@ -12,6 +13,12 @@ constexpr std::uint32_t kCapacityRetryMilliseconds = 1000;
 // Subscribers that follow a stream from its other relay may exceed the egress capacity by this factor.
 constexpr double kResumeHeadroom = 1.25;
 
+wire::Error make_capacity_error(const std::string& cause) {
+  wire::Error error = make_error(wire::NO_CAPACITY, cause);
+  error.set_retry_after_ms(kCapacityRetryMilliseconds);
+  return error;
+}
+
 }  // namespace
 
 SubscriptionTable::~SubscriptionTable() {
@@ -20,67 +27,104 @@ SubscriptionTable::~SubscriptionTable() {
   }
 }
 
-void SubscriptionTable::subscribe(const wire::Subscribe& request) {
+bool SubscriptionTable::subscribe(const wire::Subscribe& request) {
   unsubscribe(request.subscription_id());
+  const auto refuse = [&](wire::Error error) {
+    error.set_stream_id(request.stream_id());
+    egress_.send_failure(request.subscription_id(), error);
+  };
   Stream* stream = streams_.find_stream(StreamId{request.stream_id()});
-  if (auto error = find_refusal(request, stream)) {
-    error->set_stream_id(request.stream_id());
-    egress_.send_failure(request.subscription_id(), *error);
-    return;
+  const auto denial =
+      context_.authorizer.find_denial(request.token(), Action::kSubscribe, CreatorId{request.creator_id()});
+  if (denial && !request.stream_token().empty() && stream == nullptr) {
+    refuse(make_unknown_stream_error(request.stream_id(), request.creator_id()));
+    return false;
   }
+  if (denial && (stream == nullptr ||
+                 !is_same_stream_token(stream->get_assignment().subscribe_token(), request.stream_token()))) {
+    refuse(make_error(wire::UNAUTHORIZED, *denial));
+    return false;
+  }
+  const std::uint64_t quota_key = denial ? get_quota_key(request.stream_token(), request.stream_id())
+                                         : get_quota_key(request.token(), request.creator_id());
+  const TimePoint now = context_.runtime.now();
+  RateLimiter& quota = context_.subscribe_quotas.get_limiter(quota_key, now);
+  if (!quota.has_tokens(now)) {
+    refuse(make_capacity_error("the token has sent too many Subscribe requests for this creator"));
+    return false;
+  }
+  const std::optional<wire::Error> error = find_refusal(request, stream, quota_key);
+  if (error) {
+    refuse(*error);
+  }
+  quota.consume_tokens(1, error ? 0 : add_subscription(request, *stream, quota_key));
+  return true;
+}
+
+std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, Stream& stream,
+                                                std::uint64_t quota_key) {
   StreamSubscription& subscription = subscriptions_[request.subscription_id()];
   subscription = {
       .egress = &egress_,
       .cursor = {.stream = StreamId{request.stream_id()}, .subscription_id = request.subscription_id()},
-      .is_watch = request.is_watch()};
+      .is_watch = request.is_watch(),
+      .quota_key = quota_key};
   ++context_.subscription_count;
   if (!request.is_watch()) {
     ++context_.receiver_count;
-    subscription.reserved_bytes_per_second = stream->get_assignment().bytes_per_second();
+    subscription.reserved_bytes_per_second = stream.get_assignment().bytes_per_second();
     context_.reserved_egress_bytes_per_second += subscription.reserved_bytes_per_second;
     egress_.add_subscribed_rate(subscription.reserved_bytes_per_second);
     if (request.has_first_sequence()) {
       subscription.cursor.next_sequence = SequenceNumber{request.first_sequence()};
     }
   }
-  stream->get_fanout().add_subscription(subscription);
+  return stream.get_fanout().add_subscription(subscription);
 }
 
-std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe& request,
-                                                           Stream* stream) const {
-  if (const auto denial = context_.authorizer.find_denial(request.token(), Action::kSubscribe,
-                                                          CreatorId{request.creator_id()})) {
-    return make_error(wire::UNAUTHORIZED, *denial);
-  }
+std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe& request, Stream* stream,
+                                                           std::uint64_t quota_key) const {
   if (stream == nullptr || stream->get_assignment().placement().creator_id() != request.creator_id()) {
-    return make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} of creator {} is not on this relay",
-                                                        request.stream_id(), request.creator_id()));
+    return make_unknown_stream_error(request.stream_id(), request.creator_id());
   }
+  const Fanout& fanout = stream->get_fanout();
   // Admission has reserved one subscription for each stream, so viewers of other streams cannot displace it.
-  if (!request.is_watch() && !stream->get_fanout().has_receiver()) {
+  if (!request.is_watch() && !fanout.has_receiver()) {
     return std::nullopt;
   }
   const double capacity =
       context_.options.config.max_egress_bytes_per_second * (request.is_resume() ? kResumeHeadroom : 1);
   const double demand =
       context_.reserved_egress_bytes_per_second + stream->get_assignment().bytes_per_second();
-  std::string cause;
-  if (context_.subscription_count >= kMaxSubscriptionsPerRelay) {
-    cause = fmt::format("the relay has the maximum of {} subscriptions", kMaxSubscriptionsPerRelay);
-  } else if (!request.is_watch() && demand > capacity) {
-    cause =
-        fmt::format("egress would be {:.0f} bytes/s, above the relay's capacity of {:.0f}", demand, capacity);
-  } else {
-    return std::nullopt;
+  const std::uint32_t token_limit = context_.options.config.max_subscriptions_per_token;
+  if (fanout.count_subscriptions(quota_key) >= token_limit) {
+    return make_capacity_error(fmt::format(
+        "the token has relay.max_subscriptions_per_token = {} subscriptions to this stream", token_limit));
   }
-  wire::Error error = make_error(wire::NO_CAPACITY, cause);
-  error.set_retry_after_ms(kCapacityRetryMilliseconds);
-  return error;
+  // A stream may take no more than it leaves free, so its viewers' tokens together cannot fill the relay.
+  if (context_.subscription_count + fanout.get_subscription_count() >= kMaxSubscriptionsPerRelay) {
+    return make_capacity_error(
+        fmt::format("the stream has its share of the relay's {} subscriptions", kMaxSubscriptionsPerRelay));
+  }
+  if (!request.is_watch() && demand > capacity) {
+    return make_capacity_error(fmt::format(
+        "egress would be {:.0f} bytes/s, above the relay's capacity of {:.0f}", demand, capacity));
+  }
+  return std::nullopt;
 }
 
-void SubscriptionTable::unsubscribe(std::uint32_t subscription_id) {
-  if (const auto entry = subscriptions_.find(subscription_id); entry != subscriptions_.end()) {
-    erase_subscription(entry);
+bool SubscriptionTable::unsubscribe(std::uint32_t subscription_id) {
+  const auto entry = subscriptions_.find(subscription_id);
+  if (entry == subscriptions_.end()) {
+    return false;
+  }
+  erase_subscription(entry);
+  return true;
+}
+
+void SubscriptionTable::tear_down() {
+  for (; !subscriptions_.empty() && context_.teardown_budget > 0; --context_.teardown_budget) {
+    erase_subscription(subscriptions_.begin());
   }
 }
 

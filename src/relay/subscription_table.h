@@ -15,9 +15,13 @@ class SubscriptionTable {
   SubscriptionTable& operator=(const SubscriptionTable&) = delete;
   ~SubscriptionTable();
 
-  // Answers with a SubscriptionUpdate. A refusal affects no other subscription.
-  void subscribe(const wire::Subscribe& request);
-  void unsubscribe(std::uint32_t subscription_id);
+  // Answers with a SubscriptionUpdate. A refusal affects no other subscription. Returns false if no
+  // token's quota has paid for the request.
+  [[nodiscard]] bool subscribe(const wire::Subscribe& request);
+  // Returns false if there is no such subscription.
+  bool unsubscribe(std::uint32_t subscription_id);
+  // Removes subscriptions while RelayContext::teardown_budget lasts.
+  void tear_down();
   void sweep();
 
   [[nodiscard]] bool empty() const { return subscriptions_.empty(); }
@@ -26,7 +30,10 @@ class SubscriptionTable {
  private:
   using Entry = std::map<std::uint32_t, StreamSubscription>::iterator;
 
-  [[nodiscard]] std::optional<wire::Error> find_refusal(const wire::Subscribe& request, Stream* stream) const;
+  [[nodiscard]] std::optional<wire::Error> find_refusal(const wire::Subscribe& request, Stream* stream,
+                                                        std::uint64_t quota_key) const;
+  [[nodiscard]] std::size_t add_subscription(const wire::Subscribe& request, Stream& stream,
+                                             std::uint64_t quota_key);
   Entry erase_subscription(Entry entry);
 
   RelayContext& context_;

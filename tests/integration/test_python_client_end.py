@@ -48,18 +48,17 @@ def test_primary_fails_before_it_receives_the_last_frames(cluster, fault, is_lea
     run_test(inject_faults())
 
 
-def test_controllers_learn_the_end_if_the_primary_fails_before_it_reports(cluster):
+def test_end_is_not_confirmed_by_a_primary_that_cannot_store_it(cluster):
     async def inject_faults():
         async with end_stream(cluster) as stream:
             primary = stream.get_relay()
             primary.set_partitioned(True)
             finish_task = asyncio.create_task(stream.publisher.finish())
-            while not stream.publisher._is_ended:
-                await asyncio.sleep(0.005)
-            for relay in cluster.relays:
-                relay.kill()
+            await asyncio.sleep(0.2)
+            assert not finish_task.done() or stream.get_relay() is not primary
+            primary.kill()
             await finish_task
-        assert sum(node.get_metric("recorded_stream_ends") for node in cluster.controllers) >= 2
+        wait_until(lambda: [node.get_metric("recorded_stream_ends") for node in cluster.controllers] == [1] * 3)
     run_test(inject_faults())
 
 
@@ -109,11 +108,12 @@ def test_last_frames_are_black_if_every_relay_fails(cluster, controller_fault):
     run_test(inject_faults())
 
 
-def test_finish_returns_while_no_controller_answers(cluster):
+def test_finish_fails_after_its_timeout_while_no_controller_answers(cluster):
     async def inject_faults():
-        async with end_stream(cluster) as stream:
+        async with end_stream(cluster, timeout=2) as stream:
             for controller in cluster.controllers:
                 controller.pause()
             publish_last_frames(stream)
-            await asyncio.wait_for(stream.publisher.finish(), 30)
+            with pytest.raises(client.RelayError, match="UNAVAILABLE"):
+                await asyncio.wait_for(stream.publisher.finish(), 30)
     run_test(inject_faults())

@@ -64,6 +64,8 @@ class FakeDispatcher : public Dispatcher {
   [[nodiscard]] bool can_dispatch() const override { return true; }
   [[nodiscard]] bool is_isolated() const override { return state_.is_isolated; }
   [[nodiscard]] bool is_isolation_imminent() const override { return state_.is_isolated; }
+  [[nodiscard]] PoolSize get_pool_size() const override { return {}; }
+  void fill_pool_report(wire::PoolReport& /*report*/) override {}
 
  private:
   Runtime& runtime_;

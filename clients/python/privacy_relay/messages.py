@@ -37,6 +37,7 @@ class RelayEndpoint:
     address: str = ""
     node_name: str = ""
     failure_domain: str = ""
+    zone: str = ""
 
 
 @register_message
@@ -61,6 +62,8 @@ class AdmitRequest:
     creator_id: Fixed64 = 0
     frames_per_second: float = 0
     bytes_per_second: float = 0
+    format: UInt32 = 0
+    zone: str = ""
 
 
 @register_message
@@ -71,6 +74,7 @@ class ResumeRequest:
     ticket: bytes = b""
     failed_generation: UInt64 = 0
     end_sequence: Optional[UInt64] = None
+    stream_token: bytes = b""
 
 
 @register_message
@@ -80,6 +84,7 @@ class LocateRequest:
     token: str = ""
     creator_id: Fixed64 = 0
     stream_id: Fixed64 = 0
+    stream_token: bytes = b""
 
 
 @register_message
@@ -89,6 +94,7 @@ class PlacementResponse:
     error: Optional[Error] = None
     placement: Optional[Placement] = None
     ticket: bytes = b""
+    stream_token: bytes = b""
 
 
 @register_message
@@ -96,6 +102,7 @@ class PlacementResponse:
 class Ping:
     stream_id: Fixed64 = 0
     token: str = ""
+    stream_token: bytes = b""
 
 
 @register_message
@@ -114,6 +121,7 @@ class PublishOpen:
     epoch: UInt32 = 0
     first_sequence: UInt64 = 0
     is_ended: bool = False
+    stream_token: bytes = b""
 
 
 @register_message
@@ -148,6 +156,7 @@ class Subscribe:
     first_sequence: Optional[UInt64] = None
     is_watch: bool = False
     is_resume: bool = False
+    stream_token: bytes = b""
 
 
 @register_message
@@ -168,6 +177,9 @@ class SubscriptionUpdate:
     next_sequence: Optional[UInt64] = None
     end_sequence: Optional[UInt64] = None
     is_replaced: bool = False
+    frames_per_second: float = 0
+    format: UInt32 = 0
+    stream_token: bytes = b""
 
 
 @dataclass

@@ -6,7 +6,7 @@ import math
 import time
 from dataclasses import dataclass
 
-from . import end_report, messages
+from . import messages
 from .cluster import Cluster, Token, resolve_token, validate_creator_id
 from .connection import Connection
 from .errors import ErrorCode, RelayError
@@ -28,6 +28,7 @@ _DEFAULT_BYTES_PER_SECOND = 375_000
 _BURST_ALLOWANCE = 5
 _RATE_TOLERANCE = 1.1
 _ABORT_TIMEOUT = 2
+_END_REPORT_TIMEOUT = 8
 _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
 
 
@@ -44,8 +45,11 @@ class Publisher:
     """Use as `async with Publisher(...) as publisher`. Leaving the block ends the stream."""
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, frames_per_second: float = 30,
-                 bytes_per_second: float | None = None, timeout: float = 60) -> None:
-        """The relay enforces the declared rates. `timeout` limits admission and each failover."""
+                 bytes_per_second: float | None = None, timeout: float = 60, zone: str = "") -> None:
+        """The relay enforces the declared rates. `timeout` limits admission, each failover and finish().
+
+        Admission prefers a primary relay in `zone`.
+        """
         # The time at which the default rate has paid for the frames so far. None if the caller declared one.
         self._default_rate_time = -math.inf if bytes_per_second is None else None
         bytes_per_second = _DEFAULT_BYTES_PER_SECOND if bytes_per_second is None else bytes_per_second
@@ -55,9 +59,10 @@ class Publisher:
         self._token = token
         self._rates = frames_per_second, bytes_per_second
         self._timeout = timeout
+        self._zone = zone
         self._clock = Clock()
         self._placement = messages.Placement()
-        self._ticket = b""
+        self._ticket = self._stream_token = b""
         self._epoch = 0
         self._next_sequence = 0
         self._unacknowledged: collections.deque[_RetainedFrame] = collections.deque()
@@ -70,7 +75,7 @@ class Publisher:
         self._progress_time = 0.0  # Of the last message from a current relay.
         self._is_ending = False
         self._is_ended = False
-        self._is_end_recorded = False
+        self._end_deadline = math.inf
 
     @property
     def stream_id(self) -> int:
@@ -89,11 +94,13 @@ class Publisher:
     async def __aenter__(self) -> "Publisher":
         if self._task:
             raise RuntimeError("a Publisher can be opened only once")
-        request = messages.AdmitRequest(0, resolve_token(self._token), self._creator_id, *self._rates)
+        request = messages.AdmitRequest(0, resolve_token(self._token), self._creator_id, *self._rates,
+                                        zone=self._zone)
         response = await self._cluster.request_placement(request, self._timeout)
         if not response.placement or not response.placement.get_addresses():
             raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse names no relay")
         self._placement, self._ticket = response.placement, response.ticket
+        self._stream_token = self._standby.stream_token = response.stream_token
         self._task = asyncio.create_task(self._run_stream())
         self._task.add_done_callback(lambda _: self._opened.set())
         try:
@@ -132,11 +139,12 @@ class Publisher:
         return retained.sequence
 
     async def finish(self) -> None:
-        """End the stream, and return once every frame has been emitted."""
+        """End the stream, and return once every frame has been emitted and the cluster has stored the end."""
         if not self._task:
             raise RuntimeError("finish() requires an open stream")
         if not self._is_ending:
             self._is_ending = True
+            self._end_deadline = self._clock.now + self._timeout
             self._link.send_message(messages.PublishEnd(self._next_sequence))
         await self._task
 
@@ -161,13 +169,12 @@ class Publisher:
                 self._release_expired_frames()
                 self._check_relay()
                 await self._clock.wait_for_tick()
-            await self._report_end()
         except RelayError as error:
+            if self._is_ending and error.end_sequence == self._next_sequence:
+                return  # A relay has emitted every frame, and only its confirmation was lost.
             if self._is_ending and error.code in _LOST_CODES:
                 await self._report_end()
-            # Otherwise a relay has emitted every frame, and only its confirmation was lost.
-            if not self._is_ending or error.end_sequence != self._next_sequence:
-                raise
+            raise
         finally:
             self._stop_probing()
             self._standby.close()
@@ -176,12 +183,10 @@ class Publisher:
     def _get_other_addresses(self) -> list[str]:
         return [address for address in self._placement.get_addresses() if address != self.relay_address]
 
-    def _create_open_message(self, first_sequence: int, is_ended: bool = False) -> messages.PublishOpen:
-        return messages.PublishOpen(resolve_token(self._token), self._creator_id, self.stream_id,
-                                    self._epoch + 1, first_sequence, is_ended)
-
     def _open_stream(self) -> None:
-        self._link.send_message(self._create_open_message(self._next_sequence - len(self._unacknowledged)))
+        self._link.send_message(messages.PublishOpen(
+            resolve_token(self._token), self._creator_id, self.stream_id, self._epoch + 1,
+            self._next_sequence - len(self._unacknowledged), stream_token=self._stream_token))
         self._epoch += 1
         self._uplink.reset_connection()
         for frame in self._unacknowledged:
@@ -223,7 +228,6 @@ class Publisher:
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
             self._is_ended |= message.is_ended and self._is_ending
-            self._is_end_recorded |= message.is_end_recorded
             self._opened.set()
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
@@ -242,6 +246,8 @@ class Publisher:
         if now - self._progress_time > self._timeout:
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{error or f'relay {self.relay_address} does not answer'}")
+        if now > self._end_deadline and link.is_answering():
+            raise RelayError(ErrorCode.UNAVAILABLE, f"the cluster has not stored the end within {self._timeout} s")
         link.check_silence(self._is_ending)
         is_graceful = link.redirect == messages.REDIRECT_GRACEFUL
         is_redirected = link.redirect != messages.REDIRECT_NONE and not (is_graceful and self._is_ending)
@@ -287,7 +293,7 @@ class Publisher:
 
     def _create_resume_request(self, end_sequence: int | None = None) -> messages.ResumeRequest:
         return messages.ResumeRequest(0, resolve_token(self._token), self._ticket, self._placement.generation,
-                                      end_sequence)
+                                      end_sequence, self._stream_token)
 
     async def _resume_stream(self) -> None:
         backoff = Backoff(0.05, 1)
@@ -305,20 +311,8 @@ class Publisher:
             await asyncio.sleep(backoff.draw_delay())
 
     async def _report_end(self) -> None:
+        """With the frame count, subscribers complete the stream with black frames."""
         self._stop_probing()
-
-        async def notify_controllers() -> None:
-            if self._is_ended:
-                await end_report.wait_until(lambda: self._is_end_recorded or self._link.connection.error,
-                                            end_report.ANSWER_TIMEOUT)
-            if not self._is_end_recorded:
-                await end_report.notify_controllers(self._cluster,
-                                                    self._create_resume_request(self._next_sequence))
-
-        async def notify_relay(address: str) -> None:
-            notice = self._create_open_message(self._next_sequence, is_ended=True)
-            connection = self._standby.take_connection(address) or Connection(
-                self._cluster.tls_context, address, "relay", lambda _: None)
-            await end_report.notify_relay(connection, notice)
-
-        await asyncio.gather(notify_controllers(), *map(notify_relay, self._get_other_addresses()))
+        with contextlib.suppress(RelayError):
+            await self._cluster.request_placement(self._create_resume_request(self._next_sequence),
+                                                  _END_REPORT_TIMEOUT)

@@ -14,6 +14,7 @@ class StandbyConnection:
     def __init__(self, tls_context: ssl.SSLContext, token: Token) -> None:
         self._tls_context = tls_context
         self._token = token
+        self.stream_token = b""
         self._address: str | None = None
         self._connection: Connection | None = None
         self._due_time = math.inf  # Of the next connection attempt or Ping.
@@ -29,7 +30,7 @@ class StandbyConnection:
             self._connection, self._due_time = None, now + random.uniform(2, 4)
         if not address or now < self._due_time:
             return
-        ping = Ping(stream_id, "" if self._connection else resolve_token(self._token))
+        ping = Ping(stream_id) if self._connection else Ping(stream_id, resolve_token(self._token), self.stream_token)
         self._connection = self._connection or Connection(self._tls_context, address, "relay",
                                                           self._record_pong)
         self._connection.send_message(ping)

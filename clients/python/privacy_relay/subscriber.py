@@ -35,6 +35,7 @@ class Subscriber:
         self._cluster = cluster
         self._creator_id = validate_creator_id(creator_id)
         self._token = token
+        self._stream_token = b""
         self._timeout = timeout
         self._clock = Clock()
         self._cursor = first_sequence
@@ -138,6 +139,7 @@ class Subscriber:
         is_current = link is self._current
         link.subscribe(messages.Subscribe(
             token=resolve_token(self._token), creator_id=self._creator_id, stream_id=self.stream_id,
+            stream_token=self._stream_token,
             first_sequence=self._cursor if is_current else None, is_watch=not is_current,
             is_resume=is_current and self._is_accepted))
 
@@ -207,6 +209,7 @@ class Subscriber:
             return
         self._adopt_placement(message.placement)
         self._is_replaced |= message.is_replaced
+        self._stream_token = message.stream_token
         if message.end_sequence is not None:
             self._end_sequence = message.end_sequence
         if link is self._current:
@@ -234,7 +237,8 @@ class Subscriber:
         return True
 
     async def _locate_stream(self) -> messages.Placement:
-        request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, self.stream_id)
+        request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, self.stream_id,
+                                         self._stream_token)
         response = await self._cluster.request_placement(request, self._timeout)
         if not response.placement:
             raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse has no placement")

@@ -6,13 +6,10 @@
 namespace privacy_relay {
 namespace {
 
-// The gaps between these thresholds exceed the noise of the capacity estimate, which prevents oscillation.
-constexpr double kStartSheddingUtilization = 0.92;
-constexpr double kStopSheddingUtilization = 0.88;
-constexpr double kSheddingTargetUtilization = 0.84;
-// While shedding, the threshold moves only when the kept streams leave this range.
-constexpr double kMaxKeptUtilization = 0.865;
-constexpr double kMinKeptUtilization = 0.795;
+constexpr double kTargetUtilization = 0.84;
+// While shedding, the threshold moves only when the kept streams are this far from the target. It exceeds the
+// noise of the capacity estimate, which prevents oscillation.
+constexpr double kHysteresis = 0.04;
 // An overload leaves queued frames, retries and face loads behind. To clear them before they cost the kept
 // streams a frame, the pool runs briefly as far below its target as it was above its capacity.
 constexpr Duration kRecoveryDuration = 250ms;
@@ -23,13 +20,13 @@ constexpr double kMinRecoveryUtilization = 0.5;
 void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double capacity) {
   const double total = table.get_total_load().frames_per_second;
   const double kept = table.get_kept_frames_per_second();
-  const double target = kSheddingTargetUtilization * capacity;
+  const double target = kTargetUtilization * capacity;
   // A new leader's table sheds nothing yet, although the relays still apply its predecessor's threshold.
   const bool is_overloaded = std::exchange(has_decided_, true) && kept > capacity;
-  if (!table.get_first_shed_id() && total <= kStartSheddingUtilization * capacity) {
+  if (!table.get_first_shed_id() && total <= kSheddingUtilization * capacity) {
     return;
   }
-  if (total <= kStopSheddingUtilization * capacity) {
+  if (total <= target + kHysteresis * capacity) {
     table.shed_down_to(std::numeric_limits<double>::infinity());
     recovery_.reset();
     return;
@@ -41,7 +38,7 @@ void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double
     recovery_ = recovery_.value_or(Recovery{now + kRecoveryDuration, kept});
     const double excess = std::max(recovery_->frames_per_second - capacity, 0.0);
     table.shed_down_to(std::min(kept, std::max(target - excess, kMinRecoveryUtilization * capacity)));
-  } else if (kept > kMaxKeptUtilization * capacity || kept < kMinKeptUtilization * capacity) {
+  } else if (std::abs(kept - target) > kHysteresis * capacity) {
     table.shed_down_to(target);
   }
 }

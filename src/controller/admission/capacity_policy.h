@@ -4,21 +4,24 @@
 #include <cmath>
 
 #include "controller/admission/admitted_streams.h"
-#include "controller/health/pool_capacity.h"
+#include "controller/admission/pool_capacity.h"
 
 namespace privacy_relay {
 
 // Leaves the pool at about 86% after the loss of a tenth of its workers.
 inline constexpr double kAdmissionUtilization = 0.78;
+inline constexpr double kSheddingUtilization = 0.92;
 
-[[nodiscard]] inline double get_admission_utilization(const PoolCapacity& pool) {
-  return kAdmissionUtilization * pool.get_usable_fraction();
+// In dispatches per second.
+[[nodiscard]] inline double get_admission_limit(const PoolCapacity& pool) {
+  return kAdmissionUtilization * pool.get_usable_fraction(true) * pool.get_total();
 }
 
-// The share of the capacity that LoadShedder gets. A shed stream loses every frame, and one in a pool
-// slightly above its usable fraction only a few, so it is the geometric mean of that fraction and 1.
-[[nodiscard]] inline double get_shedding_fraction(const PoolCapacity& pool) {
-  return std::sqrt(pool.get_usable_fraction());
+// The capacity that LoadShedder gets, in dispatches per second. Shedding cures no delay of the network or the
+// hosts. A shed stream loses every frame, and one in a pool slightly above its usable fraction only a few, so
+// the factor is the geometric mean of that fraction and 1.
+[[nodiscard]] inline double get_shedding_capacity(const PoolCapacity& pool) {
+  return std::sqrt(pool.get_usable_fraction(false)) * pool.get_total();
 }
 
 class LoadShedder {

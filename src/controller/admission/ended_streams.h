@@ -8,33 +8,35 @@
 
 namespace privacy_relay {
 
-// What the leader remembers of streams that have recently ended. Their frame counts are in StreamEndLog.
+// Why the leader has recently removed each stream. The frame counts are in StreamEndLog.
 class EndedStreams {
  public:
-  // `is_resumable` means that a timeout ended the stream while its publisher may have been on another relay.
-  void add_stream(TimePoint now, const wire::Placement& placement, bool is_resumable) {
+  // As long as a publisher tries to resume.
+  static constexpr Duration kResumeDuration = 60s;
+  // As long as a relay keeps an ended stream.
+  static constexpr Duration kLocateDuration = 5s;
+
+  enum class Cause : std::uint8_t {
+    kEnded,     // By its publisher, or because it was never opened.
+    kTimedOut,  // Its publisher may be offline or on another relay, and may resume.
+    kReplaced,  // Final, even if the replacement ends first.
+  };
+
+  struct Record {
+    wire::Placement placement;
+    Cause cause{};
+    TimePoint end_time;
+  };
+
+  void add_stream(TimePoint now, const wire::Placement& placement, Cause cause) {
     const StreamId id{placement.stream_id()};
     Record& record = records_[id];
-    if (placement.generation() >= record.placement.generation()) {
-      record = {placement, now, is_resumable, record.is_replaced, record.is_finished};
-      record.placement.clear_end_sequence();
+    if (record.cause != Cause::kReplaced &&
+        (cause == Cause::kReplaced || placement.generation() >= record.placement.generation())) {
+      record = {placement, cause, now};
       end_times_.emplace_back(now, id);
     }
     expire_streams(now);
-  }
-
-  // The publisher has ended the stream, so it can neither resume nor be active anywhere.
-  void mark_finished(StreamId stream) {
-    if (const auto entry = records_.find(stream); entry != records_.end()) {
-      entry->second.is_resumable = false;
-      entry->second.is_finished = true;
-    }
-  }
-
-  // A replaced stream stays ended even if its replacement ends first.
-  void add_replaced_stream(TimePoint now, const wire::Placement& placement) {
-    records_[StreamId{placement.stream_id()}].is_replaced = true;
-    add_stream(now, placement, false);
   }
 
   void expire_streams(TimePoint now) {
@@ -42,58 +44,25 @@ class EndedStreams {
            (end_times_.size() > kMaxStreamCount || now - end_times_.front().first > kResumeDuration)) {
       // A stream that was resumed and has ended again has a later entry.
       const auto record = records_.find(end_times_.front().second);
-      if (record != records_.end() && record->second.ended_at == end_times_.front().first) {
+      if (record != records_.end() && record->second.end_time == end_times_.front().first) {
         records_.erase(record);
       }
       end_times_.pop_front();
     }
   }
 
-  // A subscriber that lost both of its relays needs the last placement to fetch the last frames.
-  // Returns null if the stream is unknown, has left its relays, or belongs to another creator.
-  [[nodiscard]] const wire::Placement* find_placement(TimePoint now, StreamId stream,
-                                                      CreatorId creator) const {
+  [[nodiscard]] const Record* find_record(StreamId stream) const {
     const auto entry = records_.find(stream);
-    const bool is_found = entry != records_.end() && now - entry->second.ended_at <= kLocateDuration &&
-                          CreatorId{entry->second.placement.creator_id()} == creator;
-    return is_found ? &entry->second.placement : nullptr;
+    return entry == records_.end() ? nullptr : &entry->second;
   }
 
-  // True if the stream has ended with this placement or a later one.
-  [[nodiscard]] bool has_ended(const wire::Placement& placement) const {
-    const auto entry = records_.find(StreamId{placement.stream_id()});
-    return entry != records_.end() && entry->second.placement.generation() >= placement.generation();
+  [[nodiscard]] bool has_cause(StreamId stream, Cause cause) const {
+    const Record* record = find_record(stream);
+    return record != nullptr && record->cause == cause;
   }
-
-  [[nodiscard]] bool is_resumable(StreamId stream) const {
-    const auto entry = records_.find(stream);
-    return entry != records_.end() && entry->second.is_resumable;
-  }
-
-  [[nodiscard]] bool is_replaced(StreamId stream) const {
-    const auto entry = records_.find(stream);
-    return entry != records_.end() && entry->second.is_replaced;
-  }
-
-  [[nodiscard]] bool is_finished(StreamId stream) const {
-    const auto entry = records_.find(stream);
-    return entry != records_.end() && entry->second.is_finished;
-  }
-
-  static constexpr Duration kResumeDuration = 30s;
-  // As long as a relay keeps an ended stream.
-  static constexpr Duration kLocateDuration = 5s;
 
  private:
-  static constexpr std::size_t kMaxStreamCount = 50'000;
-
-  struct Record {
-    wire::Placement placement;
-    TimePoint ended_at;
-    bool is_resumable = false;
-    bool is_replaced = false;
-    bool is_finished = false;
-  };
+  static constexpr std::size_t kMaxStreamCount = 100'000;
 
   std::map<StreamId, Record> records_;
   std::deque<std::pair<TimePoint, StreamId>> end_times_;

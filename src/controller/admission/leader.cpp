@@ -13,32 +13,40 @@ constexpr Duration kSlowTickPeriod = 1s;
 // Relays reconnect to a restarted controller within this time.
 constexpr Duration kRelayDiscoveryDuration = 1s;
 constexpr Duration kInventoryTimeout = 1s;
-// Each relay answers with its inventory. Reading hundreds at once would hold up health updates while
-// the previous leader is probably down, and relays then depend on this controller for their majority.
+// Each relay answers with its inventory. Reading hundreds at once would hold up lease renewals.
 constexpr std::size_t kAnnouncementsPerTick = 5;
 // Workers reconnect and pass probation within this time. Before it, low capacity may be an incomplete view.
 constexpr Duration kWorkerDiscoveryDuration = 2s;
 // After a rebuild, for publishers whose relays were both lost with the previous leader.
 constexpr Duration kReservationDuration = 5s;
+// Each new stream brings a burst allowance and face loads, so one creator cannot start them without limit.
+constexpr double kGrantsPerCreatorPerSecond = 1;
+constexpr Duration kGrantBurst = 20s;
+// Stands for the mean stream while there is none.
+constexpr StreamLoad kTypicalLoad{30, 375'000, 1};
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, const Election::Victory& victory, double dispatches_per_frame,
-               HealthMonitor& health, const Overrides& overrides, const Metrics& metrics)
-    : runtime_(runtime),
-      victory_(victory),
+Leader::Leader(const Context& context, const Election::Term& term, double dispatches_per_frame,
+               const Metrics& metrics)
+    : runtime_(context.runtime),
+      term_(term),
       dispatches_per_frame_(dispatches_per_frame),
-      health_(health),
-      overrides_(overrides),
-      announced_at_(runtime.now()),
-      last_stream_id_(victory.term << kTermShift),
-      installer_(runtime, victory.term, table_),
-      reconciler_(runtime, victory.term, table_, allocations_, installer_, metrics),
-      rebalancer_(runtime, table_, allocations_, installer_, metrics),
-      relief_(table_, allocations_, installer_, metrics),
-      tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }),
-      slow_tick_timer_(runtime, kSlowTickPeriod, [this] { on_slow_tick(); }),
-      relief_timer_(runtime, OverloadRelief::kRoundPeriod, [this] { relief_.run_round(); }) {
+      health_(context.health),
+      capacity_(context.capacity),
+      ends_(context.ends),
+      overrides_(context.overrides),
+      ticket_key_(context.ticket_key),
+      announced_at_(runtime_.now()),
+      last_stream_id_(term.number << kTermShift),
+      installer_(runtime_, term.number, table_),
+      reconciler_(runtime_, term.number, table_, allocations_, installer_, ends_, metrics),
+      rebalancer_(runtime_, table_, allocations_, installer_, metrics),
+      migrator_(table_, allocations_, installer_, metrics),
+      grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
+      tick_timer_(runtime_, kTickPeriod, [this] { on_tick(); }),
+      slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }),
+      migrator_timer_(runtime_, OverloadMigrator::kRoundPeriod, [this] { migrator_.run_round(); }) {
   for (auto& [address, node] : health_.get_membership().relays) {
     register_relay(node);
     unannounced_relays_.push_back(address);
@@ -66,7 +74,7 @@ void Leader::remove_relay(const RelayMember& node) {
 }
 
 void Leader::handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory) {
-  if (inventory.term() != victory_.term) {
+  if (inventory.term() != term_.number) {
     return;
   }
   for (const wire::StreamStatus& status : inventory.streams()) {
@@ -83,7 +91,7 @@ void Leader::handle_status(const RelayMember& node, const wire::StreamStatus& st
 
 void Leader::apply_overrides() {
   // Overrides older than the election could undo a decision that the previous leader has applied.
-  if (!rebuilt_at_ || overrides_.get_store_revision() < victory_.store_revision) {
+  if (!rebuilt_at_ || overrides_.get_store_revision() < term_.store_revision) {
     return;
   }
   absl::btree_set<CreatorId> affected_creators = std::exchange(forced_creators_, {});
@@ -104,8 +112,26 @@ void Leader::apply_overrides() {
 }
 
 double Leader::get_admitted_frames_per_second() const {
-  const double unreported = victory_.previous_frames_per_second - reconciler_.get_adopted_frames_per_second();
-  return table_.get_total_load().frames_per_second + (is_awaiting_resumes() ? std::max(unreported, 0.0) : 0);
+  return table_.get_total_load().frames_per_second + get_unreported_frames_per_second() +
+         reconciler_.get_orphaned_frames_per_second();
+}
+
+double Leader::get_unreported_frames_per_second() const {
+  if (rebuilt_at_ && runtime_.now() - *rebuilt_at_ >= kReservationDuration) {
+    return 0;
+  }
+  return std::max(term_.previous_frames_per_second - reconciler_.get_adopted_frames_per_second(), 0.0);
+}
+
+StreamRoom Leader::estimate_room() const {
+  const StreamLoad& total = table_.get_total_load().stream_count > 0 ? table_.get_total_load() : kTypicalLoad;
+  const auto count = static_cast<double>(total.stream_count);
+  const StreamLoad mean{total.frames_per_second / count, total.bytes_per_second / count, 1};
+  const StreamRoom pool_room{
+      std::max(get_frame_limit() - get_admitted_frames_per_second(), 0.0) / mean.frames_per_second,
+      "workers"};
+  const StreamRoom relay_room = allocations_.estimate_room(mean);
+  return relay_room.stream_count <= pool_room.stream_count ? relay_room : pool_room;
 }
 
 void Leader::fill_status(ControllerStatus& status) const {
@@ -113,8 +139,10 @@ void Leader::fill_status(ControllerStatus& status) const {
   status.stream_count = table_.get_streams().size();
   status.shed_stream_count = static_cast<std::size_t>(table_.get_shed_load().stream_count);
   status.admitted_load = get_admitted_frames_per_second() * dispatches_per_frame_;
-  status.is_admitting =
-      rebuilt_at_ && status.ready_relay_count > 0 && status.admitted_load < status.admission_limit;
+  const StreamRoom room = rebuilt_at_ ? estimate_room() : StreamRoom{0, "election"};
+  status.room_stream_count = static_cast<std::size_t>(room.stream_count);
+  status.binding_limit = room.binding_limit;
+  status.is_admitting = status.room_stream_count > 0;
 }
 
 void Leader::fill_status(RelaySummary& status) {
@@ -133,6 +161,7 @@ std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limi
 }
 
 void Leader::on_tick() {
+  capacity_.update(runtime_.now(), health_.get_membership());
   if (!rebuilt_at_) {
     announce_election();
     if (!has_all_inventories()) {
@@ -156,14 +185,11 @@ void Leader::on_tick() {
   rebalancer_.run_round();
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
-  health_.refresh_capacity_after_loss();
-  shedder_.update_threshold(runtime_.now(), table_,
-                            get_shedding_fraction(health_.get_capacity()) * get_pool_wide_frame_capacity());
+  shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity());
   const bool has_changed = table_.get_first_shed_id() != previous_threshold;
   if (has_changed) {
     spdlog::warn("shedding {} of {} streams at a capacity of {:.0f} frames/s",
-                 table_.get_shed_load().stream_count, table_.get_streams().size(),
-                 get_pool_wide_frame_capacity());
+                 table_.get_shed_load().stream_count, table_.get_streams().size(), get_frame_capacity());
   }
   if (is_first_decision || has_changed) {
     for (const auto& [address, node] : health_.get_membership().relays) {
@@ -199,17 +225,13 @@ bool Leader::has_all_inventories() {
          (!is_waiting || runtime_.now() - announced_at_ >= kInventoryTimeout);
 }
 
-bool Leader::is_awaiting_resumes() const {
-  return !rebuilt_at_ || runtime_.now() - *rebuilt_at_ < kReservationDuration;
-}
-
 bool Leader::is_capacity_known() const {
-  return health_.get_contact_duration() >= kWorkerDiscoveryDuration;
+  return health_.get_contact_duration() >= kWorkerDiscoveryDuration && capacity_.is_known();
 }
 
 void Leader::announce_to(const RelayMember& node) const {
   wire::LeaderAnnouncement announcement;
-  announcement.set_term(victory_.term);
+  announcement.set_term(term_.number);
   announcement.set_shed_from_stream_id(to_integer(table_.get_first_shed_id().value_or(StreamId{0})));
   announcement.set_keeps_shedding(!shedder_.has_decided());
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);

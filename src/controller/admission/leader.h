@@ -5,11 +5,12 @@
 
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
-#include "controller/admission/overload_relief.h"
+#include "controller/admission/overload_migrator.h"
 #include "controller/admission/placement_reconciler.h"
 #include "controller/admission/rebalancer.h"
 #include "controller/election.h"
 #include "controller/health/health_monitor.h"
+#include "protocol/request_quotas.h"
 
 namespace privacy_relay {
 
@@ -19,8 +20,18 @@ class Leader {
   // Exactly one of the two arguments is not null.
   using Reply = std::function<void(const wire::Assignment*, const wire::Error*)>;
 
-  Leader(Runtime& runtime, const Election::Victory& victory, double dispatches_per_frame,
-         HealthMonitor& health, const Overrides& overrides, const Metrics& metrics);
+  // The parts of the controller that outlive a term.
+  struct Context {
+    Runtime& runtime;
+    HealthMonitor& health;
+    PoolCapacity& capacity;
+    const StreamEndLog& ends;
+    const Overrides& overrides;
+    std::string ticket_key;
+  };
+
+  Leader(const Context& context, const Election::Term& term, double dispatches_per_frame,
+         const Metrics& metrics);
   // Fails the pending replies.
   ~Leader();
 
@@ -37,9 +48,7 @@ class Leader {
   void resume_stream(const wire::TicketContent& ticket, const Reply& reply);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
-  // `reported_end` is null unless this controller has that report for `followed_stream`, from any term.
-  void locate_stream(CreatorId creator, StreamId followed_stream, const wire::Placement* reported_end,
-                     const Reply& reply);
+  void locate_stream(CreatorId creator, StreamId followed_stream, const Reply& reply);
 
   // Includes the capacity reserved for streams that no relay has reported yet.
   [[nodiscard]] double get_admitted_frames_per_second() const;
@@ -57,24 +66,32 @@ class Leader {
   void on_slow_tick();
   void announce_election();
   [[nodiscard]] bool has_all_inventories();
-  [[nodiscard]] bool is_awaiting_resumes() const;
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
-  [[nodiscard]] double get_frame_capacity() const {
-    return health_.get_capacity().get_total() / dispatches_per_frame_;
+  // True if the stream, which is not admitted, would be admitted again for its ticket.
+  [[nodiscard]] bool may_resume(StreamId id) const;
+  // The load of the previous leader that no inventory has listed yet.
+  [[nodiscard]] double get_unreported_frames_per_second() const;
+  [[nodiscard]] double get_frame_capacity() const { return capacity_.get_total() / dispatches_per_frame_; }
+  [[nodiscard]] double get_frame_limit() const {
+    return get_admission_limit(capacity_) / dispatches_per_frame_;
   }
-  [[nodiscard]] double get_pool_wide_frame_capacity() const {
-    return health_.get_capacity().get_pool_wide_total() / dispatches_per_frame_;
+  [[nodiscard]] double get_frame_shedding_capacity() const {
+    return get_shedding_capacity(capacity_) / dispatches_per_frame_;
   }
+  [[nodiscard]] StreamRoom estimate_room() const;
   void announce_to(const RelayMember& node) const;
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
   void reply_when_installed(StreamRecord& stream, const Reply& reply);
 
   Runtime& runtime_;
-  Election::Victory victory_;
+  Election::Term term_;
   double dispatches_per_frame_;
   HealthMonitor& health_;
+  PoolCapacity& capacity_;
+  const StreamEndLog& ends_;
   const Overrides& overrides_;
+  std::string ticket_key_;
   std::vector<std::string> unannounced_relays_;  // Addresses of relays that do not know this term yet.
   TimePoint announced_at_;
   std::optional<TimePoint> rebuilt_at_;
@@ -86,12 +103,13 @@ class Leader {
   StreamInstaller installer_;
   PlacementReconciler reconciler_;
   Rebalancer rebalancer_;
-  OverloadRelief relief_;
+  OverloadMigrator migrator_;
   GrantPacer pacer_;
   LoadShedder shedder_;
+  RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;
-  PeriodicTimer relief_timer_;
+  PeriodicTimer migrator_timer_;
 };
 
 }  // namespace privacy_relay

@@ -3,6 +3,7 @@
 
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/leader.h"
+#include "controller/admission/ticket.h"
 
 namespace privacy_relay {
 namespace {
@@ -25,9 +26,14 @@ wire::Error make_no_relay_error() {
   return make_retry_error(wire::UNAVAILABLE, "no relay is ready");
 }
 
+// A relay that has a limit and idle time is raising that limit.
+bool is_limit_rising(const RelayAllocation* relay) {
+  return relay != nullptr && relay->node->load.frames_per_second_limit() > 0 && relay->has_idle_time();
+}
+
 bool is_shortage_provisional(RelayPair pair) {
-  return pair.primary->node->load.is_saturated() || pair.primary->node->load.is_limit_provisional() ||
-         (pair.standby != nullptr && pair.standby->node->load.is_limit_provisional());
+  return pair.primary->node->load.is_saturated() || is_limit_rising(pair.primary) ||
+         is_limit_rising(pair.standby);
 }
 
 wire::Error make_outdated_error() {
@@ -38,13 +44,16 @@ void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
   reply(nullptr, &error);
 }
 
-wire::Assignment create_assignment(std::uint64_t stream_id, std::uint64_t creator_id,
-                                   const StreamLoad& load) {
+// `request` is an AdmitRequest or a TicketContent.
+template <typename Request>
+wire::Assignment create_assignment(std::uint64_t stream_id, const Request& request) {
   wire::Assignment assignment;
   assignment.mutable_placement()->set_stream_id(stream_id);
-  assignment.mutable_placement()->set_creator_id(creator_id);
-  assignment.set_frames_per_second(load.frames_per_second);
-  assignment.set_bytes_per_second(load.bytes_per_second);
+  assignment.mutable_placement()->set_creator_id(request.creator_id());
+  assignment.set_frames_per_second(request.frames_per_second());
+  assignment.set_bytes_per_second(request.bytes_per_second());
+  assignment.set_request_id(request.request_id());
+  assignment.set_zone(request.zone());
   return assignment;
 }
 
@@ -65,18 +74,15 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   const StreamRecord* previous = table_.find_creator_stream(CreatorId{request.creator_id()});
   const double added =
       request.frames_per_second() - (previous == nullptr ? 0 : previous->assignment.frames_per_second());
-  const double utilization = get_admission_utilization(health_.get_capacity());
-  const double limit = utilization * get_frame_capacity();
-  if (added <= 0 ||
-      get_admitted_frames_per_second() + added <= health_.get_capacity().get_confidence() * limit) {
+  const double limit = get_frame_limit();
+  if (added <= 0 || get_admitted_frames_per_second() + added <= capacity_.get_confidence() * limit) {
     if (previous == nullptr && pacer_.is_full(runtime_.now())) {
       return make_retry_error(wire::UNAVAILABLE,
                               "the workers are still loading the faces of earlier streams");
     }
     return std::nullopt;
   }
-  if (!is_capacity_known() ||
-      get_admitted_frames_per_second() + added <= utilization * get_pool_wide_frame_capacity()) {
+  if (!is_capacity_known() || get_admitted_frames_per_second() + added <= limit) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
   return make_retry_error(
@@ -98,12 +104,18 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
     send_refusal(reply, *error);
     return;
   }
+  RateLimiter& quota = grant_quotas_.get_limiter(request.creator_id(), runtime_.now());
+  if (!quota.has_tokens(runtime_.now())) {
+    send_refusal(reply,
+                 make_retry_error(wire::UNAVAILABLE, "the creator has started too many streams recently"));
+    return;
+  }
   const StreamLoad load{request.frames_per_second(), request.bytes_per_second(), 1};
   // The earlier stream's share counts as free, but the stream stays until its replacement is certain.
   if (previous != nullptr) {
     RelayAllocations::account_stream(previous->get_id(), previous->relays, -previous->get_load());
   }
-  const RelayPair pair = allocations_.select_pair(load);
+  const RelayPair pair = allocations_.select_pair(load, request.zone());
   const bool has_capacity = pair.primary != nullptr && RelayAllocations::has_capacity(pair, load);
   bool is_within_previous_load = false;
   if (previous != nullptr) {
@@ -122,11 +134,11 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
                                                      "frames/s and {:.0f} bytes/s",
                                                      load.frames_per_second, load.bytes_per_second)));
   } else {
-    wire::Assignment assignment = create_assignment(++last_stream_id_, request.creator_id(), load);
-    assignment.set_request_id(request.request_id());
+    quota.consume_tokens(1, 0);
+    wire::Assignment assignment = create_assignment(++last_stream_id_, request);
     const GrantPacer::Pool pool{.capacity = get_frame_capacity(),
                                 .admitted_load = get_admitted_frames_per_second(),
-                                .face_loads_per_second = health_.get_capacity().get_face_loads_per_second()};
+                                .face_loads_per_second = capacity_.get_face_loads_per_second()};
     const bool is_deferred =
         previous == nullptr &&
         pacer_.defer_stream(runtime_.now(), StreamId{last_stream_id_}, load.frames_per_second, pool);
@@ -153,67 +165,76 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
   StreamRecord* other = table_.find_creator_stream(CreatorId{ticket.creator_id()});
   // The ticket shows which of two grants the publisher has received.
   const bool has_duplicate = other != nullptr && is_duplicate_grant(*other, ticket);
-  if (reconciler_.get_ended_streams().is_replaced(id) ||
+  if (reconciler_.get_ended_streams().has_cause(id, EndedStreams::Cause::kReplaced) ||
       (other != nullptr && other->get_id() > id && !has_duplicate)) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
     return;
   }
-  // The leader has seen the end of any stream of its own term. Without the time limit, an unused ticket of an
-  // earlier term would bypass admission at any later time.
-  const bool may_be_unreported = get_admission_term(id) != victory_.term &&
-                                 runtime_.now() - *rebuilt_at_ <= EndedStreams::kResumeDuration;
-  if (!has_duplicate && !may_be_unreported && !reconciler_.get_ended_streams().is_resumable(id)) {
+  if (!has_duplicate && !may_resume(id)) {
     send_refusal(reply, make_error(wire::UNKNOWN_STREAM,
                                    fmt::format("stream {} has ended or expired", ticket.stream_id())));
     return;
   }
   const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
-  const RelayPair pair = allocations_.select_pair(load);
+  // The stream's capacity has been freed, and its old ID would make the leader shed other streams for it.
+  if (!has_duplicate && get_unreported_frames_per_second() < load.frames_per_second &&
+      table_.get_total_load().frames_per_second + load.frames_per_second >
+          kSheddingUtilization * get_frame_shedding_capacity()) {
+    send_refusal(reply,
+                 make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream"));
+    return;
+  }
+  const RelayPair pair = allocations_.select_pair(load, ticket.zone());
   if (pair.primary == nullptr) {
     send_refusal(reply, make_no_relay_error());
     return;
   }
   if (has_duplicate) {
-    installer_.remove_stream(*other, wire::RELEASE_ENDED);
+    installer_.remove_stream(*other, wire::RELEASE_UNUSED);
   }
-  victory_.previous_frames_per_second -= load.frames_per_second;
-  wire::Assignment assignment = create_assignment(ticket.stream_id(), ticket.creator_id(), load);
-  assignment.set_request_id(ticket.request_id());
-  create_stream(std::move(assignment), pair, false, reply);
+  term_.previous_frames_per_second -= load.frames_per_second;
+  create_stream(create_assignment(ticket.stream_id(), ticket), pair, false, reply);
+}
+
+// The leader has seen the end of any stream of its own term. Without the time limit, an unused ticket of an
+// earlier term would bypass admission at any later time.
+bool Leader::may_resume(StreamId id) const {
+  const EndedStreams& ended_streams = reconciler_.get_ended_streams();
+  const bool may_be_unreported = id != StreamId{} && get_admission_term(id) != term_.number &&
+                                 runtime_.now() - *rebuilt_at_ <= EndedStreams::kResumeDuration;
+  return !ended_streams.has_cause(id, EndedStreams::Cause::kReplaced) &&
+         (may_be_unreported || ended_streams.has_cause(id, EndedStreams::Cause::kTimedOut));
 }
 
 void Leader::end_stream(StreamId id) {
   if (StreamRecord* stream = table_.find_stream(id)) {
-    reconciler_.get_ended_streams().add_stream(runtime_.now(), stream->assignment.placement(), false);
-    installer_.remove_stream(*stream, wire::RELEASE_ENDED);
+    reconciler_.remove_stream(*stream, EndedStreams::Cause::kEnded);
   }
-  reconciler_.get_ended_streams().mark_finished(id);
 }
 
-void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wire::Placement* reported_end,
-                           const Reply& reply) {
+void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Reply& reply) {
   if (!rebuilt_at_) {
     send_refusal(reply, make_rebuilding_error());
     return;
   }
-  if (reported_end != nullptr) {
-    end_stream(followed_stream);  // An inventory may have listed it after the report.
-  }
-  const wire::Placement* ended =
-      reconciler_.get_ended_streams().find_placement(runtime_.now(), followed_stream, creator);
+  // A subscriber that lost both of its relays needs the last placement to fetch the last frames.
+  const EndedStreams::Record* record = reconciler_.get_ended_streams().find_record(followed_stream);
+  const bool is_retained = record != nullptr && CreatorId{record->placement.creator_id()} == creator &&
+                           runtime_.now() - record->end_time <= EndedStreams::kLocateDuration;
+  const StreamEndLog::Entry* end = ends_.find_end(followed_stream, creator);
   StreamRecord* stream = table_.find_creator_stream(creator);
-  if (reported_end != nullptr || (ended != nullptr && stream == nullptr)) {
+  if (end != nullptr || (is_retained && stream == nullptr)) {
     wire::Assignment assignment;
-    *assignment.mutable_placement() = ended != nullptr ? *ended : *reported_end;
-    if (reported_end != nullptr) {
-      assignment.mutable_placement()->set_end_sequence(reported_end->end_sequence());
+    wire::Placement& placement = *assignment.mutable_placement();
+    placement = is_retained ? record->placement : wire::Placement{};
+    if (end != nullptr) {
+      end->fill_placement(followed_stream, placement);
     }
     reply(&assignment, nullptr);
   } else if (stream == nullptr ? may_be_outdated(followed_stream) : !health_.has_contact()) {
     send_refusal(reply, make_outdated_error());
-  } else if (stream == nullptr && followed_stream != StreamId{} &&
-             get_admission_term(followed_stream) != victory_.term && is_awaiting_resumes()) {
-    // UNKNOWN_STREAM would end a subscription that has been stalled since the previous leader was lost.
+  } else if (stream == nullptr && may_resume(followed_stream)) {
+    // UNKNOWN_STREAM would end the subscription.
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream's publisher may still resume it"));
   } else if (stream == nullptr) {
     send_refusal(reply, make_error(wire::UNKNOWN_STREAM,
@@ -229,10 +250,9 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const wi
 }
 
 // A leader that is cut off from the cluster does not learn of its successor, but clients may still reach it.
-// A relay is ready only while it reaches a majority of the controllers.
 bool Leader::may_be_outdated(StreamId requested_stream) const {
   const auto& relays = health_.get_membership().relays;
-  return get_admission_term(requested_stream) > victory_.term || !health_.has_contact() ||
+  return get_admission_term(requested_stream) > term_.number || !health_.has_contact() ||
          std::none_of(relays.begin(), relays.end(),
                       [](const auto& entry) { return entry.second.is_live && entry.second.load.is_ready(); });
 }
@@ -241,8 +261,11 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
                            const Reply& reply) {
   const CreatorId creator{assignment.placement().creator_id()};
   if (StreamRecord* previous = table_.find_creator_stream(creator)) {
-    reconciler_.remove_replaced_stream(*previous);
+    reconciler_.remove_stream(*previous, EndedStreams::Cause::kReplaced);
   }
+  const StreamId id{assignment.placement().stream_id()};
+  assignment.set_publish_token(derive_stream_token(Action::kPublish, id, creator, ticket_key_));
+  assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
   if (overrides_.contains(wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator)))) {
     assignment.set_is_forced_black(true);
     forced_creators_.insert(creator);

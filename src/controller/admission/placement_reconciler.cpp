@@ -5,10 +5,18 @@
 namespace privacy_relay {
 namespace {
 
-// Per call of repair_streams(). It keeps the loss of a failure domain from delaying health updates.
+// Per call of repair_streams(). It keeps the loss of a failure domain from delaying other messages.
 constexpr std::size_t kMaxRepairCount = 125;
 // As long as a relay waits for an absent publisher.
 constexpr Duration kOrphanTimeout = 10s;
+// As long as a relay can keep its registry lease without the controllers.
+constexpr Duration kOrphanReservationDuration = 120s;
+
+using Cause = EndedStreams::Cause;
+
+Cause get_timeout_cause(bool may_have_publisher) {
+  return may_have_publisher ? Cause::kTimedOut : Cause::kEnded;
+}
 
 bool is_available(const RelayAllocation* relay) {
   return relay != nullptr && relay->is_available();
@@ -36,12 +44,13 @@ bool is_valid(const wire::Assignment& assignment) {
 
 PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
                                          RelayAllocations& allocations, StreamInstaller& installer,
-                                         const Metrics& metrics)
+                                         const StreamEndLog& ends, const Metrics& metrics)
     : runtime_(runtime),
       term_(term),
       table_(table),
       allocations_(allocations),
       installer_(installer),
+      ends_(ends),
       failover_counter_(metrics.add_counter("failovers_total", "Streams that moved to their standby.")),
       standby_replacement_counter_(
           metrics.add_counter("standby_replacements_total", "Standbys that the leader replaced.")),
@@ -50,6 +59,7 @@ PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, A
 
 void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory) {
   relay.has_inventory = true;
+  orphaned_loads_.erase(relay.endpoint.address());
   // The relay may have restarted. Whatever it does not list is sent again.
   for (const StreamId id : relay.streams) {
     *table_.find_stream(id)->find_installation(relay) = {};
@@ -110,6 +120,7 @@ void PlacementReconciler::repair_streams() {
 }
 
 void PlacementReconciler::expire_orphans() {
+  std::erase_if(orphaned_loads_, [this](const auto& entry) { return entry.second.expiry < runtime_.now(); });
   for (auto entry = orphaned_since_.begin(); entry != orphaned_since_.end();) {
     StreamRecord* stream = table_.find_stream(entry->first);
     const bool is_orphan = stream != nullptr && stream->relays.primary->node == nullptr;
@@ -119,16 +130,29 @@ void PlacementReconciler::expire_orphans() {
     }
     if (is_orphan) {
       orphan_counter_.Increment();
-      ended_streams_.add_stream(runtime_.now(), stream->assignment.placement(), stream->epoch > 0);
-      installer_.remove_stream(*stream, wire::RELEASE_ENDED);
+      OrphanedLoad& load = orphaned_loads_[stream->relays.primary->endpoint.address()];
+      load = {load.frames_per_second + stream->assignment.frames_per_second(),
+              runtime_.now() + kOrphanReservationDuration};
+      // A new leader has no epoch for a stream that only its standby has listed.
+      remove_stream(*stream, get_timeout_cause(stream->is_disclosed));
     }
     entry = orphaned_since_.erase(entry);
   }
 }
 
-void PlacementReconciler::remove_replaced_stream(StreamRecord& stream) {
-  ended_streams_.add_replaced_stream(runtime_.now(), stream.assignment.placement());
-  installer_.remove_stream(stream, wire::RELEASE_REPLACED);
+double PlacementReconciler::get_orphaned_frames_per_second() const {
+  double total = 0;
+  for (const auto& [address, load] : orphaned_loads_) {
+    total += load.frames_per_second;
+  }
+  return total;
+}
+
+void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
+  ended_streams_.add_stream(runtime_.now(), stream.assignment.placement(), cause);
+  const wire::ReleaseReason reason =
+      ends_.contains(stream.get_id()) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED;
+  installer_.remove_stream(stream, cause == Cause::kReplaced ? wire::RELEASE_REPLACED : reason);
 }
 
 void PlacementReconciler::resume_stream(StreamRecord& stream) {
@@ -137,7 +161,7 @@ void PlacementReconciler::resume_stream(StreamRecord& stream) {
     // The repeated assignment restarts the primary's timeout for an absent publisher.
     stream.on_primary.sent_generation = 0;
     repair_stream(stream);
-  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load());
+  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
              can_replace(stream.relays.primary, pair.primary)) {
     installer_.place_stream(stream, pair);
   }
@@ -166,9 +190,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
                                   status.epoch() > stream.epoch;
     if (is_current && is_authoritative) {
       // A relay that has not seen the newest epoch has only timed out.
-      ended_streams_.add_stream(runtime_.now(), stream.assignment.placement(),
-                                status.is_abandoned() || status.epoch() < stream.epoch);
-      installer_.remove_stream(stream, wire::RELEASE_ENDED);
+      remove_stream(stream, get_timeout_cause(status.is_abandoned() || status.epoch() < stream.epoch));
       return;
     }
   } else if (status.state() == wire::STREAM_ACTIVE && status.epoch() > stream.epoch) {
@@ -180,6 +202,12 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
       installer_.place_stream(stream, {&relay, stream.relays.primary});
       repair_queue_.insert(stream.get_id());
     }
+  } else if (status.state() == wire::STREAM_ACTIVE && &relay == stream.relays.standby &&
+             stream.assignment.epoch() < stream.epoch) {
+    // Both relays have a publisher, and admission counts one. The primary's epoch makes the standby evict
+    // its.
+    stream.assignment.set_epoch(stream.epoch);
+    installer_.place_stream(stream, stream.relays);
   }
   installer_.notify_if_installed(stream);
 }
@@ -188,16 +216,20 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   const wire::Placement& placement = status.assignment().placement();
   const StreamId id{placement.stream_id()};
   if (status.state() == wire::STREAM_ENDED) {
-    ended_streams_.add_stream(runtime_.now(), placement, status.is_abandoned());
+    ended_streams_.add_stream(runtime_.now(), placement, get_timeout_cause(status.is_abandoned()));
   }
   // This leader has removed such a stream, rightly so unless a publisher is still using it. The inventory
   // may have crossed the release, after which the relay would never end the stream.
-  const bool was_removed = get_admission_term(id) == term_ ||
-                           (ended_streams_.has_ended(placement) && !ended_streams_.is_replaced(id));
-  // A relay that was paused still lists a stream as active that has since moved and finished.
-  if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED ||
-      ended_streams_.is_finished(id) || (was_removed && status.state() != wire::STREAM_ACTIVE)) {
-    installer_.send_release(relay, placement, wire::RELEASE_ENDED);
+  const EndedStreams::Record* record = ended_streams_.find_record(id);
+  const bool is_replaced = ended_streams_.has_cause(id, Cause::kReplaced);
+  const bool was_removed =
+      get_admission_term(id) == term_ ||
+      (record != nullptr && !is_replaced && record->placement.generation() >= placement.generation());
+  // A relay that was paused still lists a stream as active that has since moved and ended.
+  if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED || ends_.contains(id) ||
+      (was_removed && status.state() != wire::STREAM_ACTIVE)) {
+    installer_.send_release(relay, placement,
+                            ends_.contains(id) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED);
     return nullptr;
   }
   StreamRecord* other = table_.find_creator_stream(CreatorId{placement.creator_id()});
@@ -205,17 +237,17 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
       other->assignment.request_id() == status.assignment().request_id()) {
     // Two leaders have granted one request. The publisher uses only one grant, which may have the lower ID.
     if (status.state() != wire::STREAM_ACTIVE) {
-      installer_.send_release(relay, placement, wire::RELEASE_ENDED);
+      installer_.send_release(relay, placement, wire::RELEASE_UNUSED);
       return nullptr;
     }
-    installer_.remove_stream(*std::exchange(other, nullptr), wire::RELEASE_ENDED);
+    installer_.remove_stream(*std::exchange(other, nullptr), wire::RELEASE_UNUSED);
   }
-  if (ended_streams_.is_replaced(id) || (other != nullptr && other->get_id() > id)) {
+  if (is_replaced || (other != nullptr && other->get_id() > id)) {
     installer_.send_release(relay, placement, wire::RELEASE_REPLACED);
     return nullptr;
   }
   if (other != nullptr) {
-    remove_replaced_stream(*other);
+    remove_stream(*other, Cause::kReplaced);
   }
   StreamRecord& stream = table_.insert(status.assignment());
   adopted_frames_per_second_ += stream.assignment.frames_per_second();
@@ -254,7 +286,7 @@ void PlacementReconciler::detect_availability_changes() {
 void PlacementReconciler::repair_stream(StreamRecord& stream) {
   RelayPair pair = stream.relays;
   if (!stream.is_disclosed && !is_available(pair.primary)) {
-    pair = allocations_.select_pair(stream.get_load());
+    pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
   } else if (!is_available(pair.standby) || (!is_separated(pair) && is_available(pair.primary))) {
     // A failed primary stays in the placement: only the publisher can move a stream, and it may be
     // moving to the standby now. An unavailable standby stays while there is no better one.

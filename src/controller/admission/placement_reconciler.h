@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "controller/admission/ended_streams.h"
+#include "controller/admission/stream_end_log.h"
 #include "controller/admission/stream_installer.h"
 
 namespace privacy_relay {
@@ -11,7 +12,8 @@ namespace privacy_relay {
 class PlacementReconciler {
  public:
   PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
-                      RelayAllocations& allocations, StreamInstaller& installer, const Metrics& metrics);
+                      RelayAllocations& allocations, StreamInstaller& installer, const StreamEndLog& ends,
+                      const Metrics& metrics);
 
   void handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory);
   void handle_status(RelayAllocation& relay, const wire::StreamStatus& status);
@@ -21,15 +23,23 @@ class PlacementReconciler {
   void repair_streams();
   // Ends the streams whose primary is gone and whose publisher has not moved or asked to resume.
   void expire_orphans();
-  void remove_replaced_stream(StreamRecord& stream);
+  void remove_stream(StreamRecord& stream, EndedStreams::Cause cause);
   // Gives a stream whose publisher is still there a new pair if both relays are lost.
   void resume_stream(StreamRecord& stream);
 
   [[nodiscard]] EndedStreams& get_ended_streams() { return ended_streams_; }
+  [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
   // The total rate of the streams that earlier leaders admitted, as far as they have become known.
   [[nodiscard]] double get_adopted_frames_per_second() const { return adopted_frames_per_second_; }
+  // The total rate of the expired orphans that a relay which is cut off from this leader may still serve.
+  [[nodiscard]] double get_orphaned_frames_per_second() const;
 
  private:
+  struct OrphanedLoad {
+    double frames_per_second = 0;
+    TimePoint expiry;
+  };
+
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
   StreamRecord* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);
@@ -42,9 +52,11 @@ class PlacementReconciler {
   AdmittedStreams& table_;
   RelayAllocations& allocations_;
   StreamInstaller& installer_;
+  const StreamEndLog& ends_;
   EndedStreams ended_streams_;
   absl::btree_set<StreamId> repair_queue_;
   absl::btree_map<StreamId, TimePoint> orphaned_since_;
+  std::map<std::string, OrphanedLoad> orphaned_loads_;  // By relay address.
   double adopted_frames_per_second_ = 0;
   prometheus::Counter& failover_counter_;
   prometheus::Counter& standby_replacement_counter_;

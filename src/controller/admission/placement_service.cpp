@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "controller/admission/ticket.h"
-#include "protocol/stream_end.h"
+#include "protocol/stream_token.h"
 
 namespace privacy_relay {
 namespace {
@@ -13,7 +13,11 @@ constexpr double kMinFramesPerSecond = 0.01;
 constexpr double kMaxFramesPerSecond = 1000;
 constexpr double kMaxBytesPerSecond = 1e10;
 constexpr std::size_t kMaxPendingFaceCount = 20'000;
-constexpr std::uint32_t kFaceRetryMilliseconds = 500;
+constexpr std::size_t kMaxZoneBytes = 255;
+constexpr std::uint32_t kRetryMilliseconds = 500;
+// For one token and creator. Thousands of viewers may share a token, and locate their stream together.
+constexpr double kRequestsPerSecond = 1000;
+constexpr Duration kRequestBurst = 5s;
 
 prometheus::Counter& get_request_counter(const Metrics& metrics, const std::string& request_name,
                                          const std::string& outcome) {
@@ -34,13 +38,22 @@ wire::Error make_not_leader_error() {
   return make_error(wire::NOT_LEADER, "this controller is not the admission leader");
 }
 
-wire::Error make_face_error(const std::string& description) {
+wire::Error make_unavailable_error(const std::string& description) {
   wire::Error error = make_error(wire::UNAVAILABLE, description);
-  error.set_retry_after_ms(kFaceRetryMilliseconds);
+  error.set_retry_after_ms(kRetryMilliseconds);
   return error;
 }
 
-std::optional<wire::Error> find_rate_error(const wire::AdmitRequest& request) {
+std::optional<wire::Error> find_request_error(const wire::AdmitRequest& request, FrameFormat format) {
+  if (request.format() != static_cast<wire::FrameFormat>(format)) {
+    return make_error(wire::MALFORMED,
+                      fmt::format("format is {}, but this cluster processes only {}",
+                                  wire::FrameFormat_Name(request.format()), get_name(format)));
+  }
+  if (request.zone().size() > kMaxZoneBytes) {
+    return make_error(wire::MALFORMED, fmt::format("zone has {} bytes; it may have at most {}",
+                                                   request.zone().size(), kMaxZoneBytes));
+  }
   // Written so that NaN is out of range.
   const bool is_frame_rate_valid = request.frames_per_second() >= kMinFramesPerSecond &&
                                    request.frames_per_second() <= kMaxFramesPerSecond;
@@ -66,50 +79,81 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
   content.set_frames_per_second(assignment.frames_per_second());
   content.set_bytes_per_second(assignment.bytes_per_second());
   content.set_request_id(assignment.request_id());
+  content.set_zone(assignment.zone());
   return content;
 }
 
-wire::Placement create_ended_placement(std::uint64_t stream_id, std::uint64_t creator_id,
-                                       std::uint64_t end_sequence) {
-  wire::Placement placement;
-  placement.set_stream_id(stream_id);
-  placement.set_creator_id(creator_id);
-  placement.set_end_sequence(end_sequence);
-  return placement;
+void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
+  reply(nullptr, &error);
 }
 
 }  // namespace
 
 PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
-                                   Registry& registry, StreamEndLog& ends, StreamEndBackup& backup,
-                                   const Authorizer& authorizer, std::string ticket_key, Metrics metrics)
+                                   Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
+                                   FrameFormat format, std::string ticket_key, Metrics metrics)
     : runtime_(runtime),
       leader_(leader),
       registry_(registry),
       ends_(ends),
-      backup_(backup),
       authorizer_(authorizer),
+      format_(format),
       ticket_key_(std::move(ticket_key)),
-      metrics_(std::move(metrics)) {
+      metrics_(std::move(metrics)),
+      quotas_(kRequestsPerSecond, 1, kRequestBurst) {
   add_request_counters(metrics_);
 }
 
-void PlacementService::handle_request(const wire::AdmitRequest& request, Respond respond) {
+bool PlacementService::handle_request(const wire::AdmitRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("admit", request.request_id(), true, std::move(respond));
-  std::optional<wire::Error> error =
-      find_access_error(request.token(), Action::kPublish, request.creator_id());
-  if (!error) {
-    error = find_rate_error(request);
+  if (!authorize_request({Action::kPublish, CreatorId{request.creator_id()}, request.token()}, reply)) {
+    return false;
   }
+  admit_stream(request, reply);
+  return true;
+}
+
+bool PlacementService::handle_request(const wire::ResumeRequest& request, Respond respond) {
+  const Leader::Reply reply =
+      create_reply("resume", request.request_id(), !request.has_end_sequence(), std::move(respond));
+  const std::optional<wire::TicketContent> ticket = verify_ticket(request.ticket(), ticket_key_);
+  if (!ticket) {
+    send_refusal(reply, make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid"));
+    return false;
+  }
+  if (!authorize_request({Action::kPublish, CreatorId{ticket->creator_id()}, request.token(),
+                          StreamId{ticket->stream_id()}, request.stream_token()},
+                         reply)) {
+    return false;
+  }
+  resume_stream(*ticket, request, reply);
+  return true;
+}
+
+bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
+  const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
+  const CreatorId creator{request.creator_id()};
+  const StreamId stream{request.stream_id()};
+  if (!authorize_request({Action::kSubscribe, creator, request.token(), stream, request.stream_token()},
+                         reply)) {
+    return false;
+  }
+  locate_stream(creator, stream, reply);
+  return true;
+}
+
+void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
+  std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
   if (!error) {
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.
     error = leader_->find_pool_refusal(request);
   }
   if (!error && pending_face_count_ >= kMaxPendingFaceCount) {
-    error = make_face_error(fmt::format("{} admissions are waiting for the store", pending_face_count_));
+    error =
+        make_unavailable_error(fmt::format("{} admissions are waiting for the store", pending_face_count_));
   }
   if (error) {
-    reply(nullptr, &*error);
+    send_refusal(reply, *error);
     return;
   }
   ++pending_face_count_;
@@ -119,89 +163,54 @@ void PlacementService::handle_request(const wire::AdmitRequest& request, Respond
       leader_->admit_stream(request, reply);
       return;
     }
-    const wire::Error late_error = leader_
-                                       ? make_face_error("the creator's face cannot be read from the store")
-                                       : make_not_leader_error();
-    reply(nullptr, &late_error);
+    send_refusal(reply, leader_ ? make_unavailable_error("the creator's face cannot be read from the store")
+                                : make_not_leader_error());
   });
 }
 
-void PlacementService::handle_request(const wire::ResumeRequest& request, Respond respond) {
-  const Leader::Reply reply =
-      create_reply("resume", request.request_id(), !request.has_end_sequence(), std::move(respond));
-  const std::optional<wire::TicketContent> ticket = verify_ticket(request.ticket(), ticket_key_);
-  const std::optional<wire::Error> error =
-      ticket ? find_access_error(request.token(), Action::kPublish, ticket->creator_id())
-             : make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid");
-  if (ticket && request.has_end_sequence() && (!error || error->code() == wire::NOT_LEADER)) {
-    wire::Assignment assignment;
-    *assignment.mutable_placement() =
-        create_ended_placement(ticket->stream_id(), ticket->creator_id(), request.end_sequence());
-    record_new_end(get_stream_end(assignment.placement()));
-    if (leader_) {
-      leader_->end_stream(StreamId{ticket->stream_id()});  // Also if the end was already known.
-      reply(&assignment, nullptr);
-      return;
-    }
+void PlacementService::resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
+                                     const Leader::Reply& reply) {
+  if (!leader_) {
+    send_refusal(reply, make_not_leader_error());
+    return;
   }
-  if (error) {
-    reply(nullptr, &*error);
-  } else if (ticket) {
-    resume_stream(*ticket, reply);
-  }
-}
-
-// A publisher that missed the confirmation of its end gets it from the refusal.
-void PlacementService::resume_stream(const wire::TicketContent& ticket, const Leader::Reply& reply) {
-  const StreamEndLog::Entry* end =
-      ends_.find_end(StreamId{ticket.stream_id()}, CreatorId{ticket.creator_id()});
-  if (end == nullptr) {
+  if (!request.has_end_sequence() && !ends_.contains(StreamId{ticket.stream_id()})) {
     leader_->resume_stream(ticket, reply);
     return;
   }
-  leader_->resume_stream(ticket, [reply, end_sequence = to_integer(end->end_sequence)](
-                                     const wire::Assignment* assignment, const wire::Error* error) {
-    if (error == nullptr || error->code() != wire::UNKNOWN_STREAM) {
-      reply(assignment, error);
-      return;
+  // Either answer tells the publisher that its stream has ended, so both wait for the store. A new end also
+  // stops the stream on its relays.
+  wire::StreamEnd reported_end;
+  reported_end.set_stream_id(ticket.stream_id());
+  reported_end.set_creator_id(ticket.creator_id());
+  reported_end.set_end_sequence(request.end_sequence());
+  ends_.add_end(reported_end, [reply, is_report = request.has_end_sequence()](const wire::StreamEnd& end) {
+    if (is_report) {
+      wire::Assignment assignment;
+      StreamEndLog::Entry{CreatorId{end.creator_id()}, SequenceNumber{end.end_sequence()}}.fill_placement(
+          StreamId{end.stream_id()}, *assignment.mutable_placement());
+      reply(&assignment, nullptr);
+    } else {
+      wire::Error error =
+          make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} has ended", end.stream_id()));
+      error.set_end_sequence(end.end_sequence());
+      send_refusal(reply, error);
     }
-    wire::Error refusal = *error;
-    refusal.set_end_sequence(end_sequence);
-    reply(nullptr, &refusal);
   });
 }
 
-void PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
-  const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
-  const CreatorId creator{request.creator_id()};
-  const StreamId stream{request.stream_id()};
-  const StreamEndLog::Entry* end = ends_.find_end(stream, creator);
-  wire::Assignment ended;
-  if (end != nullptr) {
-    *ended.mutable_placement() =
-        create_ended_placement(request.stream_id(), request.creator_id(), to_integer(end->end_sequence));
-  }
-  const auto error = find_access_error(request.token(), Action::kSubscribe, request.creator_id());
+void PlacementService::locate_stream(CreatorId creator, StreamId stream, const Leader::Reply& reply) {
   // For a recent end, only the leader knows which relays may still have the last frames.
-  if ((!error || error->code() == wire::NOT_LEADER) && end != nullptr &&
-      runtime_.now() - end->record_time > EndedStreams::kLocateDuration) {
-    reply(&ended, nullptr);
-  } else if (error) {
-    reply(nullptr, &*error);
+  const StreamEndLog::Entry* end = ends_.find_end(stream, creator);
+  if (end != nullptr && runtime_.now() - end->record_time > EndedStreams::kLocateDuration) {
+    wire::Assignment assignment;
+    end->fill_placement(stream, *assignment.mutable_placement());
+    reply(&assignment, nullptr);
+  } else if (leader_) {
+    leader_->locate_stream(creator, stream, reply);
   } else {
-    leader_->locate_stream(creator, stream, end != nullptr ? &ended.placement() : nullptr, reply);
+    send_refusal(reply, make_not_leader_error());
   }
-}
-
-void PlacementService::record_end(const wire::StreamEnd& end) {
-  if (ends_.add_end(end) && leader_) {
-    leader_->end_stream(StreamId{end.stream_id()});
-  }
-}
-
-void PlacementService::record_new_end(const wire::StreamEnd& end) {
-  backup_.add_end(end);
-  record_end(end);
 }
 
 Leader::Reply PlacementService::create_reply(const char* request_name, std::uint64_t request_id,
@@ -216,6 +225,7 @@ Leader::Reply PlacementService::create_reply(const char* request_name, std::uint
       *response.mutable_placement() = assignment->placement();
       if (includes_ticket) {
         response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
+        response.set_stream_token(assignment->publish_token());
       }
     }
     get_request_counter(metrics_, request_name,
@@ -225,16 +235,27 @@ Leader::Reply PlacementService::create_reply(const char* request_name, std::uint
   };
 }
 
-std::optional<wire::Error> PlacementService::find_access_error(const std::string& token, Action action,
-                                                               std::uint64_t creator_id) const {
-  if (is_canary_id(CreatorId{creator_id})) {
-    return make_error(wire::MALFORMED, fmt::format("creator_id is {}; it must be below 2^63", creator_id));
+bool PlacementService::authorize_request(const Credentials& credentials, const Leader::Reply& reply) {
+  const auto& [action, creator, token, stream, stream_token] = credentials;
+  if (is_canary_id(creator)) {
+    send_refusal(reply, make_error(wire::MALFORMED, fmt::format("creator_id is {}; it must be below 2^63",
+                                                                to_integer(creator))));
+    return false;
   }
-  if (const std::optional<std::string> denial =
-          authorizer_.find_denial(token, action, CreatorId{creator_id})) {
-    return make_error(wire::UNAUTHORIZED, *denial);
+  const std::optional<std::string> denial = authorizer_.find_denial(token, action, creator);
+  if (denial &&
+      !is_same_stream_token(derive_stream_token(action, stream, creator, ticket_key_), stream_token)) {
+    send_refusal(reply, make_error(wire::UNAUTHORIZED, *denial));
+    return false;
   }
-  return leader_ ? std::nullopt : std::optional(make_not_leader_error());
+  RateLimiter& quota =
+      quotas_.get_limiter(get_quota_key(denial ? stream_token : token, to_integer(creator)), runtime_.now());
+  if (!quota.has_tokens(runtime_.now())) {
+    send_refusal(reply, make_unavailable_error("the token has sent too many requests for this creator"));
+    return false;
+  }
+  quota.consume_tokens(1, 0);
+  return true;
 }
 
 }  // namespace privacy_relay

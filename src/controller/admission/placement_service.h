@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "base/frame_format.h"
 #include "controller/admission/leader.h"
-#include "controller/admission/stream_end_backup.h"
 #include "controller/admission/stream_end_log.h"
 #include "protocol/authorizer.h"
 #include "registry/registry.h"
@@ -20,32 +20,42 @@ class PlacementService {
 
   // `leader` is null while this controller does not lead.
   PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader, Registry& registry,
-                   StreamEndLog& ends, StreamEndBackup& backup, const Authorizer& authorizer,
+                   StreamEndLog& ends, const Authorizer& authorizer, FrameFormat format,
                    std::string ticket_key, Metrics metrics);
 
-  void handle_request(const wire::AdmitRequest& request, Respond respond);
-  void handle_request(const wire::ResumeRequest& request, Respond respond);
-  void handle_request(const wire::LocateRequest& request, Respond respond);
-  // Takes an end of any age, from a relay, another controller or the store.
-  void record_end(const wire::StreamEnd& end);
-  // Takes the report of a stream that has just ended, and also adds it to the backup.
-  void record_new_end(const wire::StreamEnd& end);
+  // These return false if no token's quota has paid for the request.
+  [[nodiscard]] bool handle_request(const wire::AdmitRequest& request, Respond respond);
+  [[nodiscard]] bool handle_request(const wire::ResumeRequest& request, Respond respond);
+  [[nodiscard]] bool handle_request(const wire::LocateRequest& request, Respond respond);
 
  private:
-  void resume_stream(const wire::TicketContent& ticket, const Leader::Reply& reply);
+  // What a request offers for one action on one creator.
+  struct Credentials {
+    Action action{};
+    CreatorId creator{};
+    std::string_view token;
+    StreamId stream{};
+    std::string_view stream_token;
+  };
+
+  void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
+  void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
+                     const Leader::Reply& reply);
+  void locate_stream(CreatorId creator, StreamId stream, const Leader::Reply& reply);
   [[nodiscard]] Leader::Reply create_reply(const char* request_name, std::uint64_t request_id,
                                            bool includes_ticket, Respond respond);
-  [[nodiscard]] std::optional<wire::Error> find_access_error(const std::string& token, Action action,
-                                                             std::uint64_t creator_id) const;
+  // Charges the token's quota. Returns false after it has sent a refusal.
+  [[nodiscard]] bool authorize_request(const Credentials& credentials, const Leader::Reply& reply);
 
   const Runtime& runtime_;
   const std::unique_ptr<Leader>& leader_;
   Registry& registry_;
   StreamEndLog& ends_;
-  StreamEndBackup& backup_;
   const Authorizer& authorizer_;
+  FrameFormat format_;
   std::string ticket_key_;
   Metrics metrics_;
+  RequestQuotas quotas_;
   std::size_t pending_face_count_ = 0;
 };
 

@@ -17,12 +17,8 @@ constexpr double kMinUtilizationDifference = 0.05;
 // (journal/rolling-restart.md).
 constexpr std::size_t kMaxMoveCountPerRelay = 15;
 constexpr std::size_t kMaxMoveCount = 100;
-
-struct Candidate {
-  RelayAllocation* relay = nullptr;
-  double utilization = 0;  // After the moves planned so far.
-  std::size_t move_count = 0;
-};
+// The streams whose zone is checked in each round.
+constexpr std::size_t kMaxScanCount = 4000;
 
 }  // namespace
 
@@ -53,45 +49,78 @@ void Rebalancer::start_moves() {
       planned_changes[stream->relays.standby->index] += stream->get_load();
     }
   }
-  std::vector<Candidate> candidates;
+  ZoneCandidates zones;
   for (auto& [address, relay] : allocations_.get_all()) {
     const StreamLoad load = relay.primary_load + planned_changes[relay.index];
     // A relay that is within a measured limit is in balance, however low the limit is.
     if (relay.is_available() && (relay.node->load.frames_per_second_limit() == 0 ||
                                  load.frames_per_second > relay.node->load.frames_per_second_limit())) {
-      candidates.push_back({&relay, relay.get_utilization(load)});
+      zones[relay.endpoint.zone()].push_back({&relay, load});
     }
   }
-
   const std::size_t max_move_count = moves_.size() + kMaxMoveCount;
+  if (zones.size() > 1) {
+    return_streams_to_zones(zones, max_move_count);
+  }
+  for (auto& [zone, candidates] : zones) {
+    balance_zone(candidates, max_move_count);
+  }
+}
+
+void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count) {
+  const auto& streams = table_.get_streams();
+  auto entry = streams.upper_bound(last_scanned_stream_);
+  for (std::size_t count = 0;
+       entry != streams.end() && count < kMaxScanCount && moves_.size() < max_move_count; ++entry, ++count) {
+    const auto& [id, stream] = *entry;
+    last_scanned_stream_ = id;
+    const std::string& zone = stream.assignment.zone();
+    const RelayAllocation& source = *stream.relays.primary;
+    if (zone.empty() || zone == source.endpoint.zone() || stream.epoch <= stream.rebalanced_epoch ||
+        !source.is_available() || !zones.contains(zone)) {
+      continue;
+    }
+    Candidate& target = *std::ranges::min_element(zones[zone], {}, &Candidate::get_utilization);
+    const StreamLoad added_load = target.load + -target.relay->primary_load + stream.get_load();
+    if (target.move_count < kMaxMoveCountPerRelay && target.relay->has_idle_time() &&
+        RelayAllocations::has_capacity({target.relay}, added_load)) {
+      start_move(*table_.find_stream(id), target);
+    }
+  }
+  if (entry == streams.end()) {
+    last_scanned_stream_ = {};
+  }
+}
+
+void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count) {
   while (candidates.size() >= 2 && moves_.size() < max_move_count) {
-    const auto [target, source] = std::minmax_element(
-        candidates.begin(), candidates.end(),
-        [](const Candidate& left, const Candidate& right) { return left.utilization < right.utilization; });
-    if (target->utilization > kMaxTargetToSourceRatio * source->utilization ||
-        source->utilization - target->utilization < kMinUtilizationDifference) {
+    const auto [target, source] = std::ranges::minmax_element(candidates, {}, &Candidate::get_utilization);
+    const double difference = source->get_utilization() - target->get_utilization();
+    if (target->get_utilization() > kMaxTargetToSourceRatio * source->get_utilization() ||
+        difference < kMinUtilizationDifference) {
       return;
     }
-    if (!target->relay->has_idle_time()) {
+    if (!target->relay->has_idle_time() || target->move_count == kMaxMoveCountPerRelay) {
       candidates.erase(target);
       continue;
     }
     StreamRecord* stream = select_stream(*source->relay, *target->relay);
     // A stream larger than half of the difference would only reverse the imbalance.
-    if (stream == nullptr ||
-        2 * target->relay->get_utilization(stream->get_load()) > source->utilization - target->utilization) {
+    if (stream == nullptr || 2 * target->relay->get_utilization(stream->get_load()) > difference) {
       candidates.erase(source);
       continue;
     }
-    installer_.place_stream(*stream, {source->relay, target->relay});
-    moves_.push_back({stream->get_id(), stream->get_generation(), runtime_.now()});
-    stream->rebalanced_epoch = stream->epoch;
-    source->utilization -= source->relay->get_utilization(stream->get_load());
-    target->utilization += target->relay->get_utilization(stream->get_load());
-    if (++target->move_count == kMaxMoveCountPerRelay) {
-      candidates.erase(target);
-    }
+    source->load += -stream->get_load();
+    start_move(*stream, *target);
   }
+}
+
+void Rebalancer::start_move(StreamRecord& stream, Candidate& target) {
+  installer_.place_stream(stream, {stream.relays.primary, target.relay});
+  moves_.push_back({stream.get_id(), stream.get_generation(), runtime_.now()});
+  stream.rebalanced_epoch = stream.epoch;
+  target.load += stream.get_load();
+  ++target.move_count;
 }
 
 void Rebalancer::finish_moves() {

@@ -7,8 +7,9 @@
 
 namespace privacy_relay {
 
-// Moves streams to a relay that carries far less than the others, typically after a restart. A move has
-// two steps: the relay becomes the standby, and after it has warmed up the primary hands the stream over.
+// Moves streams to a relay that carries far less than the others of its zone, typically after a restart, and
+// back into their publishers' zones. A move has two steps: the relay becomes the standby, and after it has
+// warmed up the primary hands the stream over.
 class Rebalancer {
  public:
   Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
@@ -24,7 +25,19 @@ class Rebalancer {
     TimePoint start_time;
   };
 
+  struct Candidate {
+    RelayAllocation* relay = nullptr;
+    StreamLoad load;  // After the moves planned so far.
+    std::size_t move_count = 0;
+
+    [[nodiscard]] double get_utilization() const { return relay->get_utilization(load); }
+  };
+  using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
+
   void start_moves();
+  void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
+  void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
+  void start_move(StreamRecord& stream, Candidate& target);
   void finish_moves();
   // Returns null if the stream has ended or its placement has changed since the move started.
   [[nodiscard]] StreamRecord* find_moving_stream(const Move& move);
@@ -37,6 +50,7 @@ class Rebalancer {
   StreamInstaller& installer_;
   std::deque<Move> moves_;  // Whose hand-over has not been requested yet.
   TimePoint next_round_time_;
+  StreamId last_scanned_stream_{};
   prometheus::Counter& move_counter_;
 };
 

@@ -108,10 +108,11 @@ void RelayAllocations::erase_unused_allocations() {
   });
 }
 
-RelayPair RelayAllocations::select_pair(const StreamLoad& load) {
+RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& zone) {
   RelayAllocation* primary = select_best(allocations_, [&](const RelayAllocation& relay) {
-    return std::optional(
-        std::tuple(!has_primary_capacity(relay, load), relay.get_utilization(relay.primary_load + load)));
+    return std::optional(std::tuple(!has_primary_capacity(relay, load),
+                                    !zone.empty() && relay.endpoint.zone() != zone, !relay.has_idle_time(),
+                                    relay.get_utilization(relay.primary_load + load)));
   });
   return {primary, primary == nullptr ? nullptr : select_standby(*primary, load)};
 }
@@ -132,6 +133,31 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
 bool RelayAllocations::has_capacity(RelayPair pair, const StreamLoad& load) {
   return has_primary_capacity(*pair.primary, load) &&
          (pair.standby == nullptr || has_standby_capacity(*pair.primary, *pair.standby, load));
+}
+
+StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {
+  StreamRoom room{0, "relay_count"};
+  absl::btree_set<std::uint32_t> domains;
+  absl::btree_set<std::uint32_t> nodes;
+  for (const auto& [address, relay] : allocations_) {
+    if (!relay.is_available()) {
+      continue;
+    }
+    double utilization = relay.get_utilization(relay.primary_load);
+    for (const auto& [failure_index, takeover_load] : relay.takeover_loads) {
+      utilization = std::max(utilization, relay.get_utilization(relay.primary_load + takeover_load));
+    }
+    room.stream_count += std::max(kMaxUtilization - utilization, 0.0) / relay.get_utilization(load);
+    const bool do_frames_bind =
+        relay.get_utilization({load.frames_per_second}) == relay.get_utilization(load);
+    room.binding_limit = do_frames_bind ? "relay_frames" : "relay_bytes";
+    domains.insert(relay.domain_index);
+    nodes.insert(relay.node_index);
+  }
+  // The other relays keep room for the share of any one failure domain, or process if there is one domain.
+  const auto failure_count = static_cast<double>(domains.size() > 1 ? domains.size() : nodes.size());
+  room.stream_count *= failure_count > 1 ? 1 - 1 / failure_count : 1;
+  return room;
 }
 
 void RelayAllocations::set_endpoint(RelayAllocation& allocation, const wire::RelayEndpoint& endpoint) {

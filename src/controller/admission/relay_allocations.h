@@ -63,6 +63,11 @@ struct RelayPair {
   RelayAllocation* standby = nullptr;
 };
 
+struct StreamRoom {
+  double stream_count = 0;
+  const char* binding_limit = "";  // See ControllerStatus.
+};
+
 class RelayAllocations {
  public:
   // Creates the allocation on first use. It takes `endpoint` while it has no connection and no stream.
@@ -71,13 +76,16 @@ class RelayAllocations {
   static void account_stream(StreamId stream, RelayPair pair, const StreamLoad& load);
   void erase_unused_allocations();
 
-  // Selects the least loaded available relays. The standby is null only if no other process is available,
-  // and the primary only if none is. The pair may lack capacity; see has_capacity().
-  [[nodiscard]] RelayPair select_pair(const StreamLoad& load);
+  // Selects the least loaded available relays, with a primary in `zone` if one has capacity. The standby is
+  // null only if no other process is available, and the primary only if none is. The pair may lack capacity;
+  // see has_capacity().
+  [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& zone);
   [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load);
 
   // True if both relays can add `load` and still take over their share of any one failure.
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);
+  // Estimates how many further streams of `load` has_capacity() would accept.
+  [[nodiscard]] StreamRoom estimate_room(const StreamLoad& load) const;
 
   [[nodiscard]] std::map<std::string, RelayAllocation>& get_all() { return allocations_; }
 

@@ -1,41 +1,51 @@
 #include "controller/admission/stream_end_log.h"
 
-#include <algorithm>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
 
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kSendPeriod = 20ms;
-// Sends a full log in 2 s, in steps that do not delay health updates.
-constexpr std::size_t kMaxEndsPerMessage = 2000;
-// An empty message exposes a connection to a host that has restarted without closing it.
-constexpr std::size_t kTicksPerHeartbeat = 25;
+// Also the shortest time between two appends.
+constexpr Duration kTickPeriod = 50ms;
+constexpr Duration kPollPeriod = 1s;
+// 23 KB. At one append in each tick, 40,000 ends take 2 s and delay no renewal of the leader's term.
+constexpr int kMaxBatchEndCount = 1000;
+// At least 13 minutes of appends.
+constexpr std::size_t kMaxBatchCount = 16'384;
+constexpr std::int64_t kMaxBatchesPerRead = 128;
+constexpr std::size_t kMaxCallbacksPerEnd = 4;
+
+std::string get_next_key(const std::string& key) {
+  std::uint64_t index = 0;
+  const bool has_index = absl::SimpleHexAtoi(key.substr(key.rfind('/') + 1), &index);
+  return fmt::format("{}/{:016x}", StreamEndLog::kKeyPrefix, has_index ? index + 1 : 0);
+}
 
 }  // namespace
 
-StreamEndLog::StreamEndLog(Runtime& runtime, const std::vector<std::string>& peer_addresses,
-                           const Metrics& metrics)
+StreamEndLog::StreamEndLog(Runtime& runtime, Store& store, Callbacks callbacks, const Metrics& metrics)
     : runtime_(runtime),
-      peers_(runtime, peer_addresses, {MessageType::kStreamEnds, {}}),
-      sent_counts_(peer_addresses.size()),
+      store_(store),
+      callbacks_(std::move(callbacks)),
       size_gauge_(metrics.add_gauge("recorded_stream_ends", "Ended streams whose frame count is known.")),
-      send_timer_(runtime, kSendPeriod, [this] { send_new_ends(); }) {
-  peers_.add_observer(*this);
-}
+      unstored_gauge_(metrics.add_gauge("unstored_stream_ends", "Stream ends that wait for the store.")),
+      tick_timer_(runtime, kTickPeriod, [this] { send_request(); }) {}
 
-bool StreamEndLog::add_end(const wire::StreamEnd& end) {
-  const Entry entry{CreatorId{end.creator_id()}, SequenceNumber{end.end_sequence()}, runtime_.now()};
-  if (!entries_.try_emplace(StreamId{end.stream_id()}, entry).second) {
-    return false;
+void StreamEndLog::add_end(const wire::StreamEnd& end, EndCallback on_stored) {
+  const StreamId stream{end.stream_id()};
+  if (!insert_entry(end) && !unstored_ends_.contains(stream)) {
+    on_stored(get_end(stream));
+    return;
   }
-  order_.push_back(StreamId{end.stream_id()});
-  if (order_.size() > kMaxEndCount) {
-    entries_.erase(order_.front());
-    order_.pop_front();
-    ++evicted_count_;
+  std::vector<EndCallback>& callbacks = unstored_ends_[stream];
+  if (callbacks.size() == kMaxCallbacksPerEnd) {
+    callbacks.erase(callbacks.begin());
   }
-  size_gauge_.Set(static_cast<double>(order_.size()));
-  return true;
+  callbacks.push_back(std::move(on_stored));
 }
 
 const StreamEndLog::Entry* StreamEndLog::find_end(StreamId stream, CreatorId creator) const {
@@ -43,24 +53,108 @@ const StreamEndLog::Entry* StreamEndLog::find_end(StreamId stream, CreatorId cre
   return entry != entries_.end() && entry->second.creator == creator ? &entry->second : nullptr;
 }
 
-void StreamEndLog::send_new_ends() {
-  const bool is_heartbeat_due = ++tick_count_ % kTicksPerHeartbeat == 0;
-  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
-    const std::size_t begin_index = std::max(sent_counts_[peer_index], evicted_count_) - evicted_count_;
-    const std::size_t end_index = std::min(order_.size(), begin_index + kMaxEndsPerMessage);
-    if (!peers_.is_up(peer_index) || (begin_index == end_index && !is_heartbeat_due)) {
-      continue;
+bool StreamEndLog::insert_entry(const wire::StreamEnd& end) {
+  const StreamId stream{end.stream_id()};
+  const Entry entry{CreatorId{end.creator_id()}, SequenceNumber{end.end_sequence()}, runtime_.now()};
+  if (!entries_.try_emplace(stream, entry).second) {
+    return false;
+  }
+  order_.push_back(stream);
+  if (order_.size() > kMaxEndCount) {
+    entries_.erase(order_.front());
+    unstored_ends_.erase(order_.front());
+    order_.pop_front();
+  }
+  callbacks_.on_new_end(stream);
+  return true;
+}
+
+wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
+  const Entry& entry = entries_.at(stream);
+  wire::StreamEnd end;
+  end.set_stream_id(to_integer(stream));
+  end.set_creator_id(to_integer(entry.creator));
+  end.set_end_sequence(to_integer(entry.end_sequence));
+  return end;
+}
+
+// Every request reads the batches after the last known one. That is how an append is confirmed, also one
+// whose own result was lost.
+void StreamEndLog::send_request() {
+  size_gauge_.Set(static_cast<double>(order_.size()));
+  unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
+  const bool is_append = has_read_log_ && !unstored_ends_.empty() && callbacks_.is_leader();
+  if (is_request_pending_ || (has_read_log_ && !is_append && runtime_.now() - request_time_ < kPollPeriod)) {
+    return;
+  }
+  StoreTransaction transaction{
+      .reads = {{.begin_key = batches_.empty() ? kKeyPrefix : get_next_key(batches_.back().key),
+                 .end_key = fmt::format("{}0", kKeyPrefix),  // '0' follows '/'.
+                 .limit = kMaxBatchesPerRead}}};
+  if (is_append) {
+    add_append(transaction);
+  }
+  is_request_pending_ = true;
+  request_time_ = runtime_.now();
+  store_.execute(std::move(transaction),
+                 [this, is_append](const StoreResult& result) { handle_result(result, is_append); });
+}
+
+void StreamEndLog::add_append(StoreTransaction& transaction) const {
+  wire::StreamEnds batch;
+  for (auto entry = unstored_ends_.begin();
+       entry != unstored_ends_.end() && batch.ends_size() < kMaxBatchEndCount; ++entry) {
+    *batch.add_ends() = get_end(entry->first);
+  }
+  const std::string key = get_next_key(batches_.empty() ? kKeyPrefix : batches_.back().key);
+  transaction.conditions.push_back({key, 0});
+  transaction.puts.push_back({key, batch.SerializeAsString()});
+  if (!batches_.empty()) {
+    // Without this, a controller that is far behind could write a key that has already been deleted.
+    transaction.conditions.push_back({batches_.back().key, batches_.back().revision});
+    if (batches_.front().key != kKeyPrefix) {
+      transaction.deletions.push_back({.begin_key = kKeyPrefix, .end_key = batches_.front().key});
     }
-    wire::StreamEnds message;
-    for (std::size_t index = begin_index; index < end_index; ++index) {
-      const Entry& entry = entries_.at(order_[index]);
-      wire::StreamEnd& end = *message.add_ends();
-      end.set_stream_id(to_integer(order_[index]));
-      end.set_creator_id(to_integer(entry.creator));
-      end.set_end_sequence(to_integer(entry.end_sequence));
+  }
+}
+
+void StreamEndLog::handle_result(const StoreResult& result, bool is_append) {
+  is_request_pending_ = false;
+  if (!result.error.empty()) {
+    return;
+  }
+  const std::vector<StoreEntry>& entries = result.ranges.at(0);
+  has_read_log_ = std::ssize(entries) < kMaxBatchesPerRead;
+  if (is_append && entries.empty()) {
+    // The last known batch is gone and none follows it, so the store was restored from a backup.
+    batches_.clear();
+    stored_end_count_ = 0;
+    has_read_log_ = false;
+  }
+  for (const StoreEntry& entry : entries) {
+    read_batch(entry);
+  }
+}
+
+void StreamEndLog::read_batch(const StoreEntry& entry) {
+  wire::StreamEnds batch;
+  if (!batch.ParseFromString(entry.value)) {
+    spdlog::error("the store key {} does not hold a StreamEnds message, and is skipped", entry.key);
+    batch.Clear();
+  }
+  for (const wire::StreamEnd& end : batch.ends()) {
+    insert_entry(end);
+    if (const auto unstored = unstored_ends_.extract(StreamId{end.stream_id()})) {
+      for (const EndCallback& on_stored : unstored.mapped()) {
+        on_stored(end);
+      }
     }
-    peers_.send(peer_index, MessageType::kStreamEnds, message);
-    sent_counts_[peer_index] = evicted_count_ + end_index;
+  }
+  batches_.push_back({entry.key, entry.modification_revision, static_cast<std::size_t>(batch.ends_size())});
+  stored_end_count_ += batches_.back().end_count;
+  while (batches_.size() > kMaxBatchCount || stored_end_count_ - batches_.front().end_count >= kMaxEndCount) {
+    stored_end_count_ -= batches_.front().end_count;
+    batches_.pop_front();
   }
 }
 

@@ -3,50 +3,89 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/metrics.h"
 #include "protocol/admission.pb.h"
-#include "protocol/controller_links.h"
+#include "protocol/runtime.h"
+#include "store/store.h"
 
 namespace privacy_relay {
 
-// The frame counts of the most recently ended streams, for subscribers that have lost their relays (P2).
-// Every controller sends its whole log to each other one on a new connection, and then each new entry. An
-// end therefore survives for as long as any controller that has it runs until another one is reachable.
-class StreamEndLog : private ControllerLinks::Observer {
+// The frame counts of recently ended streams, for subscribers that have lost their relays (P2).
+//
+// The store holds them as a log of batches. Every controller follows the log, and the leader appends the
+// ends that are not in it yet. A relay repeats an end until it is there (journal/stream-ends.md).
+class StreamEndLog {
  public:
-  // About 10 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
+  // About 15 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
   static constexpr std::size_t kMaxEndCount = 200'000;
+  // Batches have the keys kKeyPrefix + "/" + 16 hexadecimal digits. A value at kKeyPrefix itself, which
+  // release 0.2.0 wrote, is the first batch.
+  static constexpr const char* kKeyPrefix = "controller/stream-ends";
+
+  using EndCallback = std::function<void(const wire::StreamEnd&)>;
+
+  struct Callbacks {
+    std::function<bool()> is_leader;
+    std::function<void(StreamId)> on_new_end;
+  };
 
   struct Entry {
     CreatorId creator{};
     SequenceNumber end_sequence{};
     TimePoint record_time;
+
+    void fill_placement(StreamId stream, wire::Placement& placement) const {
+      placement.set_stream_id(to_integer(stream));
+      placement.set_creator_id(to_integer(creator));
+      placement.set_end_sequence(to_integer(end_sequence));
+    }
   };
 
-  StreamEndLog(Runtime& runtime, const std::vector<std::string>& peer_addresses, const Metrics& metrics);
+  StreamEndLog(Runtime& runtime, Store& store, Callbacks callbacks, const Metrics& metrics);
 
-  // Returns false, and changes nothing, if the stream's end is already known.
-  bool add_end(const wire::StreamEnd& end);
+  // The first end of a stream counts. `on_stored` receives it once the store holds it, which may be inside
+  // this call. It is dropped if further calls for the stream come first, so callers repeat the call.
+  void add_end(const wire::StreamEnd& end, EndCallback on_stored);
   // Returns null if the end is unknown, or the stream belongs to another creator.
   [[nodiscard]] const Entry* find_end(StreamId stream, CreatorId creator) const;
+  [[nodiscard]] bool contains(StreamId stream) const { return entries_.contains(stream); }
 
  private:
-  void on_link_up(std::size_t peer_index) override { sent_counts_[peer_index] = 0; }
-  void on_link_message(std::size_t /*peer_index*/, const Message& /*message*/) override {}
-  void send_new_ends();
+  struct Batch {
+    std::string key;
+    std::int64_t revision = 0;
+    std::size_t end_count = 0;
+  };
+
+  // Returns false if the stream's end is already known.
+  bool insert_entry(const wire::StreamEnd& end);
+  [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
+  void send_request();
+  void add_append(StoreTransaction& transaction) const;
+  void handle_result(const StoreResult& result, bool is_append);
+  void read_batch(const StoreEntry& entry);
 
   Runtime& runtime_;
+  Store& store_;
+  Callbacks callbacks_;
   absl::btree_map<StreamId, Entry> entries_;
-  std::deque<StreamId> order_;  // Oldest first.
-  std::size_t evicted_count_ = 0;
-  ControllerLinks peers_;
-  std::vector<std::size_t> sent_counts_;  // By peer. Includes evicted entries.
-  std::size_t tick_count_ = 0;
+  std::deque<StreamId> order_;  // Of entries_, oldest first.
+  std::map<StreamId, std::vector<EndCallback>> unstored_ends_;
+
+  std::deque<Batch> batches_;  // Those that the store should retain, oldest first.
+  std::size_t stored_end_count_ = 0;
+  bool has_read_log_ = false;
+  bool is_request_pending_ = false;
+  TimePoint request_time_;
+
   prometheus::Gauge& size_gauge_;
-  PeriodicTimer send_timer_;
+  prometheus::Gauge& unstored_gauge_;
+  PeriodicTimer tick_timer_;
 };
 
 }  // namespace privacy_relay

@@ -1,5 +1,6 @@
 #include "controller/admission/ticket.h"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
@@ -43,6 +44,13 @@ std::optional<wire::TicketContent> verify_ticket(std::string_view ticket, std::s
     return std::nullopt;
   }
   return content;
+}
+
+std::string derive_stream_token(Action action, StreamId stream, CreatorId creator, std::string_view key) {
+  // Half of a signature, so that a stream token can never complete a ticket.
+  const Signature signature = compute_signature(
+      fmt::format("stream token {} {} {}", to_integer(action), to_integer(stream), to_integer(creator)), key);
+  return std::string(to_string_view(signature).substr(0, signature.size() / 2));
 }
 
 }  // namespace privacy_relay

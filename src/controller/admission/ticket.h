@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "controller/records.pb.h"
+#include "protocol/authorizer.h"
 
 namespace privacy_relay {
 
@@ -13,5 +14,9 @@ namespace privacy_relay {
 
 // Returns nullopt unless `ticket` was signed with `key`.
 [[nodiscard]] std::optional<wire::TicketContent> verify_ticket(std::string_view ticket, std::string_view key);
+
+// See protocol/stream_token.h. Every leader derives the same token.
+[[nodiscard]] std::string derive_stream_token(Action action, StreamId stream, CreatorId creator,
+                                              std::string_view key);
 
 }  // namespace privacy_relay

@@ -106,17 +106,10 @@ void HealthMonitor::handle_report(RelayMember& relay, const wire::HealthReport& 
     broadcaster_.schedule_reassignment(relay);
   }
   const bool is_delayed = real_time < relay.backlog_end_real_time;
-  is_loss_reported_ |= report.healthy_worker_count() < relay.healthy_worker_count.value_or(0);
-  relay.healthy_worker_count = report.healthy_worker_count();
   relay.blocks_most_workers = !is_delayed && report.suspect_worker_count() >= kMinSuspectWorkerCount &&
                               report.suspect_worker_count() > report.reachable_worker_count();
-  if (report.has_results() && !is_delayed) {
-    relay.results = report.results();
-    relay.results_at = clock_.now();
-  }
   for (const wire::Evidence& evidence : report.evidence()) {
     if (!is_delayed) {
-      capacity_.record_evidence(evidence);
       judge_.apply_evidence(clock_.now(), relay, evidence);
     } else if (!relay.is_outlier) {
       judge_.apply_delayed_evidence(evidence);
@@ -128,7 +121,6 @@ void HealthMonitor::handle_report(RelayMember& relay, const wire::HealthReport& 
 void HealthMonitor::handle_heartbeat(WorkerMember& worker, const wire::WorkerHeartbeat& heartbeat) {
   clock_.record_message(runtime_.now());
   worker.last_seen_at = clock_.now();
-  worker.service_time.record_heartbeat(clock_.now(), heartbeat);
   if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining()) {
     judge_.refresh_state(worker);
   }
@@ -140,12 +132,6 @@ void HealthMonitor::apply_overrides() {
   }
   for (auto& [address, relay] : membership_.relays) {
     refresh_drain(relay);
-  }
-}
-
-void HealthMonitor::refresh_capacity_after_loss() {
-  if (std::exchange(is_loss_reported_, false)) {
-    capacity_.recompute(clock_.now(), membership_);
   }
 }
 
@@ -161,7 +147,7 @@ bool HealthMonitor::is_silent(const WorkerMember& worker) const {
 std::vector<WorkerSummary> HealthMonitor::list_workers() const {
   std::vector<WorkerSummary> statuses;
   for (const auto& [name, worker] : workers_by_name_) {
-    statuses.push_back({.hello = worker->hello, .state = worker->state, .capacity = worker->capacity});
+    statuses.push_back({.hello = worker->hello, .state = worker->state});
     if (const QuarantineHistory::Record* record = judge_.get_history().find_record(name)) {
       statuses.back().quarantine_count = record->quarantine_count;
       statuses.back().quarantine_cause = record->last_cause;
@@ -198,7 +184,6 @@ void HealthMonitor::on_tick() {
     }
   }
   auditor_.evaluate_relays(now);
-  capacity_.recompute(now, membership_);
 }
 
 void HealthMonitor::record_contact() {

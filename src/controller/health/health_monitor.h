@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "controller/health/observation_clock.h"
-#include "controller/health/pool_capacity.h"
 #include "controller/health/worker_judge.h"
 #include "controller/status.h"
 
@@ -23,13 +22,10 @@ class HealthMonitor {
   void handle_report(RelayMember& relay, const wire::HealthReport& report);
   void handle_heartbeat(WorkerMember& worker, const wire::WorkerHeartbeat& heartbeat);
   void apply_overrides();
-  // Recomputes the capacity ahead of the next tick if a relay has reported fewer healthy workers.
-  void refresh_capacity_after_loss();
 
   [[nodiscard]] Membership& get_membership() { return membership_; }
   [[nodiscard]] WorkerMember* find_worker_by_name(const std::string& name);
   [[nodiscard]] bool is_silent(const WorkerMember& worker) const;
-  [[nodiscard]] const PoolCapacity& get_capacity() const { return capacity_; }
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   // For how long reports have arrived without interruption. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;
@@ -51,8 +47,6 @@ class HealthMonitor {
   HealthBroadcaster broadcaster_;
   RelayAuditor auditor_;
   WorkerJudge judge_;
-  PoolCapacity capacity_;
-  bool is_loss_reported_ = false;
   std::optional<TimePoint> last_contact_real_time_;
   TimePoint contact_start_real_time_;
   prometheus::Counter& outlier_counter_;

@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "controller/health/slot_time_estimate.h"
 #include "controller/health/worker_verdict.h"
 #include "controller/peer.h"
 #include "protocol/admission.pb.h"
@@ -30,9 +29,6 @@ struct RelayMember {
   TimePoint last_report_real_time;
   TimePoint silence_end_real_time = TimePoint::min();
   TimePoint backlog_end_real_time;  // Reports before this time may have been queued during an outage.
-  std::optional<std::uint32_t> healthy_worker_count;  // By the verdicts of all controllers.
-  wire::ResultSummary results;
-  TimePoint results_at;
   bool is_live = true;
   bool is_drain_requested = false;
 
@@ -61,7 +57,6 @@ struct WorkerMember {
 
   // Written by HealthMonitor and WorkerJudge.
   WorkerVerdict verdict;
-  SlotTimeEstimate service_time;
   TimePoint last_seen_at;  // The last heartbeat or passed canary.
   bool is_draining = false;
   wire::WorkerState state = wire::WORKER_PROBATION;  // The verdict, combined with drains and overrides.
@@ -69,9 +64,6 @@ struct WorkerMember {
   // Written by RelayAuditor.
   std::string last_accuser_address;
   TimePoint last_accused_at;
-
-  // Written by PoolCapacity.
-  double capacity = 0;
 
   // Written by HealthBroadcaster.
   std::vector<RelayMember*> probers;

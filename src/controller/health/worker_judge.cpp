@@ -63,7 +63,6 @@ void WorkerJudge::apply_evidence(TimePoint now, RelayMember& relay, const wire::
     case wire::CANARY_PASSED:
       auditor_.record_pass(relay);
       worker->last_seen_at = now;
-      worker->service_time.record_canary(now, evidence);
       worker->verdict.record_pass(now);
       refresh_state(*worker);
       return;
@@ -136,7 +135,6 @@ void WorkerJudge::apply_wrong_frame(TimePoint now, const RelayMember& relay, Wor
 }
 
 void WorkerJudge::quarantine(TimePoint now, WorkerMember& worker, Cause cause) {
-  worker.service_time.discard_samples();
   if (worker.verdict.get_state() == wire::WORKER_QUARANTINED) {
     worker.verdict.reset_passes();
     return;

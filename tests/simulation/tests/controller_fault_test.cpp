@@ -37,8 +37,9 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
   wire::Placement obtain_two_grants() {
     // A connection cannot be established through a one-way partition.
     for (std::size_t index = 0; index < bench::kControllerCount; ++index) {
-      std::ignore = publisher_session.send_to_controller(index, MessageType::kLocateRequest,
-                                                         wire::LocateRequest{}, 1s, [](const auto&) {});
+      std::ignore = publisher_session.send_request(MessageType::kLocateRequest, wire::LocateRequest{}, 1s,
+                                                   [](const auto&) {});
+      publisher_session.rotate_controller();
     }
     network.run_for(10ms);
     for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {

@@ -49,7 +49,9 @@ TEST_F(StreamEndTest, SurvivesWhenNeitherRelaysNorThePublisherReachAControllerAt
     cluster.restart_node({NodeKind::kController, index});
     network.heal(publisher_host, *cluster.get_node({NodeKind::kController, index}).runtime);
   }
-  wait_for_publisher();
+  // No relay has confirmed the end, so the publisher gives up and reports it to the leader.
+  EXPECT_TRUE(network.run_until([&] { return publisher_events.result.has_value(); }, 70s));
+  EXPECT_NE(publisher_events.result, "");
   network.run_for(6s);
   expect_every_frame();
 }
@@ -113,6 +115,22 @@ TEST_F(StreamEndTest, IsKnownWithoutALeader) {
   finish_stream();
   cluster.get_store().faults.is_unavailable = true;
   cluster.kill_node(find_leader());
+  expect_every_frame();
+}
+
+TEST_F(StreamEndTest, IsConfirmedOnlyOnceItIsStoredAlsoAcrossARestartOfEverything) {
+  cluster.get_store().faults.is_unavailable = true;
+  publisher->finish();
+  network.run_for(15s);
+  for (const NodeKind kind : {NodeKind::kRelay, NodeKind::kController}) {
+    for (std::uint32_t index = 0; index < cluster.get_nodes(kind).size(); ++index) {
+      cluster.restart_node({kind, index});
+    }
+  }
+  network.run_for(5s);
+  EXPECT_FALSE(publisher_events.result);
+  cluster.get_store().faults.is_unavailable = false;
+  wait_for_publisher();
   expect_every_frame();
 }
 

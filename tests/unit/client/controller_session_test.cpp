@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/end_notifier.h"
 #include "support/recording_peer.h"
 #include "support/simulated_network.h"
 
@@ -85,51 +84,6 @@ TEST_F(ControllerSessionTest, FindsTheLeaderWithOneHandshakeOverALongRoundTrip) 
   third.code = wire::ERROR_UNSPECIFIED;
   EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
   EXPECT_LT(latency, direct_latency + 110ms);
-}
-
-class EndNotifierTest : public ControllerSessionTest {
- protected:
-  EndNotifierTest() { first.code = wire::ERROR_UNSPECIFIED; }
-
-  [[nodiscard]] bool wait_for_completion(Duration timeout) {
-    return network.run_until([this] { return is_done; }, timeout);
-  }
-
-  bool is_done = false;
-  StreamGrant grant{.get_token = [](CreatorId) { return "token"; }};
-  EndNotifier notifier{client, session, grant, [this] { is_done = true; }};
-};
-
-TEST_F(EndNotifierTest, ReachesEveryController) {
-  notifier.notify_controllers(SequenceNumber{1}, nullptr);
-  EXPECT_TRUE(wait_for_completion(100ms));
-  network.run_for(1ms);
-  for (const ScriptedController* controller : {&first, &second, &third}) {
-    EXPECT_EQ(controller->request_ids.size(), 1);
-  }
-}
-
-TEST_F(EndNotifierTest, SkipsAPausedController) {
-  second.runtime.pause();
-  notifier.notify_controllers(SequenceNumber{1}, nullptr);
-  EXPECT_TRUE(wait_for_completion(100ms));
-}
-
-TEST_F(EndNotifierTest, WaitsForAMajority) {
-  second.runtime.pause();
-  third.runtime.kill();
-  notifier.notify_controllers(SequenceNumber{1}, nullptr);
-  EXPECT_FALSE(wait_for_completion(5s));
-  second.runtime.resume();
-  EXPECT_TRUE(wait_for_completion(1100ms));
-  EXPECT_EQ(first.request_ids.size(), 1);
-}
-
-TEST_F(EndNotifierTest, GivesUpWithoutAMajority) {
-  second.runtime.pause();
-  third.runtime.kill();
-  notifier.notify_controllers(SequenceNumber{1}, nullptr);
-  EXPECT_TRUE(wait_for_completion(9s));
 }
 
 TEST_F(ControllerSessionTest, RefusalIsFinal) {

@@ -66,7 +66,27 @@ void ControlPlane::start_relay(std::size_t index) {
   SimulatedRuntime& host = prepare_host(network, relays[index], fmt::format("relay-{}", index), Role::kRelay);
   relays[index] = std::make_unique<ScriptedRelay>(
       host, get_addresses(), std::to_string(index % options_.domain_count), options_.relay_frames_per_second,
-      [this](std::uint64_t incarnation) { return workers[worker_indexes_.at(incarnation)]->canary_outcome; });
+      [this](std::uint64_t incarnation) { return workers[worker_indexes_.at(incarnation)]->canary_outcome; },
+      options_.relays_per_zone > 0 ? std::to_string(index / options_.relays_per_zone) : "");
+  relays[index]->fill_pool_report = [this](wire::PoolReport& report) { fill_pool_report(report); };
+}
+
+void ControlPlane::fill_pool_report(wire::PoolReport& report) const {
+  // The interval is long so that the counts are integers. Only the rates matter.
+  report.set_interval_seconds(25.0 * static_cast<double>(relays.size()));
+  for (const auto& worker : workers) {
+    if (!worker->runtime.is_running()) {
+      continue;
+    }
+    const double seconds = to_seconds(worker->service_time);
+    const double count = std::round(static_cast<double>(worker->frames_per_heartbeat) / seconds);
+    report.set_worker_count(report.worker_count() + 1);
+    report.set_slot_count(report.slot_count() + ScriptedWorker::kSlotCount);
+    report.set_result_count(report.result_count() + static_cast<std::uint32_t>(count));
+    report.set_service_seconds(report.service_seconds() + count * seconds);
+    report.set_squared_service_seconds(report.squared_service_seconds() + count * seconds * seconds);
+    report.set_worker_share(report.worker_share() + count / ScriptedWorker::kSlotCount);
+  }
 }
 
 void ControlPlane::start_worker(std::size_t index) {

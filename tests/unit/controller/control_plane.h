@@ -20,6 +20,7 @@ struct ControlPlaneOptions {
   double relay_frames_per_second = 1e6;
   VerifierKind verifier = VerifierKind::kChecker;
   std::uint64_t seed = 1;
+  std::size_t relays_per_zone = 0;  // Zones are named "0", "1" and so on. 0 gives no relay a zone.
 };
 
 class ControlPlane {
@@ -74,6 +75,9 @@ class ControlPlane {
   std::vector<SimulatedRuntime*> controller_hosts;
 
  private:
+  // One relay's share of the results of the running workers.
+  void fill_pool_report(wire::PoolReport& report) const;
+
   ControlPlaneOptions options_;
   Config config_;
   PermissiveAuthorizer authorizer_;

@@ -147,8 +147,8 @@ TEST(Placement, SubscriberWaitsForTheResumeOfAStreamThatANewLeaderDoesNotKnow) {
   wire::LocateRequest request;
   request.set_creator_id(placement.creator_id());
   request.set_stream_id(placement.stream_id());
-  for (const wire::ErrorCode expected : {wire::UNAVAILABLE, wire::UNKNOWN_STREAM}) {
-    plane.network.run_for(4s);
+  for (const wire::ErrorCode expected : {wire::UNAVAILABLE, wire::UNAVAILABLE, wire::UNKNOWN_STREAM}) {
+    plane.network.run_for(29s);
     const auto responses =
         plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request});
     EXPECT_EQ(responses.at(0).error().code(), expected);
@@ -262,7 +262,7 @@ TEST(Placement, EndThatThePublisherReportsOutlivesTheRelaysAndANewerStream) {
             42);
 }
 
-TEST(Placement, NextLeaderKnowsTheEndThatItReceivedAsAFollower) {
+TEST(Placement, NextLeaderKnowsTheEndThatThePublisherReported) {
   ControlPlane plane;
   const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
   wire::ResumeRequest notice;
@@ -290,13 +290,15 @@ TEST(Placement, NextLeaderKnowsTheEndThatItReceivedAsAFollower) {
   EXPECT_FALSE(locate_stream(grant.placement().creator_id() + 1).has_placement());
 }
 
-TEST(Placement, NextLeaderLearnsAnEndFromAnInventoryAlone) {
+TEST(Placement, NextLeaderStoresAnEndThatItReceivedAsAFollower) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();
   plane.kill_controller(plane.wait_for_leader());
-  wire::StreamStatus& status = plane.get_relay(placement.primary()).streams.at(placement.stream_id());
-  status.set_state(wire::STREAM_ENDED);
-  status.mutable_assignment()->mutable_placement()->set_end_sequence(42);
+  ScriptedRelay& primary = plane.get_relay(placement.primary());
+  primary.streams.at(placement.stream_id()).set_state(wire::STREAM_ENDED);
+  primary.send_end(placement, 42);
+  plane.network.run_for(1s);
+  EXPECT_TRUE(primary.stored_ends.empty());
   plane.wait_for_leader();
   plane.network.run_for(1s);
   wire::LocateRequest request;
@@ -306,6 +308,7 @@ TEST(Placement, NextLeaderLearnsAnEndFromAnInventoryAlone) {
       plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request})
           .at(0)
           .placement();
+  EXPECT_TRUE(primary.stored_ends.contains(placement.stream_id()));
   EXPECT_EQ(located.end_sequence(), 42);
   EXPECT_EQ(located.primary().address(), placement.primary().address());
 }

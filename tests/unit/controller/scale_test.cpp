@@ -89,7 +89,7 @@ TEST(DISABLED_Scale, EveryStreamEnds) {
   measure_phase(plane, *plane.controller_hosts[leader], "steady state", 100ms);
   for (const auto& relay : plane.relays) {
     for (auto& [stream_id, status] : relay->streams) {
-      status.mutable_assignment()->mutable_placement()->set_end_sequence(1);
+      relay->send_end(status.assignment().placement(), 1);
       relay->set_stream_state(stream_id, wire::STREAM_ENDED, 1);
     }
   }

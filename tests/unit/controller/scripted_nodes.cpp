@@ -19,11 +19,13 @@ Message create_worker_hello(const std::string& name, std::uint64_t incarnation) 
   return {MessageType::kWorkerHello, serialize_proto(hello)};
 }
 
-Message create_relay_hello(const std::string& name, const std::string& domain, double max_frames_per_second) {
+Message create_relay_hello(const std::string& name, const std::string& domain, const std::string& zone,
+                           double max_frames_per_second) {
   wire::RelayHello hello;
   hello.mutable_endpoint()->set_address(name + ":1");
   hello.mutable_endpoint()->set_node_name(name);
   hello.mutable_endpoint()->set_failure_domain(domain);
+  hello.mutable_endpoint()->set_zone(zone);
   hello.add_transform_versions(kTransformVersion);
   hello.set_max_frames_per_second(max_frames_per_second);
   hello.set_max_bytes_per_second(1e12);
@@ -47,10 +49,10 @@ void ScriptedWorker::send_heartbeat() {
 
 ScriptedRelay::ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
                              const std::string& domain, double max_frames_per_second,
-                             CanaryFunction get_canary_outcome)
+                             CanaryFunction get_canary_outcome, const std::string& zone)
     : runtime(host),
       run_canary(std::move(get_canary_outcome)),
-      links_(host, controllers, create_relay_hello(host.get_name(), domain, max_frames_per_second)),
+      links_(host, controllers, create_relay_hello(host.get_name(), domain, zone, max_frames_per_second)),
       views_(controllers.size()),
       report_timer_(host, 100ms, [this] { send_report(); }) {
   links_.add_observer(*this);
@@ -71,6 +73,15 @@ void ScriptedRelay::set_stream_state(std::uint64_t stream_id, wire::StreamState 
   if (leader_index_) {
     links_.send(*leader_index_, MessageType::kStreamStatus, status);
   }
+}
+
+void ScriptedRelay::send_end(const wire::Placement& placement, std::uint64_t end_sequence) {
+  wire::StreamEnds message;
+  wire::StreamEnd& end = *message.add_ends();
+  end.set_stream_id(placement.stream_id());
+  end.set_creator_id(placement.creator_id());
+  end.set_end_sequence(end_sequence);
+  links_.broadcast(MessageType::kStreamEnds, message);
 }
 
 bool ScriptedRelay::is_healthy(std::uint64_t worker_incarnation) const {
@@ -113,6 +124,8 @@ void ScriptedRelay::on_link_message(std::size_t controller_index, const Message&
         handed_over_streams.insert(stream_id);
       }
     }
+  } else if (message.type == MessageType::kStreamEnd) {
+    stored_ends.insert(parse_proto<wire::StreamEnd>(message).value().stream_id());
   } else if (message.type == MessageType::kReleaseStream) {
     const auto release = parse_proto<wire::ReleaseStream>(message).value();
     if (accept_term(controller_index, release.term())) {
@@ -188,10 +201,10 @@ void ScriptedRelay::send_report() {
   wire::RelayLoad load;
   load.set_is_ready(is_ready);
   load.set_frames_per_second_limit(frames_per_second_limit);
-  load.set_is_limit_provisional(is_limit_provisional);
   load.set_is_readiness_unstable(is_readiness_unstable);
   load.set_is_saturated(is_saturated);
   load.set_loop_utilization(loop_utilization);
+  fill_pool_report(*load.mutable_pool());
   links_.broadcast(MessageType::kRelayLoad, load);
 }
 

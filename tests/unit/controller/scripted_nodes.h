@@ -38,11 +38,14 @@ class ScriptedRelay : private ControllerLinks::Observer {
   using CanaryFunction = std::function<wire::EvidenceKind(std::uint64_t worker_incarnation)>;
 
   ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
-                const std::string& domain, double max_frames_per_second, CanaryFunction get_canary_outcome);
+                const std::string& domain, double max_frames_per_second, CanaryFunction get_canary_outcome,
+                const std::string& zone = "");
 
   void report_evidence(const ScriptedWorker& worker, wire::EvidenceKind kind, std::uint64_t creator_id = 0);
   // Reports that a publisher has opened or ended the stream here.
   void set_stream_state(std::uint64_t stream_id, wire::StreamState state, std::uint32_t epoch);
+  // Reports the end of a stream to every controller.
+  void send_end(const wire::Placement& placement, std::uint64_t end_sequence);
 
   // Merges the opinions of the controllers that have answered recently, as a real relay does.
   [[nodiscard]] bool can_dispatch_to(const ScriptedWorker& worker) const {
@@ -52,10 +55,10 @@ class ScriptedRelay : private ControllerLinks::Observer {
 
   SimulatedRuntime& runtime;
   CanaryFunction run_canary;
+  std::function<void(wire::PoolReport&)> fill_pool_report = [](wire::PoolReport&) {};
   bool is_ready = true;
   bool is_readiness_unstable = false;
   double frames_per_second_limit = 0;
-  bool is_limit_provisional = false;
   bool is_saturated = false;
   double loop_utilization = 0;
   std::uint32_t reachable_worker_count = 0;
@@ -64,6 +67,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   std::map<std::uint64_t, wire::StreamStatus> streams;
   std::map<std::uint64_t, wire::ReleaseReason> releases;
   std::set<std::uint64_t> handed_over_streams;
+  std::set<std::uint64_t> stored_ends;
   std::vector<std::uint64_t> shed_thresholds{0};  // Every distinct value in turn.
   std::size_t update_count = 0;
   bool is_draining = false;

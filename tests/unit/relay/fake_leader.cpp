@@ -31,6 +31,14 @@ void FakeLeader::handle_message(RecordingConnection& sender, const Message& mess
     relays_[relay_addresses_[&sender]].is_ready = parse_proto<wire::RelayLoad>(message).value().is_ready();
   } else if (message.type == MessageType::kStreamStatus) {
     handle_status(relay_addresses_[&sender], parse_proto<wire::StreamStatus>(message).value());
+  } else if (message.type == MessageType::kStreamEnds) {
+    const auto ends = parse_proto<wire::StreamEnds>(message).value();
+    for (const wire::StreamEnd& end : ends.ends()) {
+      record_end(end.stream_id(), end.end_sequence());
+      if (is_storing_ends) {
+        send_proto(*sender.connection, MessageType::kStreamEnd, end);
+      }
+    }
   } else if (sender.connection->get_peer_role() == Role::kClient && is_answering_clients) {
     send_proto(*sender.connection, MessageType::kPlacementResponse, answer_request(message));
   }
@@ -43,13 +51,21 @@ void FakeLeader::handle_status(const std::string& relay, const wire::StreamStatu
   }
   StreamEntry& stream = entry->second;
   if (status.state() == wire::STREAM_ENDED) {
-    release_stream(entry->first, wire::RELEASE_ENDED);
+    release_stream(entry->first, wire::RELEASE_UNUSED);
   } else if (status.state() == wire::STREAM_ACTIVE) {
     stream.epoch = status.epoch();
     if (relay != stream.assignment.placement().primary().address()) {
       place_stream(stream, relay, select_relay(relay));
     }
   }
+}
+
+void FakeLeader::record_end(std::uint64_t stream_id, std::uint64_t end_sequence) {
+  if (streams_.contains(stream_id)) {
+    release_stream(stream_id, wire::RELEASE_ENDED);
+  }
+  ended_streams_[stream_id].first.set_end_sequence(end_sequence);
+  ended_streams_[stream_id].second = runtime_.now() + 30s;
 }
 
 wire::PlacementResponse FakeLeader::answer_request(const Message& message) {
@@ -64,11 +80,7 @@ wire::PlacementResponse FakeLeader::answer_request(const Message& message) {
     response.set_request_id(request.request_id());
     stream_id = std::stoull(request.ticket());
     if (request.has_end_sequence()) {
-      if (streams_.contains(stream_id)) {
-        release_stream(stream_id, wire::RELEASE_ENDED);
-      }
-      ended_streams_[stream_id].first.set_end_sequence(request.end_sequence());
-      ended_streams_[stream_id].second = runtime_.now() + 30s;
+      record_end(stream_id, request.end_sequence());
       return response;
     }
     const auto entry = streams_.find(stream_id);
@@ -96,6 +108,9 @@ wire::PlacementResponse FakeLeader::answer_request(const Message& message) {
     response.set_ticket(std::to_string(stream_id));
   } else {
     *response.mutable_error() = make_error(wire::UNKNOWN_STREAM, "no such stream");
+    if (const wire::Placement& ended = ended_streams_[stream_id].first; ended.has_end_sequence()) {
+      response.mutable_error()->set_end_sequence(ended.end_sequence());
+    }
   }
   return response;
 }

@@ -24,6 +24,7 @@ class FakeLeader {
   [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
 
   bool is_answering_clients = true;
+  bool is_storing_ends = true;
 
  private:
   struct RelayEntry {
@@ -36,6 +37,7 @@ class FakeLeader {
   };
 
   void handle_message(RecordingConnection& sender, const Message& message);
+  void record_end(std::uint64_t stream_id, std::uint64_t end_sequence);
   void handle_status(const std::string& relay, const wire::StreamStatus& status);
   [[nodiscard]] wire::PlacementResponse answer_request(const Message& message);
   void replace_standbys();

@@ -10,19 +10,18 @@ class OverloadTest : public testing::Test {
   static constexpr std::size_t kStreamCount = 4;
 
   OverloadTest() {
-    // A result then takes two long iterations, and is still in time.
-    cluster.relays[0].backend.get_service_time = [](SequenceNumber) { return 60ms; };
     for (std::uint64_t creator = 1; creator <= kStreamCount; ++creator) {
       subscribers.emplace_back(cluster, publishers.emplace_back(cluster, creator));
       cluster.network.run_for(300ms);
     }
   }
 
-  // Relay 0 has no idle time, and reads its connections once in each iteration.
+  // Relay 0 has no idle time, and reads its connections once in each iteration. A frame waits for
+  // one or two iterations, so it is late but within its deadline.
   void run_long_iterations(int iteration_count) {
     for (int count = 0; count < iteration_count; ++count) {
       cluster.relays[0].runtime.pause();
-      cluster.network.run_for(55ms);
+      cluster.network.run_for(68ms);
       cluster.relays[0].runtime.resume();
       cluster.network.run_for(0ns);
     }
@@ -51,14 +50,14 @@ class OverloadTest : public testing::Test {
   std::deque<TestSubscriber> subscribers;
 };
 
-TEST_F(OverloadTest, TwoLongIterationsShedNothing) {
-  run_long_iterations(2);
+TEST_F(OverloadTest, BacklogOfMostOfASecondShedsNothing) {
+  run_long_iterations(11);
   cluster.network.run_for(1s);
   EXPECT_THAT(finish_streams(), testing::Each(0));
 }
 
 TEST_F(OverloadTest, NewestStreamsAreShedAndRestored) {
-  run_long_iterations(4);
+  run_long_iterations(22);
   cluster.network.run_for(1s);
   EXPECT_FALSE(subscribers.back().frames.back().black_reason);
   EXPECT_THAT(finish_streams(), testing::ElementsAre(0, 0, testing::Gt(0), testing::Gt(0)));
@@ -68,13 +67,13 @@ TEST_F(OverloadTest, NewestStreamsAreShedAndRestored) {
 }
 
 TEST_F(OverloadTest, ShedStreamEndsWithAllItsFrames) {
-  run_long_iterations(4);
+  run_long_iterations(22);
   cluster.network.run_for(40ms);
   EXPECT_GT(finish_streams().back(), 0);
 }
 
 TEST_F(OverloadTest, ShedStreamIsProcessedAfterAMove) {
-  run_long_iterations(4);
+  run_long_iterations(22);
   cluster.relays[0].runtime.kill();
   cluster.network.run_for(1s);
   EXPECT_THAT(publishers.back().moves, testing::ElementsAre("relay-1:1"));

@@ -201,7 +201,7 @@ TEST_F(WireTest, OmittedPayloadAfterAWholeFrameIsStillShed) {
   const auto omits_payloads = [&] {
     return new_publisher.get_protos<wire::PublishUpdate>(MessageType::kPublishUpdate).back().omit_payloads();
   };
-  for (int count = 0; count < 20 && !omits_payloads(); ++count) {
+  for (int count = 0; count < 40 && !omits_payloads(); ++count) {
     send_next_frame(true);
     relay.runtime.pause();
     cluster.network.run_for(55ms);
@@ -317,15 +317,15 @@ TEST_F(WireTest, RequestsOfAClientWithoutAStreamAreRateLimited) {
     send_proto(*flooder.connection, MessageType::kPing, wire::Ping{});
   }
   cluster.network.run_for(1s);
-  EXPECT_NEAR(flooder.messages.size(), 12'000, 300);
+  EXPECT_NEAR(flooder.messages.size(), 300, 20);
 }
 
-TEST_F(WireTest, LeaderCannotEndAStreamThatHasAPublisher) {
+TEST_F(WireTest, LeaderCannotTimeOutAStreamThatHasAPublisher) {
   leader.messages.clear();
   wire::ReleaseStream release;
   release.set_term(5);
   release.set_stream_id(placement.stream_id());
-  release.set_reason(wire::RELEASE_ENDED);
+  release.set_reason(wire::RELEASE_UNUSED);
   send_from_leader(MessageType::kReleaseStream, release);
   send_frames(0, 0);
   EXPECT_EQ(collect_reasons(), Reasons{kVerified});
@@ -333,15 +333,51 @@ TEST_F(WireTest, LeaderCannotEndAStreamThatHasAPublisher) {
             wire::STREAM_ACTIVE);
 }
 
-TEST_F(WireTest, NewLeaderLearnsTheEndOfAReleasedStream) {
+TEST_F(WireTest, PublisherThatReportedItsEndElsewhereIsDisconnected) {
+  send_frames(0, 0);
+  wire::ReleaseStream release;
+  release.set_term(5);
+  release.set_stream_id(placement.stream_id());
+  release.set_reason(wire::RELEASE_ENDED);
+  send_from_leader(MessageType::kReleaseStream, release);
+  send_frames(1, 1);
+  EXPECT_EQ(get_error(publisher).code(), wire::UNKNOWN_STREAM);
+  EXPECT_EQ(get_error(open_stream(2)).code(), wire::UNKNOWN_STREAM);
+  EXPECT_EQ(collect_reasons(), Reasons{kVerified});
+}
+
+TEST_F(WireTest, EndIsRepeatedAndConfirmedOnlyOnceItIsStored) {
+  const auto is_confirmed = [&] {
+    return publisher.get_protos<wire::PublishUpdate>(MessageType::kPublishUpdate).back().is_ended();
+  };
+  cluster.leader.is_storing_ends = false;
   wire::PublishEnd end;
   end.set_end_sequence(3);
   send_proto(*publisher.connection, MessageType::kPublishEnd, end);
-  cluster.network.run_for(1s);
-  announce_leader(6, 0);
-  const auto inventory = leader.get_protos<wire::RelayInventory>(MessageType::kRelayInventory).back();
-  ASSERT_EQ(inventory.streams_size(), 1);
-  EXPECT_EQ(inventory.streams(0).assignment().placement().end_sequence(), 3);
+  cluster.network.run_for(8s);  // Longer than the relay keeps an ended stream.
+  EXPECT_FALSE(is_confirmed());
+  cluster.leader.is_storing_ends = true;
+  cluster.network.run_for(600ms);
+  EXPECT_TRUE(is_confirmed());
+  EXPECT_EQ(leader.get_protos<wire::StreamEnds>(MessageType::kStreamEnds).back().ends(0).end_sequence(), 3);
+  leader.messages.clear();
+  cluster.network.run_for(2s);
+  EXPECT_TRUE(leader.get_messages(MessageType::kStreamEnds).empty());
+}
+
+TEST_F(WireTest, FramesThatWaitedPastTheirDeadlineInAStallAreBlack) {
+  send_frames(0, 0);
+  cluster.network.run_for(kFramePeriod);
+  relay.runtime.pause();
+  for (std::uint64_t sequence = 1; sequence <= 30; ++sequence) {
+    send_frames(sequence, sequence);
+    cluster.network.run_for(kFramePeriod - 1ms);
+  }
+  relay.runtime.resume();
+  Reasons expected(31, BlackReason::kDeadline);
+  expected[0] = expected[28] = expected[29] = expected[30] = kVerified;
+  EXPECT_EQ(collect_reasons(), expected);
+  EXPECT_LE(relay.backend.submitted_count, 5);
 }
 
 TEST_F(WireTest, UnusedAssignmentExpires) {

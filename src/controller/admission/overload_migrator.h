@@ -7,13 +7,13 @@ namespace privacy_relay {
 
 // Hands the streams that a relay sheds for lack of CPU time over to their standbys, where those have room.
 // A standby has the face and the worker connections, so the move needs no preparation.
-class OverloadRelief {
+class OverloadMigrator {
  public:
   // A standby's load report shows the effect of one round before the next.
   static constexpr Duration kRoundPeriod = 500ms;
 
-  OverloadRelief(AdmittedStreams& table, RelayAllocations& allocations, StreamInstaller& installer,
-                 const Metrics& metrics);
+  OverloadMigrator(AdmittedStreams& table, RelayAllocations& allocations, StreamInstaller& installer,
+                   const Metrics& metrics);
 
   void run_round();
 
@@ -21,7 +21,7 @@ class OverloadRelief {
   // The load that this round has handed to each standby, by RelayAllocation::index.
   using AddedLoads = absl::btree_map<std::uint32_t, StreamLoad>;
 
-  void relieve_relay(const RelayAllocation& relay, AddedLoads& added_loads);
+  void migrate_streams(const RelayAllocation& relay, AddedLoads& added_loads, std::size_t& move_count);
 
   AdmittedStreams& table_;
   RelayAllocations& allocations_;

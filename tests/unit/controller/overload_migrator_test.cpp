@@ -5,9 +5,9 @@
 namespace privacy_relay {
 namespace {
 
-class OverloadReliefTest : public testing::Test {
+class OverloadMigratorTest : public testing::Test {
  protected:
-  OverloadReliefTest() {
+  OverloadMigratorTest() {
     plane.network.run_for(2s);
     for (const wire::PlacementResponse& grant : plane.admit_streams(80)) {
       if (&plane.get_relay(grant.placement().primary()) == &overloaded_relay) {
@@ -21,7 +21,7 @@ class OverloadReliefTest : public testing::Test {
   std::set<std::uint64_t> stream_ids;  // The 20 of which it is the primary.
 };
 
-TEST_F(OverloadReliefTest, NewestStreamsAboveTheLimitAreHandedOver) {
+TEST_F(OverloadMigratorTest, NewestStreamsAboveTheLimitAreHandedOver) {
   overloaded_relay.frames_per_second_limit = 14 * 30;
   plane.network.run_for(900ms);
   ASSERT_EQ(stream_ids.size(), 20);
@@ -29,7 +29,7 @@ TEST_F(OverloadReliefTest, NewestStreamsAboveTheLimitAreHandedOver) {
             std::set(std::next(stream_ids.begin(), 14), stream_ids.end()));
 }
 
-TEST_F(OverloadReliefTest, BusyStandbysGetNoStreams) {
+TEST_F(OverloadMigratorTest, BusyStandbysGetNoStreams) {
   for (const auto& relay : plane.relays) {
     relay->loop_utilization = 0.9;
   }
@@ -38,7 +38,7 @@ TEST_F(OverloadReliefTest, BusyStandbysGetNoStreams) {
   EXPECT_THAT(overloaded_relay.handed_over_streams, testing::IsEmpty());
 }
 
-TEST_F(OverloadReliefTest, OverloadedRelayGetsNoNewStreams) {
+TEST_F(OverloadMigratorTest, OverloadedRelayGetsNoNewStreams) {
   overloaded_relay.frames_per_second_limit = 20 * 30;
   plane.network.run_for(200ms);
   const std::vector<wire::PlacementResponse> grants = plane.admit_streams(30);
@@ -49,7 +49,7 @@ TEST_F(OverloadReliefTest, OverloadedRelayGetsNoNewStreams) {
   }
 }
 
-TEST_F(OverloadReliefTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
+TEST_F(OverloadMigratorTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
   for (const auto& relay : plane.relays) {
     relay->is_saturated = true;
   }
@@ -60,15 +60,16 @@ TEST_F(OverloadReliefTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
   EXPECT_EQ(&plane.get_relay(plane.admit_streams(1).at(0).placement().primary()), &overloaded_relay);
 }
 
-TEST_F(OverloadReliefTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
+TEST_F(OverloadMigratorTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
   for (const auto& relay : plane.relays) {
     relay->frames_per_second_limit = 15 * 30;
+    relay->loop_utilization = 0.9;
   }
   plane.network.run_for(1s);
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::NO_CAPACITY);
   EXPECT_THAT(overloaded_relay.handed_over_streams, testing::IsEmpty());
   for (const auto& relay : plane.relays) {
-    relay->is_limit_provisional = true;
+    relay->loop_utilization = 0.5;  // The limit is now rising.
   }
   plane.network.run_for(200ms);
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);

@@ -1,0 +1,141 @@
+#include "controller/admission/pool_capacity.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+#include <vector>
+
+namespace privacy_relay {
+namespace {
+
+// The averages cover this time, or this many results if that is longer, up to the maximum.
+constexpr Duration kAveragingDuration = 200ms;
+constexpr double kMinSampleCount = 200;
+constexpr Duration kMaxAveragingDuration = 2s;
+// CoDel's interval: a backlog that clears sooner is a burst or a stall.
+constexpr Duration kBacklogInterval = 1s;
+// A bottleneck that only a backlog reveals is probed again at this rate.
+constexpr double kBacklogDecayPerSecond = 0.03;
+// The occupancy that results report is up to this factor too low if slot times hardly vary.
+constexpr double kOccupancyMargin = 1.1;
+// The utilization for which the thresholds of admission and shedding are chosen.
+constexpr double kReferenceUtilization = 0.867;
+constexpr double kMinUsableFraction = 0.3;
+// The distance from the admission limit to overload covers this relative error of the capacity.
+constexpr double kToleratedError = 0.08;
+
+// Of two middle values it takes the higher, so that one relay that has just started lowers nothing.
+double select_median(std::vector<double>& values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), median, values.end());
+  return *median;
+}
+
+}  // namespace
+
+void PoolCapacity::update(TimePoint now, const Membership& membership) {
+  const double elapsed_seconds =
+      to_seconds(std::min(now - std::exchange(update_time_, now), kAveragingDuration));
+  const Rates rates = read_reports(membership);
+  peak_worker_count_ = std::max(worker_count_, peak_worker_count_ * (1 - elapsed_seconds));
+  backlog_slot_seconds_ *= 1 - kBacklogDecayPerSecond * elapsed_seconds;
+  const double new_count = rates.results * elapsed_seconds;
+  if (new_count <= 0 || worker_count_ == 0) {
+    backlog_start_time_.reset();
+    return;
+  }
+  sample_count_ =
+      std::min(sample_count_ * (1 - elapsed_seconds / to_seconds(kMaxAveragingDuration)) + new_count,
+               std::max(rates.results * to_seconds(kAveragingDuration), kMinSampleCount));
+  const auto update_average = [gain = new_count / sample_count_](double& average, double value) {
+    average += (value - average) * gain;
+  };
+  update_average(service_seconds_, rates.service_seconds / rates.results);
+  update_average(squared_service_seconds_, rates.squared_service_seconds / rates.results);
+  update_average(share_per_worker_, rates.worker_share / peak_worker_count_);
+  update_average(canaries_per_second_, rates.canaries);
+
+  // While most results wait for something other than a slot, such as their worker's event loop, the
+  // throughput is the capacity.
+  if (2 * rates.backlogged_results <= rates.results) {
+    backlog_start_time_.reset();
+  } else if (now - backlog_start_time_.emplace(backlog_start_time_.value_or(now)) >= kBacklogInterval) {
+    backlog_slot_seconds_ = slot_count_ / rates.results;
+  }
+}
+
+PoolCapacity::Rates PoolCapacity::read_reports(const Membership& membership) {
+  Rates rates;
+  std::vector<double> worker_counts;
+  std::vector<double> slot_counts;
+  std::vector<double> face_load_seconds;
+  for (const auto& [address, relay] : membership.relays) {
+    const wire::PoolReport& report = relay.load.pool();
+    if (!relay.is_live || report.interval_seconds() <= 0) {
+      continue;
+    }
+    const double frequency = 1 / report.interval_seconds();
+    rates.results += frequency * report.result_count();
+    rates.canaries += frequency * report.canary_count();
+    rates.backlogged_results += frequency * report.backlogged_count();
+    rates.service_seconds += frequency * report.service_seconds();
+    rates.squared_service_seconds += frequency * report.squared_service_seconds();
+    rates.worker_share += frequency * report.worker_share();
+    if (relay.load.is_ready()) {
+      worker_counts.push_back(report.worker_count());
+      slot_counts.push_back(report.slot_count());
+      face_load_seconds.push_back(report.face_load_seconds());
+    }
+  }
+  if (!worker_counts.empty()) {
+    worker_count_ = select_median(worker_counts);
+    slot_count_ = select_median(slot_counts);
+    face_load_seconds_ = select_median(face_load_seconds);
+  }
+  return rates;
+}
+
+// Two upper bounds, which err for different reasons. The round trip includes the network and the stalls of
+// hosts. The other is Little's law: a result that shares its worker with n - 1 others stands for 1/n of a
+// slot time in which the worker was not idle. It includes idle time and face loads. Only slow workers raise
+// both.
+double PoolCapacity::get_slot_seconds() const {
+  return std::max(std::min(service_seconds_, kOccupancyMargin / share_per_worker_), backlog_slot_seconds_);
+}
+
+double PoolCapacity::get_total() const {
+  return std::max(slot_count_ * get_slot_capacity() - canaries_per_second_, 0.0);
+}
+
+// The error is three standard errors of slot times whose deviation is a third of their mean.
+double PoolCapacity::get_confidence() const {
+  const double error = 1 / std::sqrt(std::max(sample_count_, 1.0));
+  return std::min((1 + kToleratedError) / (1 + error), 1.0);
+}
+
+// A queue changes in steps of one slot time over the slot count, and relays see it one round trip late. The
+// spare capacity must clear that much work within the time that the deadline leaves after a slow attempt.
+double PoolCapacity::get_usable_fraction(bool includes_network_delay) const {
+  if (!is_measured() || slot_count_ == 0) {
+    return 1;
+  }
+  const double slot_seconds = std::min(get_slot_seconds(), service_seconds_);
+  const double network_seconds = includes_network_delay ? service_seconds_ - slot_seconds : 0;
+  const double deviation = std::sqrt(std::max(squared_service_seconds_ - std::pow(service_seconds_, 2), 0.0));
+  // A longer tail is that of stalled hosts or a few slow workers, which hedges avoid.
+  const double slack_seconds =
+      to_seconds(kFrameDeadline) - network_seconds - slot_seconds - std::min(3 * deviation, slot_seconds);
+  if (slack_seconds <= 0) {
+    return kMinUsableFraction;
+  }
+  const double utilization =
+      1 - (slot_seconds * worker_count_ / slot_count_ + network_seconds) / slack_seconds;
+  return std::clamp(utilization / kReferenceUtilization, kMinUsableFraction, 1.0);
+}
+
+double PoolCapacity::get_face_loads_per_second() const {
+  return face_load_seconds_ > 0 ? slot_count_ / face_load_seconds_ : std::numeric_limits<double>::infinity();
+}
+
+}  // namespace privacy_relay

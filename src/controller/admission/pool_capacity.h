@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/health/membership.h"
+
+namespace privacy_relay {
+
+// The dispatches per second that the usable workers can serve: their slots over the slot time that the
+// relays' results show. It relies on no worker's own account of its speed. See journal/admission.md.
+class PoolCapacity {
+ public:
+  // Reads the newest PoolReport of each relay.
+  void update(TimePoint now, const Membership& membership);
+
+  // Without the share that canaries take.
+  [[nodiscard]] double get_total() const;
+  [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / get_slot_seconds() : 0; }
+  // False while there are workers and no result.
+  [[nodiscard]] bool is_known() const { return is_measured() || slot_count_ == 0; }
+  // Below 1 while the slot time rests on so few results that it may be far too low.
+  [[nodiscard]] double get_confidence() const;
+  // The share of the capacity that frames can use without queueing past their deadline, relative to a pool of
+  // fast, close workers with many slots.
+  [[nodiscard]] double get_usable_fraction(bool includes_network_delay) const;
+  // If every slot did nothing else. Infinite if loads take no time.
+  [[nodiscard]] double get_face_loads_per_second() const;
+
+ private:
+  // Sums over the relays, per second.
+  struct Rates {
+    double results = 0;
+    double canaries = 0;
+    double backlogged_results = 0;
+    double service_seconds = 0;
+    double squared_service_seconds = 0;
+    double worker_share = 0;
+  };
+
+  [[nodiscard]] Rates read_reports(const Membership& membership);
+  [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
+  [[nodiscard]] double get_slot_seconds() const;
+
+  TimePoint update_time_;
+  // These three are medians over the ready relays, and keep their values while there is none.
+  double worker_count_ = 0;
+  double slot_count_ = 0;
+  double face_load_seconds_ = 0;
+  double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
+
+  // Moving averages over sample_count_ results.
+  double sample_count_ = 0;
+  double service_seconds_ = 0;
+  double squared_service_seconds_ = 0;
+  double share_per_worker_ = 0;
+  double canaries_per_second_ = 0;
+
+  std::optional<TimePoint> backlog_start_time_;
+  double backlog_slot_seconds_ = 0;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/types.h"
+
+namespace privacy_relay {
+
+// Estimates when each frame of one stream reached this host, or would have if the relay had kept reading.
+//
+// Message::arrival_time alone makes a backlog look young: the frames of one read share the time of the
+// newest, and those that waited at the publisher behind a full window arrive late. The frames of a backlog
+// that a stall of this relay caused are therefore spaced at the declared frame rate.
+class ArrivalEstimator {
+ public:
+  explicit ArrivalEstimator(double frames_per_second)
+      : frame_interval_(from_seconds(1 / frames_per_second)) {}
+
+  // `poll_time` is the last time at which the relay is known to have read its connections.
+  [[nodiscard]] TimePoint estimate_arrival(TimePoint receive_time, TimePoint poll_time, TimePoint now) {
+    const bool continues_backlog = receive_time - std::exchange(read_time_, now) < frame_interval_ / 2;
+    const TimePoint scheduled_time = estimate_ + frame_interval_;
+    if (continues_backlog) {
+      estimate_ = std::min(scheduled_time, receive_time);
+    } else if (receive_time - poll_time > kMinStall) {
+      estimate_ = std::clamp(scheduled_time, poll_time, receive_time);
+    } else {
+      estimate_ = receive_time;
+    }
+    return estimate_;
+  }
+
+ private:
+  // A shorter delay cannot hide enough of a frame's age to matter.
+  static constexpr Duration kMinStall = kFrameDeadline / 3;
+  static constexpr TimePoint kNever{-std::chrono::hours(24)};
+
+  Duration frame_interval_;
+  TimePoint read_time_ = kNever;
+  TimePoint estimate_ = kNever;
+};
+
+}  // namespace privacy_relay
