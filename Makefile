@@ -4,16 +4,19 @@ CORE_COUNT := $(shell nproc)
 CLUSTER_COUNT := $(shell echo $$(( $(CORE_COUNT) > 4 ? ($(CORE_COUNT) + 3) / 4 : 2 )))
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $(CLUSTER_COUNT)
 PREFIX ?= /usr/local
+# Debian has neither the face recognition model nor MediaMTX. Without micromamba, the tests that need them are
+# skipped and the demo hides the creator too.
+VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
 
-.PHONY: build build-tests test demo bench-peers lint test-address test-thread install package clean
+.PHONY: build build-tests test demo demo-video bench-peers lint test-address test-thread install package clean
 
 build:
 	scripts/install-packages build
 	cmake --preset release
 	cmake --build build/release --parallel $(CORE_COUNT) --target privacy-relay
 
-build-tests: build
-	scripts/install-packages demo test
+build-tests: build $(VIDEO_DIRECTORY)
+	scripts/install-packages demo demo-video test
 	cmake --build build/release --parallel $(CORE_COUNT)
 
 test: build-tests
@@ -23,6 +26,14 @@ test: build-tests
 demo: build
 	scripts/install-packages demo
 	scripts/demo
+
+demo-video: build $(VIDEO_DIRECTORY)
+	scripts/install-packages demo-video
+	bench/video/demo.py
+
+build/video:
+	micromamba create --yes --quiet --no-deps --prefix $(CURDIR)/$@ --channel conda-forge \
+	  face_recognition_models=0.3.0 mediamtx=1.17
 
 # It compares with the system's OpenSSL, and then with the one in OPENSSL_DIRECTORY/lib. Where micromamba is
 # installed, that defaults to conda-forge's OpenSSL 3.5 or later, whose AES-GCM uses the VAES instructions.
@@ -35,7 +46,7 @@ build/openssl:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge 'openssl>=3.5,<4'
 
 lint: build
-	scripts/install-packages demo test
+	scripts/install-packages demo demo-video test
 	scripts/lint
 
 # test-address runs AddressSanitizer and UndefinedBehaviorSanitizer. test-thread runs ThreadSanitizer, on the
@@ -45,7 +56,7 @@ test-address: TEST_PATTERN := .
 test-thread: TARGETS := privacy-relay cluster_test net_test node_test
 test-thread: TEST_PATTERN := ^(cluster|net|node)_test
 test-address test-thread: test-%:
-	scripts/install-packages build test
+	scripts/install-packages build demo-video test
 	cmake --preset $*
 	cmake --build build/$* --parallel $(CORE_COUNT) --target $(TARGETS)
 	ctest --test-dir build/$* --parallel $(CORE_COUNT) --output-on-failure --tests-regex '$(TEST_PATTERN)'

@@ -1,4 +1,4 @@
-# The components `runtime` and `development`, and a Debian package for each. The component `system` has
+# The components `runtime`, `development` and `video`, and a Debian package for each. The component `system` has
 # absolute paths, so only the runtime package contains it.
 install(TARGETS privacy-relay DESTINATION bin COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/privacy-relay COMPONENT runtime)
@@ -27,7 +27,7 @@ install(FILES cmake/privacy-relay-config.cmake cmake/dependencies.cmake DESTINAT
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
-set(CPACK_COMPONENTS_ALL runtime system development)
+set(CPACK_COMPONENTS_ALL runtime system development video)
 set(CPACK_COMPONENT_RUNTIME_GROUP server)
 set(CPACK_COMPONENT_SYSTEM_GROUP server)
 set(CPACK_STRIP_FILES ON)
@@ -46,10 +46,15 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS python3-protobuf)
 set(CPACK_DEBIAN_SERVER_PACKAGE_BREAKS "etcd-server (>= 3.5)")
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS packaging/debian/*)
 
+set(CPACK_DEBIAN_VIDEO_PACKAGE_NAME privacy-relay-video)
+set(CPACK_DEBIAN_VIDEO_DESCRIPTION "The video codec and the dlib face detector.")
+set(CPACK_DEBIAN_VIDEO_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_VIDEO_PACKAGE_DEPENDS "privacy-relay (= ${PROJECT_VERSION})")
+
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME privacy-relay-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library and the transform plugin header.")
 file(STRINGS scripts/packages-build.txt development_packages REGEX "-dev$|^pkg-config$")
-list(FILTER development_packages EXCLUDE REGEX "gtest|gmock|rapidcheck")
+list(FILTER development_packages EXCLUDE REGEX "gtest|gmock|rapidcheck|libav|swscale|libdlib|openblas|yuv")
 if(ipsec_mb_library)
   list(APPEND development_packages libipsec-mb-dev)
 endif()

@@ -167,7 +167,8 @@ class PublishJob : private PublisherHandler {
                              .get_token = client_.get_token,
                              .format = picture ? FrameFormat::kPicture : FrameFormat::kSynthetic};
     if (picture && picture->duration > 0s) {
-      options.frames_per_second = 1 / to_seconds(picture->duration);
+      // The duration is rounded to microseconds, which would make 30 frames/s 30.0003.
+      options.frames_per_second = std::max(0.01, std::round(100 / to_seconds(picture->duration)) / 100);
     }
     // A phone may raise its resolution in mid-stream, up to --max-height.
     const std::size_t frame_bytes = reader_ && reader_->is_video()

@@ -10,6 +10,7 @@
 #include "node/node.h"
 #include "node/node_flags.h"
 #include "worker/debug_json.h"
+#include "worker/region_processor.h"
 #include "worker/thread_pool.h"
 #include "worker/worker.h"
 
@@ -22,12 +23,14 @@ struct WorkerFlags {
   std::string transform_name;
 };
 
+std::uint32_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
 // The CPU time of the calling thread, plus that of the other threads spread over the usable cores.
 Duration get_serial_cpu_time() {
-  static const int core_count = [] {
-    cpu_set_t cores;
-    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  }();
+  static const std::uint32_t core_count = count_usable_cores();
   const Duration loop_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
   return loop_time + (read_clock(CLOCK_PROCESS_CPUTIME_ID) - loop_time) / core_count;
 }
@@ -49,12 +52,22 @@ void add_debug_routes(Node& node, Worker& worker) {
 }
 
 void run_worker(const WorkerFlags& flags) {
-  const Config config = load_config(flags.node.config_path);
-  const Transform transform =
-      Transform::load(flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name);
-  if (!transform.is_built_in()) {
-    require_independent_tiles(transform);
+  Config config = load_config(flags.node.config_path);
+  const std::string& name = flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name;
+  std::shared_ptr<const FrameProcessor> processor;
+  if (config.verifier == VerifierKind::kRegions) {
+    // A detector computes for its whole slot time, so further slots would add delay and no capacity.
+    config.worker.slot_count = std::min(config.worker.slot_count, count_usable_cores());
+    processor = create_region_processor(Detector::load_plugin(name), config.video.model_directory,
+                                        config.worker.slot_count);
+  } else {
+    const Transform transform = Transform::load(name);
+    if (!transform.is_built_in()) {
+      require_independent_tiles(transform);
+    }
+    processor = create_transform_processor(transform);
   }
+  const bool is_stand_in = name == "stand-in";
   Node node({.role = Role::kWorker,
              .name = flags.node.name,
              .key_directory = config.key_directory,
@@ -64,7 +77,7 @@ void run_worker(const WorkerFlags& flags) {
   // Declared before the pool, so that the threads are joined before the slots that they use are destroyed.
   std::optional<Worker> worker;
   // The stand-in takes less time than a hand-over to a thread. A plugin may take milliseconds.
-  ThreadPool pool(transform.is_built_in() ? 0 : config.worker.slot_count,
+  ThreadPool pool(is_stand_in ? 0 : config.worker.slot_count,
                   [&node](std::function<void()> task) { node.get_loop().post(std::move(task)); });
   worker.emplace(node.get_loop(),
                  WorkerOptions{.name = flags.node.name,
@@ -74,14 +87,14 @@ void run_worker(const WorkerFlags& flags) {
                                .controller_addresses = config.get_controller_addresses(),
                                .config = config.worker,
                                .slowdown = flags.slowdown,
-                               .transform = transform,
-                               .executor = transform.is_built_in() ? nullptr : &pool,
+                               .processor = processor,
+                               .executor = is_stand_in ? nullptr : &pool,
                                .get_cpu_time = get_serial_cpu_time},
                  node.get_metrics());
   add_debug_routes(node, *worker);
   node.set_readiness_check([&] { return worker->is_ready(); });
-  spdlog::info("worker listens on {} with transform {} and {} slots", flags.node.listen_address,
-               transform.get_version_name(), config.worker.slot_count);
+  spdlog::info("worker listens on {} with transform {} ({:#018x}) and {} slots", flags.node.listen_address,
+               name, to_integer(processor->get_version()), config.worker.slot_count);
   node.run([&] { worker->start_drain([&] { node.stop(); }); });
 }
 
@@ -91,8 +104,9 @@ void add_worker_command(CLI::App& app) {
   add_node_flags(*command, flags->node);
   command->add_option("--slowdown", flags->slowdown, "Factor for the synthetic times of [worker]")
       ->check(CLI::Range(0.001, 1000.0));
-  command->add_option("--transform", flags->transform_name,
-                      "\"stand-in\" or the path of a plugin (default: the first configured transform)");
+  command->add_option(
+      "--transform", flags->transform_name,
+      "\"stand-in\", \"dlib\" or the path of a plugin (default: the first configured transform)");
   command->callback([flags] { run_worker(*flags); });
 }
 

@@ -38,14 +38,17 @@ FrameConverter::FrameConverter(const AVStream& stream, int max_height)
   std::size_t byte_count = 0;
   const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &byte_count);
   if (byte_count == sizeof(DisplayMatrix)) {
-    std::memcpy(display_matrix_.data(), matrix, byte_count);
+    std::memcpy(stream_matrix_.data(), matrix, byte_count);
   }
+  display_matrix_ = stream_matrix_;
 }
 
 Buffer FrameConverter::convert_frame(const AVFrame& frame, PictureHeader header) {
   const AVFrameSideData* matrix = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX);
   if (matrix != nullptr && matrix->size == sizeof(DisplayMatrix)) {
     std::memcpy(display_matrix_.data(), matrix->data, matrix->size);
+  } else if (frame.key_frame != 0) {
+    display_matrix_ = stream_matrix_;
   }
   const double pixel_aspect =
       frame.sample_aspect_ratio.num > 0 ? std::clamp(av_q2d(frame.sample_aspect_ratio), 0.25, 4.0) : 1;

@@ -23,8 +23,9 @@ class FrameConverter {
   void scale_frame(const AVFrame& frame, PictureSize size);
 
   int max_height_;
-  // A frame's matrix replaces the stream's, and also applies to later frames that have none.
-  DisplayMatrix display_matrix_ = {1, 0, 0, 0, 1};
+  DisplayMatrix stream_matrix_ = {1, 0, 0, 0, 1};
+  // A frame's matrix replaces the stream's until the next key frame, as in H.264.
+  DisplayMatrix display_matrix_{};
   std::unique_ptr<SwsContext, void (*)(SwsContext*)> scaler_;
   std::array<int, 7> scaler_parameters_{};
   LibavFrame scaled_frame_;

@@ -54,8 +54,8 @@ Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
   });
 }
 
-int get_scene_height(PictureSize payload_size) {
-  return payload_size.height - get_band_height(payload_size.width);
+bool is_in_decoy_band(const Box& face, PictureSize payload_size) {
+  return face.top + face.height / 2 >= payload_size.height - get_band_height(payload_size.width);
 }
 
 bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern) {

@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kDecoyPeriod = 61;
 [[nodiscard]] Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
                                     const std::function<void(const MutablePictureView&)>& draw_scene);
 
-[[nodiscard]] int get_scene_height(PictureSize payload_size);
+[[nodiscard]] bool is_in_decoy_band(const Box& face, PictureSize payload_size);
 
 // Removes the decoys from `regions`. Returns false if one is missing or is called the creator, or if an empty
 // slot has a face.

@@ -11,6 +11,16 @@
 namespace privacy_relay {
 namespace {
 
+// dlib selects its vector instructions at compile time, so it is built twice.
+std::string_view get_dlib_file_name() {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
+    return "dlib_detector_avx2.so";
+  }
+#endif
+  return "dlib_detector.so";
+}
+
 PrivacyRelayPicture to_plugin_picture(ByteView picture) {
   const auto [y, u, v] = view_picture(picture).planes;
   return {y.data, u.data, v.data, y.width, y.height};
@@ -24,7 +34,7 @@ const PrivacyRelayDetector& Detector::load_plugin(const std::string& name) {
     throw std::runtime_error(fmt::format(
         "{:?} cannot process pictures: expected \"dlib\" or the path of a detector plugin", name));
   }
-  const std::string path = name == "dlib" ? get_component_path("dlib_detector.so").string() : name;
+  const std::string path = name == "dlib" ? get_component_path(get_dlib_file_name()).string() : name;
   void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   void* symbol = library != nullptr ? dlsym(library, "privacy_relay_get_detector") : nullptr;
   if (symbol == nullptr) {

@@ -14,7 +14,7 @@ std::vector<Box> RegionHistory::extend_boxes(StreamId stream, PictureSize size, 
   }
   current_generation_.insert(previous_generation_.extract(stream));
   std::deque<PictureBoxes>& pictures = current_generation_[stream];
-  pictures.push_back({size, std::move(boxes)});
+  pictures.push_front({size, std::move(boxes)});
   std::vector<Box> held_boxes;
   for (const PictureBoxes& picture : pictures) {
     for (const Box& box : picture.boxes) {
@@ -22,7 +22,7 @@ std::vector<Box> RegionHistory::extend_boxes(StreamId stream, PictureSize size, 
     }
   }
   if (pictures.size() > kHeldPictureCount) {
-    pictures.pop_front();
+    pictures.pop_back();
   }
   return held_boxes;
 }

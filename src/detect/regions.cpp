@@ -56,12 +56,12 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload, const 
     return std::nullopt;
   }
   Regions regions{.faces = std::move(*faces)};
-  const int scene_height = get_scene_height(parse_picture_header(payload).value().size);
+  const PictureSize size = parse_picture_header(payload).value().size;
   std::size_t remaining_count = reference.empty() ? 0 : kMaxRecognizedFaceCount;
   for (std::size_t index = 0; index < regions.faces.size() && remaining_count > 0 && !regions.creator;
        ++index) {
     const Box& face = regions.faces[index];
-    if (face.top + face.height / 2 >= scene_height) {
+    if (is_in_decoy_band(face, size)) {
       continue;
     }
     --remaining_count;

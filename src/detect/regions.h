@@ -10,6 +10,9 @@ namespace privacy_relay {
 // Each recognition takes about as long as the detection, so only the largest faces can be the creator.
 inline constexpr std::size_t kMaxRecognizedFaceCount = 2;
 
+inline constexpr std::size_t kMaxRegionsBytes =
+    4 + 8 * (kMaxFaceCount + 1) + 4 * PRIVACY_RELAY_MAX_EMBEDDING_LENGTH;
+
 struct CreatorMatch {
   std::size_t face_index = 0;
   // The relay repeats the comparison with the reference face, so a worker cannot merely assert a match.

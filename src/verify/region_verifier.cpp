@@ -3,7 +3,6 @@
 #include "base/mix_bits.h"
 #include "detect/canary_scene.h"
 #include "picture/drawing.h"
-#include "picture/mask.h"
 
 namespace privacy_relay {
 namespace {
@@ -26,6 +25,19 @@ std::optional<Box> find_agreed_creator(const std::vector<Regions>& results) {
     agreed = intersect_boxes(agreed.value_or(outline), outline);
   }
   return agreed;
+}
+
+ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
+  const Box picture{0, 0, size.width, size.height};
+  ChangedRegions regions;
+  for (const Box& hidden : mask.shows_scene ? mask.hidden_boxes : std::vector{picture}) {
+    if (const Box box = intersect_boxes(hidden, picture); box.get_area() > 0) {
+      regions.add_rectangle({static_cast<std::uint16_t>(box.left), static_cast<std::uint16_t>(box.top),
+                             static_cast<std::uint16_t>(box.get_right()),
+                             static_cast<std::uint16_t>(box.get_bottom())});
+    }
+  }
+  return regions;
 }
 
 }  // namespace
@@ -68,7 +80,10 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
   // Egress sees the hash of the published picture, not that of the payload.
   Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
-  return {.frame = accept_output(binding, mask_input(verification))};
+  const Mask mask = compute_mask(verification);
+  const ByteView input = verification.input.view();
+  return {.frame = accept_output(binding, apply_mask(input, mask),
+                                 list_changed_regions(mask, view_picture(input).get_size()))};
 }
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
@@ -109,7 +124,7 @@ std::optional<Regions> RegionVerifier::check_result(const Verification& verifica
                                                                                          : std::nullopt;
 }
 
-Buffer RegionVerifier::mask_input(const Verification& verification) {
+Mask RegionVerifier::compute_mask(const Verification& verification) {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
   const auto scale_to_input = [&](const Box& box) {
     return scale_box(box, get_scene_size(verification.input), size);
@@ -135,7 +150,7 @@ Buffer RegionVerifier::mask_input(const Verification& verification) {
   if (mask.shows_scene) {
     mask.hidden_boxes = history_.extend_boxes(verification.binding.stream, size, std::move(heads));
   }
-  return apply_mask(verification.input.view(), mask);
+  return mask;
 }
 
 }  // namespace privacy_relay

@@ -3,6 +3,7 @@
 #include "config/config.h"
 #include "detect/region_history.h"
 #include "detect/regions.h"
+#include "picture/mask.h"
 #include "verify/verifier.h"
 
 namespace privacy_relay {
@@ -37,7 +38,7 @@ class RegionVerifier final : public Verifier {
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;
-  [[nodiscard]] Buffer mask_input(const Verification& verification);
+  [[nodiscard]] Mask compute_mask(const Verification& verification);
 
   FaceModel model_;
   TransformVersion version_;

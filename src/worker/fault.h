@@ -20,10 +20,12 @@ enum class FaultMode : std::uint8_t {
   kBitFlip,
   kSkipFace,
   kWrongReference,
+  kNoModel,  // It finds no face. For a transform that equals kEcho.
 };
 
-inline constexpr auto kFaultModeNames = std::to_array<std::string_view>(
-    {"none", "slow", "stall", "echo", "stale", "garbage", "bit_flip", "skip_face", "wrong_reference"});
+inline constexpr auto kFaultModeNames =
+    std::to_array<std::string_view>({"none", "slow", "stall", "echo", "stale", "garbage", "bit_flip",
+                                     "skip_face", "wrong_reference", "no_model"});
 
 [[nodiscard]] constexpr std::optional<FaultMode> parse_fault_mode(std::string_view name) {
   for (std::size_t index = 0; index < kFaultModeNames.size(); ++index) {

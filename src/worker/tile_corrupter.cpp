@@ -20,6 +20,7 @@ Dimensions get_dimensions(ByteView frame) {
 void TileCorrupter::corrupt_output(FaultMode mode, const Buffer& input, BoundOutput& output) {
   switch (mode) {
     case FaultMode::kEcho:
+    case FaultMode::kNoModel:
       output.frame = input;
       break;
     case FaultMode::kStale:

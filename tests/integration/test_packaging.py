@@ -16,7 +16,8 @@ def root(tmp_path_factory):
     subprocess.run(["cpack", "--config", BINARY.parents[1] / "CPackConfig.cmake", "-B", directory],
                    check=True)
     packages = sorted(directory.glob("*.deb"))
-    assert [path.name.split("_")[0] for path in packages] == ["privacy-relay-dev", "privacy-relay"]
+    assert [path.name.split("_")[0] for path in packages] == [
+        "privacy-relay-dev", "privacy-relay-video", "privacy-relay"]
     for package in packages:
         subprocess.run(["dpkg-deb", "--extract", package, directory / "root"], check=True)
     return directory / "root"
@@ -83,6 +84,11 @@ def test_plugin_built_against_the_installed_header_conforms(root, tmp_path):
                    check=True)
     subprocess.run([root / "usr/bin/privacy-relay", "conformance", "plugin", plugin_path], check=True)
     assert (root / "usr/lib/privacy-relay/libopaque_v1.so").exists(), "`bench --transform opaque` loads it"
+
+
+def test_installed_program_finds_the_detector_and_its_header(root):
+    subprocess.run([root / "usr/bin/privacy-relay", "conformance", "detector", "dlib"], check=True)
+    subprocess.run(["cc", "-fsyntax-only", root / "usr/include/privacy-relay/detect/detector_plugin.h"], check=True)
 
 
 def test_demo_shows_a_quarantine_and_every_frame():

@@ -108,7 +108,8 @@ class ScheduleGenerator {
   }
 
   Fault draw_worker_fault() {
-    Fault fault{.mode = static_cast<FaultMode>(1 + random_.generate_below(kFaultModeNames.size() - 1))};
+    Fault fault{
+        .mode = static_cast<FaultMode>(1 + random_.generate_below(to_integer(FaultMode::kWrongReference)))};
     fault.probability = select_element(std::array{1.0, 1.0, 1.0, 0.3, 0.01});
     fault.period = select_element(std::array<Duration, 5>{0s, 0s, 0s, 400ms, 3s});
     if (fault.mode == FaultMode::kSlow ||

@@ -1,0 +1,140 @@
+#!/usr/bin/python3
+"""The measurements of docs/video.md, on 720p at 30 frames/s. They need 16 cores and `make build/video`."""
+import argparse
+import collections
+import re
+import resource
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from clip import IMAGE_DIRECTORY, SCENES, write_clip
+from exposure import measure_exposure
+from local_cluster import BINARY, MODEL_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, Stream, start_cluster
+
+sys.path.append(str(SOURCE_DIRECTORY / "bench"))
+from processes import find_children, read_cpu_seconds  # noqa: E402
+
+DIRECTORY = SOURCE_DIRECTORY / "build/video-clips"
+FRAME_RATE = 30
+SLOT_COUNT = 4
+# A subscriber that waits for the stream gets the first frames late.
+STARTUP_FRAME_COUNT = 15
+
+
+def get_clip(scene: str, seconds: int) -> Path:
+    path = DIRECTORY / f"{scene}-{seconds}.mp4"
+    if not path.exists():
+        write_clip(path, scene, seconds * FRAME_RATE)
+    return path
+
+
+def describe_delays(records: list[dict[str, Any]]) -> str:
+    """The delay runs from when the publisher was due to send a picture until a subscriber has read it."""
+    delays = sorted(1000 * (record["seconds"] - record["sequence"] / FRAME_RATE)
+                    for record in records if record["sequence"] >= STARTUP_FRAME_COUNT)
+    reasons = dict(collections.Counter(record["reason"] for record in records if "reason" in record))
+    return (f"{len(records)} frames, black {reasons or 0}, delay p50 {delays[len(delays) // 2]:.0f} ms, "
+            f"p99 {delays[len(delays) * 99 // 100]:.0f} ms")
+
+
+def stream_scene(cluster: LocalCluster, scene: str, seconds: int, faults: list[str]) -> None:
+    """After 2 s, worker i gets faults[i]."""
+    stream = Stream(cluster, 42, get_clip(scene, seconds), DIRECTORY / "output.mp4")
+    quarantine = ""
+    if faults:
+        time.sleep(2)
+        start_time = time.monotonic()
+        for index, mode in enumerate(faults):
+            cluster.set_fault(index, mode)
+        is_excluded = cluster.wait_for_healthy_workers(3 - len(faults), timeout=5)
+        quarantine = f", quarantined after {time.monotonic() - start_time:.2f} s" if is_excluded else ", NO QUARANTINE"
+    delays = describe_delays(stream.wait_for_end())
+    exposure = measure_exposure(get_clip(scene, seconds), DIRECTORY / "output.mp4", scene)
+    faces = ", ".join(f"{name} {count.exposed_count}/{count.frame_count}" for name, count in exposure.faces.items())
+    print(f"{scene} {'+'.join(faults)}: {delays}{quarantine}\n  exposed: {faces}", flush=True)
+
+
+def measure_faults(arguments: argparse.Namespace) -> None:
+    for faults in arguments.faults:
+        with start_cluster(SLOT_COUNT, arguments.policy, arguments.detection_height) as cluster:
+            cluster.register_creator(42)
+            stream_scene(cluster, "street", 10, [] if faults == "none" else faults.split("+"))
+
+
+def measure_recall(arguments: argparse.Namespace) -> None:
+    with start_cluster(SLOT_COUNT, "strangers", arguments.detection_height) as cluster:
+        for scene in (name for name, actors in SCENES.items() if len(actors) == 1):
+            stream_scene(cluster, scene, 3, [])
+
+
+def measure_capacity(arguments: argparse.Namespace) -> None:
+    """Offer more streams than the pool can process, 1 s apart."""
+    clip_path = get_clip("street", 20)
+    with start_cluster(arguments.slots) as cluster:
+        for creator in range(6):
+            cluster.register_creator(creator)
+        streams = []
+        for creator in range(6):
+            streams.append(Stream(cluster, creator, clip_path, DIRECTORY / f"output-{creator}.mp4"))
+            time.sleep(1)
+        for stream in streams:
+            print(stream.refusal or describe_delays(stream.wait_for_end()), flush=True)
+
+
+def read_usage(pids: list[int]) -> list[float]:
+    """Return the CPU seconds of the processes, and the bytes that their open TCP sockets received and sent."""
+    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"], text=True).splitlines()
+    own_sockets = " ".join(line for line in sockets if any(f"pid={pid}," in line for pid in pids))
+    return [sum(map(read_cpu_seconds, pids)),
+            *(sum(map(int, re.findall(rf"bytes_{name}:(\d+)", own_sockets))) for name in ("received", "acked"))]
+
+
+def print_usage(title: str, roles: dict[str, list[int]], seconds: float) -> None:
+    before = {role: read_usage(pids) for role, pids in roles.items()}
+    time.sleep(seconds)
+    for role, pids in roles.items():
+        cores, received, sent = ((end - start) / seconds for start, end in zip(before[role], read_usage(pids)))
+        print(f"{title} {role}: {cores:.3f} cores, {received / 1e6:.2f} MB/s in, {sent / 1e6:.2f} MB/s out")
+
+
+def measure_cost(arguments: argparse.Namespace) -> None:
+    clip_path = get_clip("street", 20)
+    with start_cluster(SLOT_COUNT, arguments.policy) as cluster:
+        cluster.register_creator(42)
+        roles = {role: [node["pid"] for node in cluster.list_nodes(role)] for role in ("relay", "worker", "controller")}
+        print_usage("idle", roles, 5)
+        stream = Stream(cluster, 42, clip_path, DIRECTORY / "output.mp4")
+        time.sleep(2)
+        # The second subscriber exists only to measure delays, and would double the relay's egress.
+        stream.observer.terminate()
+        print_usage("streaming", {**roles, "publish": [stream.publisher.pid], "subscribe": [stream.recorder.pid],
+                                  "decoder": find_children(stream.publisher.pid, "decode"),
+                                  "encoder": find_children(stream.recorder.pid, "encode")}, 15)
+        stream.wait_for_end()
+    print(f"H.264 output: {(DIRECTORY / 'output.mp4').stat().st_size / 20e6:.3f} MB/s")
+    start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    subprocess.run([BINARY.parent / "video_single_process", clip_path, DIRECTORY / "single.mp4", MODEL_DIRECTORY,
+                    IMAGE_DIRECTORY / "collins.jpg"], check=True)
+    print(f"single process: {(sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds) / 20:.3f} cores")
+
+
+def main() -> None:
+    measurements = {"faults": measure_faults, "recall": measure_recall, "capacity": measure_capacity,
+                    "cost": measure_cost}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("measurement", choices=measurements)
+    parser.add_argument("faults", nargs="*", default=["none"],
+                        help="One run for each; such as none, echo, or stale+no_model for two workers")
+    parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
+    parser.add_argument("--detection-height", type=int, default=360)
+    parser.add_argument("--slots", type=int, default=SLOT_COUNT, help="Of each of the three workers, for capacity")
+    arguments = parser.parse_args()
+    DIRECTORY.mkdir(parents=True, exist_ok=True)
+    measurements[arguments.measurement](arguments)
+
+
+if __name__ == "__main__":
+    main()

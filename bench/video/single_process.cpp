@@ -1,0 +1,49 @@
+// The cost of the same work without a cluster: one process decodes, detects once, masks and encodes, as an
+// ffmpeg filter would. It has no decoys, no second worker and no deadline. Usage: video_single_process INPUT
+// OUTPUT MODEL_DIRECTORY PHOTOGRAPH
+#include "codec/decoder.h"
+#include "codec/encoder.h"
+#include "detect/regions.h"
+#include "picture/drawing.h"
+#include "picture/mask.h"
+
+namespace privacy_relay {
+namespace {
+
+Mask find_mask(Detector& detector, const Buffer& picture, const Embedding& reference) {
+  const PictureView input = view_picture(picture.view());
+  const PictureSize size = limit_picture_size(input.get_size(), 360);
+  const Buffer scene =
+      create_picture({.size = size}, [&](const MutablePictureView& output) { scale_picture(input, output); });
+  const std::vector<Box> faces = detector.detect_faces(scene.view()).value();
+  for (const Box& face : std::span(faces).first(std::min(faces.size(), kMaxRecognizedFaceCount))) {
+    const FaceDescription description = detector.describe_face(scene.view(), face).value();
+    if (detector.get_model().is_same_person(description.embedding, reference)) {
+      return {.creator = scale_box(description.outline, size, input.get_size())};
+    }
+  }
+  return {};
+}
+
+void process_video(const std::vector<std::string>& arguments) {
+  Detector detector(Detector::load_plugin("dlib"), arguments.at(2));
+  Embedding reference;
+  decode_video({"file:" + arguments.at(3), 1080, 1}, [&](const Buffer& photograph) {
+    reference = detector.get_model().decode_reference(detector.enroll_face(photograph.view())).value();
+  });
+  std::optional<Encoder> encoder;
+  decode_video({"file:" + arguments.at(0), 720, 30}, [&](const Buffer& picture) {
+    if (!encoder) {
+      encoder.emplace("file:" + arguments.at(1), parse_picture_header(picture.view()).value());
+    }
+    encoder->encode_picture(apply_mask(picture.view(), find_mask(detector, picture, reference)).view());
+  });
+  encoder.value().finish();
+}
+
+}  // namespace
+}  // namespace privacy_relay
+
+int main(int argument_count, char** arguments) {
+  privacy_relay::process_video({arguments + 1, arguments + argument_count});
+}

@@ -1,0 +1,25 @@
+# Serves the cluster's output to viewers. It has no source but the `subscribe` command on this host, which it starts
+# for the first viewer of a creator. docs/video.md shows how to run it.
+rtmpAddress: :1936
+hlsAddress: :8888
+rtsp: false
+srt: false
+webrtc: false
+
+# No password matches this hash. Set the password with MTX_AUTHINTERNALUSERS_0_PASS.
+authInternalUsers:
+  - user: bridge
+    pass: sha256:unset
+    ips: [127.0.0.1]
+    permissions:
+      - action: publish
+  - user: any
+    permissions:
+      - action: read
+
+paths:
+  ~^live/([0-9]+)$:
+    runOnDemand: >-
+      privacy-relay subscribe --creator $G1
+      --output rtmp://127.0.0.1:1936/live/$G1?user=bridge&pass=$MTX_AUTHINTERNALUSERS_0_PASS
+    runOnDemandRestart: true

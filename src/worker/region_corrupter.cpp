@@ -1,0 +1,54 @@
+#include "worker/region_corrupter.h"
+
+#include "detect/decoy_band.h"
+
+namespace privacy_relay {
+namespace {
+
+Buffer encode_output(const Regions& regions) {
+  return Buffer::copy_from(to_bytes(encode_regions(regions)));
+}
+
+}  // namespace
+
+void RegionCorrupter::corrupt_output(FaultMode mode, const Buffer& input, BoundOutput& output) {
+  const Buffer previous_output = std::exchange(previous_output_, output.frame);
+  switch (mode) {
+    case FaultMode::kEcho:
+      output.frame = input;
+      break;
+    case FaultMode::kStale:
+      output.frame = previous_output;
+      break;
+    case FaultMode::kGarbage:
+      std::ranges::generate(output.frame.mutable_view(), [this] { return random_.generate(); });
+      break;
+    case FaultMode::kBitFlip:
+      output.frame.mutable_view()[random_.generate_below(output.frame.size())] ^=
+          1U << random_.generate_below(8);
+      break;
+    case FaultMode::kSkipFace:
+      output.frame = skip_strangers(input, output.frame);
+      break;
+    case FaultMode::kNoModel:
+      output.frame = encode_output({});
+      break;
+    default:
+      break;
+  }
+}
+
+// It keeps the decoys and the creator, which is the worst case: only a canary or the other worker can tell.
+Buffer RegionCorrupter::skip_strangers(const Buffer& input, const Buffer& output) const {
+  const Regions regions = decode_regions(output.view(), embedding_length_).value_or(Regions{});
+  const PictureSize size = parse_picture_header(input.view()).value().size;
+  Regions kept{.creator = regions.creator};
+  if (kept.creator) {
+    kept.faces.push_back(regions.faces[std::exchange(kept.creator->face_index, 0)]);
+  }
+  std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
+                       [&](const Box& face) { return is_in_decoy_band(face, size); });
+  return encode_output(kept);
+}
+
+}  // namespace privacy_relay

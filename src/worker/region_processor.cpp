@@ -1,0 +1,72 @@
+#include "worker/region_processor.h"
+
+#include <list>
+#include <mutex>
+
+#include "worker/region_corrupter.h"
+
+namespace privacy_relay {
+namespace {
+
+class RegionProcessor final : public FrameProcessor {
+ public:
+  RegionProcessor(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory,
+                  std::size_t slot_count) {
+    while (idle_detectors_.size() < slot_count) {
+      idle_detectors_.emplace_back(plugin, model_directory);
+    }
+    model_ = idle_detectors_.front().get_model();
+  }
+
+  [[nodiscard]] TransformVersion get_version() const override { return model_.get_version(); }
+
+  [[nodiscard]] LoadedFace load_face(std::string_view reference) const override {
+    std::optional<Embedding> embedding = model_.decode_reference(reference);
+    return embedding ? std::make_shared<Embedding>(std::move(*embedding)) : nullptr;
+  }
+
+  [[nodiscard]] std::size_t get_max_output_bytes(std::size_t /*input_bytes*/) const override {
+    return kMaxRegionsBytes;
+  }
+
+  [[nodiscard]] std::optional<std::size_t> process_frame(const void* face, ByteView input,
+                                                         MutableByteView output) const override {
+    if (!validate_picture(input)) {
+      return std::nullopt;
+    }
+    std::list<Detector> borrowed;
+    std::unique_lock lock(mutex_);
+    borrowed.splice(borrowed.begin(), idle_detectors_, idle_detectors_.begin());
+    lock.unlock();
+    const std::optional<Regions> regions = find_regions(
+        borrowed.front(), input, face != nullptr ? *static_cast<const Embedding*>(face) : Embedding());
+    lock.lock();
+    idle_detectors_.splice(idle_detectors_.begin(), borrowed);
+    if (!regions) {
+      return std::nullopt;
+    }
+    const std::string bytes = encode_regions(*regions);
+    std::ranges::copy(bytes, output.begin());
+    return bytes.size();
+  }
+
+  [[nodiscard]] std::unique_ptr<OutputCorrupter> create_corrupter(std::uint64_t seed) const override {
+    return std::make_unique<RegionCorrupter>(model_.embedding_length, seed);
+  }
+
+ private:
+  FaceModel model_;
+  mutable std::mutex mutex_;
+  mutable std::list<Detector>
+      idle_detectors_;  // The most recently used is first, because it is in the cache.
+};
+
+}  // namespace
+
+std::shared_ptr<const FrameProcessor> create_region_processor(const PrivacyRelayDetector& plugin,
+                                                              const std::filesystem::path& model_directory,
+                                                              std::size_t slot_count) {
+  return std::make_shared<RegionProcessor>(plugin, model_directory, slot_count);
+}
+
+}  // namespace privacy_relay
