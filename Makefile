@@ -40,6 +40,7 @@ build/video:
 OPENSSL_DIRECTORY ?= $(if $(shell command -v micromamba),build/openssl)
 bench-peers: build $(OPENSSL_DIRECTORY)
 	scripts/install-packages bench
+	cmake --build build/release --parallel $(CORE_COUNT) --target http_peers
 	@bench/compare_peers.py $(OPENSSL_DIRECTORY:%=--library-directory %/lib)
 
 build/openssl:

@@ -22,6 +22,7 @@ struct BenchArguments {
   std::optional<std::uint64_t> seed;
   std::vector<fs::path> merge_paths;
   std::vector<std::string> role_hosts;
+  bool has_whole_frame_results = false;
   bool generates_keys = false;
   double ready_timeout_seconds = to_seconds(bench::RunOptions().ready_timeout);
   bench::RunOptions options;
@@ -104,6 +105,7 @@ void validate_options(BenchArguments& arguments) {
 
 bool run_bench(BenchArguments& arguments) {
   bench::Scenario scenario = bench::load_scenario(arguments.scenario_path);
+  scenario.worker.is_patching_enabled = !arguments.has_whole_frame_results;
   scenario.seed = arguments.seed.value_or(scenario.seed);
   if (!arguments.merge_paths.empty()) {
     return publish_report(arguments, scenario, bench::merge_host_reports(scenario, arguments.merge_paths));
@@ -169,6 +171,8 @@ void add_bench_command(CLI::App& app) {
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();
+  command.add_flag("--whole-frame-results", arguments->has_whole_frame_results,
+                   "Sets worker.patch_results to false");
   command.add_flag("--relay-use-openssl-cipher", options.relay.use_openssl_cipher,
                    "Sets relay.use_openssl_cipher");
   command

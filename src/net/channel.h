@@ -31,7 +31,7 @@ class Channel {
   ~Channel();
 
   // Exactly one of these two follows construction.
-  [[nodiscard]] std::unique_ptr<Connection> start_outgoing(Role expected_role, ConnectionHandler& handler);
+  [[nodiscard]] std::unique_ptr<ByteStream> start_outgoing(Role expected_role, ConnectionHandler& handler);
   void start_incoming(FileDescriptor socket, std::weak_ptr<Acceptor> acceptor);
 
   // Runs the read that ChannelGroup::schedule_read() deferred to the end of the poll.

@@ -32,7 +32,7 @@ Channel::~Channel() {
   leave_pending_handshakes();
 }
 
-std::unique_ptr<Connection> Channel::start_outgoing(Role expected_role, ConnectionHandler& handler) {
+std::unique_ptr<ByteStream> Channel::start_outgoing(Role expected_role, ConnectionHandler& handler) {
   peer_role_ = expected_role;
   privilege_ = Privilege::kTrusted;
   handler_ = &handler;
@@ -123,7 +123,7 @@ void Channel::finish_handshake(ByteView input) {
   unread_ = Buffer::copy_from(input);
   has_buffered_input_ = !input.empty();
   leave_pending_handshakes();
-  if (peer_role_ != Role::kClient && framing_ == Framing::kMessages) {
+  if (privilege_ == Privilege::kTrusted || (peer_role_ != Role::kClient && framing_ == Framing::kMessages)) {
     privilege_ = Privilege::kTrusted;
   } else if (peer_role_ != Role::kClient) {
     privilege_ = Privilege::kAuthenticated;

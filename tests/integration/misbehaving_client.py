@@ -10,7 +10,7 @@ import struct
 import sys
 import time
 
-from wire_client import MESSAGE_CLASSES, MESSAGE_HEADER, encode_message
+from wire_client import MESSAGE_CLASSES, encode_message
 
 MESSAGE_TYPES = {"Ping": 0x0101, "Subscribe": 0x0109, "LocateRequest": 0x0403}
 
@@ -27,7 +27,7 @@ def describe_case(name, token):
         "endless_chunk_size": (50, post + b"Transfer-Encoding: chunked\r\n\r\n", b"0" * 16000),
         "incomplete_bodies": (700, post + b"Content-Length: 262144\r\n\r\n" + b"x" * 262000, b""),
         "slow_handshakes": (1500, struct.pack(">BHH", 22, 0x0301, 16000), b"x"),
-        "incomplete_messages": (300, MESSAGE_HEADER.pack(16000, MESSAGE_TYPES["Ping"], 1) + b"x" * 15000, b""),
+        "incomplete_messages": (300, encode_message(MESSAGE_TYPES["Ping"], b"x" * 16000)[:-1], b""),
         "pings": (150, b"", encode_proto("Ping") * 2000),
         "locate_requests": (150, b"", encode_proto("LocateRequest", token=token, creator_id=99) * 60),
         "subscribe_requests": (150, b"", encode_proto("Subscribe", token=token, creator_id=99) * 60),

@@ -74,7 +74,8 @@ def test_a_revoked_worker_loses_its_connections(cluster, tmp_path):
     cluster.run_command("keys", "export", "--role", "worker", "--node", worker.name,
                         "--output-directory", tmp_path / "keys")
     config_path = tmp_path / "worker.toml"
-    config_path.write_text(re.sub(r"(?m)^key_directory.*", "key_directory = 'keys'", cluster.config_path.read_text()))
+    config_text = cluster.config_path.read_text()
+    config_path.write_text(re.sub(r"(?m)^key_directory.*", "key_directory = 'keys'", config_text))
     worker.kill()
     worker.arguments[worker.arguments.index("--config") + 1] = config_path
     worker.start()
@@ -83,11 +84,13 @@ def test_a_revoked_worker_loses_its_connections(cluster, tmp_path):
     stream.publish_until(lambda: worker.get_metric("connections") >= len(cluster.relays) + 1)
 
     cluster.run_command("keys", "revoke", "--node", worker.name)
-    ssl.create_default_context(cadata=(cluster.key_directory / "ca.crt").read_text())  # As the Python client does.
+    # The Python client loads ca.crt in this way.
+    ssl.create_default_context(cadata=(cluster.key_directory / "ca.crt").read_text())
     reload_certificates([node for node in cluster.nodes if node is not worker], "accepted")
     for relay in cluster.relays:
-        wait_until(lambda: f"the worker at {worker.address}: certificate revoked" in relay.log_path.read_text())
-    wait_until(lambda: cluster.find_leader().get_json("/v1/status")["worker_count"] == len(cluster.workers) - 1)
+        wait_until(lambda: f"at {worker.address}: certificate revoked" in relay.log_path.read_text())
+    leader = cluster.find_leader()
+    wait_until(lambda: leader.get_json("/v1/status")["worker_count"] == len(cluster.workers) - 1)
     stream.publish_until_verified()
     stream.finish()
 
@@ -116,7 +119,8 @@ def test_a_flag_wins_over_its_environment_variable(tmp_path):
 
 def test_a_certificate_names_only_the_hosts_of_its_role(tmp_path):
     config_path = write_config(tmp_path / "cluster")
-    run_keys_command("generate", "--config", config_path, "--host", "pool.test", "--host", "controller=api.test")
+    run_keys_command("generate", "--config", config_path, "--host", "pool.test",
+                     "--host", "controller=api.test")
 
     def list_names(role):
         pem = (config_path.parent / f"keys/{role}.crt").read_text()

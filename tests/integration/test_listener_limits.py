@@ -21,8 +21,9 @@ def limit_memory(node):
 
 
 def run_clients(cluster, case, addresses, token=""):
-    clients = [start_child([sys.executable, CLIENT_PATH, case, address, cluster.key_directory / "ca.crt", 1, token],
-                           stdout=subprocess.PIPE) for address in addresses]
+    arguments = [cluster.key_directory / "ca.crt", 1, token]
+    clients = [start_child([sys.executable, CLIENT_PATH, case, address, *arguments], stdout=subprocess.PIPE)
+               for address in addresses]
     for client in clients:
         assert int(client.communicate(timeout=120)[0]) > 5000, case
 
@@ -45,7 +46,7 @@ def test_excessive_http_input(cluster):
         for case in ("incomplete_bodies", "slow_handshakes"):
             run_clients(cluster, case, [cluster.find_leader().http_address])
     assert_nodes_are_healthy(cluster)
-    assert sum(node.get_metric("client_evictions_total", **{"class": "anonymous"}) for node in cluster.nodes) > 300
+    assert sum(node.get_metric("client_evictions_total") for node in cluster.controllers) > 300
 
 
 def test_excessive_wire_protocol_input(cluster):
