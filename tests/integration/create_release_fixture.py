@@ -21,19 +21,20 @@ FRAME_COUNT = 20
 def read_faces(cluster):
     responses = {creator: cluster.controllers[creator % 3].send_request(
         "GET", f"/v1/faces/{creator}", token=cluster.issue_token("face", creator)) for creator in CREATORS}
-    return {str(creator): [response.status, response.json()["version"], response.json().get("reference_base64")]
+    return {str(creator): [response.status, *map(response.json().get, ("version", "reference_base64"))]
             for creator, response in responses.items()}
 
 
 def read_audit_records(cluster, audit_directory):
-    return [json.loads(line) for creator in (STREAMING_CREATOR, FORCED_CREATOR) for line in cluster.run_command(
-        "audit", "--directory", audit_directory, "--creator", creator, check=False).stdout.splitlines()]
+    results = [cluster.run_command("audit", "--directory", audit_directory, "--creator", creator, check=False)
+               for creator in (STREAMING_CREATOR, FORCED_CREATOR)]
+    return [json.loads(line) for result in results for line in result.stdout.splitlines()]
 
 
 def run_stream(cluster, creator):
     """Return the subscriber's records."""
-    subscriber = cluster.start_command("subscribe", "--creator", creator, "--from", 0, "--wait", 60, "--format",
-                                       "json", stdout=subprocess.PIPE)
+    subscriber = cluster.start_command("subscribe", "--creator", creator, "--from", 0, "--wait", 60,
+                                       "--format", "json", stdout=subprocess.PIPE)
     cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", FRAME_COUNT, "--fps", 10)
     return [json.loads(line) for line in subscriber.communicate(timeout=60)[0].splitlines()]
 

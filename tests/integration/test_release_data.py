@@ -34,12 +34,14 @@ def test_store_keeps_faces_overrides_and_identifiers(release_cluster):
     cluster, expected = release_cluster, release_cluster.expected
     cluster.start()
     assert read_faces(cluster) == expected["faces"]
-    assert select_fields(list_admin_records(cluster, "overrides"), expected["overrides"]) == expected["overrides"]
+    overrides = list_admin_records(cluster, "overrides")
+    assert select_fields(overrides, expected["overrides"]) == expected["overrides"]
 
-    assert [record.get("reason") for record in run_stream(cluster, FORCED_CREATOR)] == ["forced"] * FRAME_COUNT
+    records = run_stream(cluster, FORCED_CREATOR)
+    assert [record.get("reason") for record in records] == ["forced"] * FRAME_COUNT
     records = [record for record in run_stream(cluster, STREAMING_CREATOR) if record["outcome"] == "verified"]
     assert {record["face_version"] for record in records} == {expected["faces"][str(STREAMING_CREATOR)][1]}
-    assert int(records[0]["stream_id"]) > max(int(record["stream_id"]) for record in expected["audit_records"])
+    assert all(int(records[0]["stream_id"]) > int(old["stream_id"]) for old in expected["audit_records"])
     assert cluster.get_node("worker-1").get_json("/debug/stats")["real_frame_count"] == 0
 
     cluster.run_command("face", "delete", "--creator", REPLACED_CREATOR)
