@@ -2,7 +2,7 @@
 import math
 import re
 
-from history import has_overlap
+from history import RESUMPTION_SECONDS, has_overlap
 from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
@@ -53,15 +53,16 @@ def is_probe_refused_by_live_load(history):
 def check_refusals(checker, reservations, leader_changes):
     history = checker.history
     outages = leader_changes + history.list_outage_intervals("relay")
-    unavailable_intervals = (outages + history.list_outage_intervals("worker") +
-                             history.list_fault_intervals("store", 2, 0, LEADER_CHANGE_SECONDS))
+    unavailable_intervals = (history.list_outage_intervals("relay", "worker") +
+                             history.list_fault_intervals("controller", 1, 0, RESUMPTION_SECONDS) +
+                             history.list_fault_intervals("store", 2, 0, RESUMPTION_SECONDS))
     for stream in history.streams.values():
         if not stream.admission or stream.is_admitted:
             continue
         log, interval = stream.admission["log"], (stream.request_time, stream.admission["time"])
         if "NO_CAPACITY" not in log:
             checker.counts["admission errors"] += 1
-            if "UNAVAILABLE" not in log or not has_overlap(unavailable_intervals, *interval):
+            if "UNAVAILABLE" not in log or not has_overlap(unavailable_intervals, interval[1], interval[1]):
                 checker.report_violation("admission error", interval[1], f"stream {stream.index}: {log!r}")
         elif not has_overlap(outages, *interval):
             checker.counts["P5 refusals: examined"] += 1

@@ -3,7 +3,6 @@ import functools
 import re
 
 from history import BLACK_HASHES, exclude_intervals, has_overlap
-from override_checks import get_forced_effect_time
 from record_format import (create_black_frame, create_input_frame, get_dimensions, get_written_identity,
                            hash_frame)
 
@@ -32,9 +31,7 @@ def check_face_version(checker, stream, record, visible):
         checker.report_violation("P4 versions", input_time, f"{name}, after {acknowledged_version=}")
     if write := checker.acknowledgments.writes_by_version.get((stream.creator, record.face_version)):
         identity = get_written_identity(write)
-        max_other_count = checker.is_leak_possible(input_time, stream.outputs[record.sequence][0])
-        expected = {identity.decode()} if identity else set()
-        if not expected <= set(visible) or len(set(visible) - expected) > max_other_count:
+        if visible != ([identity.decode()] if identity else []):
             checker.report_violation("P4 versions", input_time, f"{name}, but shows {visible}")
 
 
@@ -46,33 +43,32 @@ def count_unretained_frames(stream):
 
 def is_forced_after_emission(history, stream, sequence, output_time):
     """force-black also applies to retained output, whose audit record says `verified`."""
-    return any(record.time < get_forced_effect_time(history, fault["applied_time"])
+    return any(record.time < fault["applied_time"]
                for fault in history.faults["creator"]
                if stream.creator in fault["nodes"] and fault["time"] < output_time
                for record in stream.audit_records.get(sequence, ()) if record.reason is None)
 
 
 def check_inputs(checker, stream):
-    """With `witness`, the input hash covers secret decoys, so it cannot be recomputed."""
     history = checker.history
     for sequence, input_time in enumerate(stream.input_times):
         for record in stream.audit_records.get(sequence, ()):
             name = f"frame {sequence} of stream {stream.index}"
             if record.reason in PUBLISHER_BLACK_REASONS:
                 checker.report_violation("black reason", input_time, f"{name} is black as {record.reason}")
-            if not record.reason and history.verifier == "checker" and record.input_hash != hash_frame(
+            if not record.reason and record.input_hash != hash_frame(
                     create_input_frame(stream.creator, stream.index, sequence, history.is_extended)):
                 checker.report_violation("P1 binding", input_time, f"{name} has another input hash: {record}")
 
 
 def check_black_dimensions(checker, stream):
     """Only a frame that the relay did not retain has unknown dimensions."""
-    sequences = [sequence for sequence, (_, output_hash, _) in enumerate(stream.outputs)
-                 if output_hash in BLACK_HASHES and output_hash !=
+    sequences = [sequence for sequence, output in enumerate(stream.outputs)
+                 if output.hash in BLACK_HASHES and output.hash !=
                  hash_black_frame(get_dimensions(stream.index, sequence, checker.history.is_extended))]
     has_summary = stream.exits.get("subscriber", {}).get("code") == 0
     if has_summary and len(sequences) > count_unretained_frames(stream):
-        checker.report_violation("black dimensions", stream.outputs[sequences[0]][0],
+        checker.report_violation("black dimensions", stream.outputs[sequences[0]].time,
                                  f"black frames {sequences} of stream {stream.index} have other dimensions")
 
 
@@ -88,10 +84,21 @@ def check_deadline(checker):
                                  f"{len(records)} frames left their relay late, first {late_records[0]}")
 
 
+def check_visible_deadline(checker):
+    """A faulty relay may emit late, but only black. The time is measured from the input."""
+    frames = [frame for frame in checker.frames if not frame.is_black and frame.audit_records]
+    late_frames = [frame for frame in frames if min(record.time for record in frame.audit_records) >
+                   frame.time + MAX_RELAY_DELAY_SECONDS + TIME_TOLERANCE_SECONDS]
+    checker.counts.update({"P2 late visible: frames": len(frames), "P2 late visible: late": len(late_frames)})
+    if len(late_frames) > MAX_LATE_RATIO * len(frames):
+        checker.report_violation("P2 late visible", late_frames[0].time,
+                                 f"{len(late_frames)} of {len(frames)} visible frames left their relay late")
+
+
 def check_stream(checker, stream, kill_intervals, relay_intervals):
     unretained_count = count_unretained_frames(stream)
     for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
-        output_time, output_hash, visible = output
+        output_time, _, visible, output_hash = output
         name = f"frame {sequence} of stream {stream.index}"
         is_black = output_hash in BLACK_HASHES
         records = [record for record in stream.audit_records.get(sequence, ())
@@ -133,3 +140,4 @@ def run_checks(checker):
         check_inputs(checker, stream)
         check_black_dimensions(checker, stream)
     check_deadline(checker)
+    check_visible_deadline(checker)

@@ -13,19 +13,17 @@ import admission_checks
 import audit_checks
 import failure_checks
 import override_checks
+import quarantine_checks
 import shared_registry_checks
-from history import BLACK_HASHES, History, exclude_intervals, has_overlap
+from history import BLACK_HASHES, History, exclude_intervals, select_interval
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
 
 MAX_P99_DELAY_SECONDS = 0.15
-MAX_QUARANTINE_SECONDS = 2
 ADMISSION_UTILIZATION = 0.78
 # The documents say "unaffected" and "no effect". This allows for scheduling delays of a shared host.
 MAX_UNAFFECTED_BLACK_RATIO = 0.001
-# The shortest quarantine is 1 s, and worker statistics are sampled about every 0.15 s.
-MIN_QUARANTINE_GAP_SECONDS = 0.7
 
 
 class Frame(namedtuple("Frame", "time delay is_black stream sequence")):
@@ -36,14 +34,6 @@ class Frame(namedtuple("Frame", "time delay is_black stream sequence")):
 
 def get_p99_delay(frames):
     return sorted(frame.delay for frame in frames)[math.ceil(0.99 * len(frames)) - 1]
-
-
-def hash_skipped_face_outputs(input_frame, reference_face):
-    """The hashes of the correct output with exactly one tile left unprocessed."""
-    column_count, inputs = stand_in.decode_frame(input_frame)
-    _, outputs = stand_in.decode_frame(stand_in.transform_frame(input_frame, reference_face))
-    return {hash_frame(stand_in.encode_frame(column_count, [*outputs[:index], tile, *outputs[index + 1:]]))
-            for index, tile in enumerate(inputs) if tile != outputs[index]}
 
 
 def is_expected_exit(disruption, client, event):
@@ -63,7 +53,7 @@ class Checker:
         self.violations = defaultdict(list)
         self.counts = Counter()
         # Frame 0 is written before admission, so its delay is not the relay's.
-        self.frames = sorted((Frame(time, output[0] - time, output[1] in BLACK_HASHES, stream, sequence)
+        self.frames = sorted((Frame(time, output.time - time, output.hash in BLACK_HASHES, stream, sequence)
                               for stream in history.admitted_streams if not stream.disruption
                               for sequence, (time, output) in
                               enumerate(zip(stream.input_times[1:], stream.outputs[1:]), 1)),
@@ -74,13 +64,11 @@ class Checker:
             self.check_outputs(stream)
             self.check_frame_count(stream)
         self.check_delay()
-        self.check_quarantine()
-        self.check_intermittent_quarantine()
         self.check_registry()
         self.check_admitted_load()
         self.check_unaffected_frames()
         self.check_liveness()
-        for module in (admission_checks, audit_checks, failure_checks, override_checks,
+        for module in (admission_checks, audit_checks, failure_checks, override_checks, quarantine_checks,
                        shared_registry_checks):
             module.run_checks(self)
 
@@ -97,17 +85,11 @@ class Checker:
         return [get_written_identity(write) for write in writes[max(acknowledged_count - 1, 0):started_count]
                 ] + [None] * (acknowledged_count == 0)
 
-    def is_leak_possible(self, input_time, output_time):
-        """docs/verifiers.md: `witness` can accept a face that workers in two failure domains both skip."""
-        return self.history.verifier == "witness" and has_overlap(
-            [(fault["time"], fault["end_time"]) for fault in self.history.faults["worker"]
-             if fault["fault"] == "skip_face" and fault["failure_domain_count"] > 1], input_time, output_time)
-
     def check_outputs(self, stream):
         """Inputs are unique, so a reordered or repeated output also differs from the expected one."""
         identities = {create_identity(stream.creator, index) for index in range(IDENTITY_COUNT)}
         for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
-            output_time, output_hash, visible = output
+            output_time, output_hash, visible, _ = output
             name = f"frame {sequence} of stream {stream.index} (creator {stream.creator})"
             if output_time < input_time:
                 self.report_violation("P2 order", output_time, f"{name} was received before it was sent")
@@ -120,14 +102,9 @@ class Checker:
             reference_face = identity if identity in identities else None
             permitted = self.list_permitted_identities(stream.creator, input_time, output_time)
             is_processed = output_hash == hash_frame(stand_in.transform_frame(input_frame, reference_face))
-            if is_processed and identity in permitted:
-                continue
-            if self.is_leak_possible(input_time, output_time) and any(
-                    output_hash in hash_skipped_face_outputs(input_frame, face) for face in permitted):
-                self.counts["P1 documented leaks of witness"] += 1
-            elif not is_processed:
+            if not is_processed:
                 self.report_violation("P1", output_time, f"{name} is not its processed input: {visible=}")
-            else:
+            elif identity not in permitted:
                 self.report_violation("P4 frames", input_time, f"{name} shows {identity}, {permitted=}")
 
     def check_frame_count(self, stream):
@@ -157,44 +134,6 @@ class Checker:
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
             if delay >= MAX_P99_DELAY_SECONDS:
                 self.report_violation("P2 delay", frames[-1].time, f"p99 delay is {delay * 1000:.1f} ms")
-
-    def check_quarantine(self):
-        """With probability 1, every canary fails that arrives after the first sample."""
-        for fault in self.history.faults["worker"]:
-            for node, samples in fault["samples"].items() if fault["probability"] == 1 else ():
-                canary_time = next((sample["time"] for sample in samples
-                                    if sample["canary_count"] > samples[0]["canary_count"]), math.inf)
-                if samples[-1]["time"] < canary_time + MAX_QUARANTINE_SECONDS:
-                    self.counts["P3 faults without a canary early enough"] += 1
-                    continue
-                self.counts["P3 faults"] += 1
-                duration = samples[-1]["last_real_frame_ns"] / 1e9 - canary_time
-                name = "P3 longest traffic after a failed canary in ms"
-                self.counts[name] = max(self.counts[name], round(duration * 1000))
-                if duration > MAX_QUARANTINE_SECONDS:
-                    self.report_violation("P3", canary_time, f"{node} with fault {fault['fault']} received a "
-                                          f"frame {duration:.3f} s after a failed canary")
-
-    def check_intermittent_quarantine(self):
-        """Such a worker can pass later canaries, so it must be without frames for one quarantine."""
-        history = self.history
-        relay_intervals = history.list_fault_intervals("relay", 1, 0, 0.5)
-        for fault in history.faults["worker"]:
-            # Relays count wrong canaries of all workers, and a paused relay counts earlier ones late.
-            if (fault["probability"] == 1 or len(fault["nodes"]) > 1 or
-                    has_overlap(relay_intervals, fault["time"], fault["time"])):
-                continue
-            samples = fault["samples"].get(fault["nodes"][0], ())
-            canary_time = next((event["time"] for event in history.events["wrong_canary"]
-                                if event["time"] > fault["time"]), math.inf)
-            deadline = canary_time + MAX_QUARANTINE_SECONDS
-            gaps = [sample["time"] - sample["last_real_frame_ns"] / 1e9 for sample in samples
-                    if sample["time"] > canary_time and sample["last_real_frame_ns"] / 1e9 < deadline]
-            if samples and samples[-1]["time"] > deadline + MIN_QUARANTINE_GAP_SECONDS:
-                self.counts["P3 intermittent faults"] += 1
-                if max(gaps, default=0) < MIN_QUARANTINE_GAP_SECONDS:
-                    self.report_violation("P3 intermittent", canary_time, f"{fault['nodes'][0]} with fault "
-                                          f"{fault['fault']} kept receiving frames after a wrong canary")
 
     def check_registry(self):
         """A creator has one writer, so no write conflicts and every read returns the preceding write."""
@@ -229,10 +168,9 @@ class Checker:
         capacity_losses = override_checks.list_capacity_losses(history)
         for stream in history.admitted_streams:
             time = stream.admission["time"]
-            # A fault has 1 s to meet a canary, and then the time that P3 allows.
             faulty_count = sum(node_count for start_time, end_time, node_count in capacity_losses
                                if time < end_time and
-                               start_time + 1 + MAX_QUARANTINE_SECONDS < stream.request_time)
+                               start_time + quarantine_checks.DETECTION_SECONDS < stream.request_time)
             limit = ADMISSION_UTILIZATION * history.worker_capacity * (history.worker_count - faulty_count)
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
@@ -249,11 +187,16 @@ class Checker:
                                   f"black; (second, count): {seconds}")
 
     def check_unaffected_frames(self):
-        """Surges, one faulty worker, one faulty controller and any store fault must not cost frames."""
+        """Surges, misbehaving clients, one faulty worker and faults of the control plane cost no frames."""
         history = self.history
-        frames = exclude_intervals(self.unforced_frames,
-                                   history.list_outage_intervals("relay", "controller", "worker"))
+        frames = exclude_intervals(self.unforced_frames, history.list_outage_intervals("relay", "worker"))
         self.check_black_ratio("tolerated faults", frames)
+        self.check_black_ratio("controller outage", [
+            frame for interval in history.list_outage_intervals("controller")
+            for frame in select_interval(frames, *interval)])
+        self.check_black_ratio("misbehaving clients", [
+            frame for fault in history.faults["client"]
+            for frame in select_interval(frames, fault["time"], fault["end_time"] + 2)])
         frames = [frame for frame in frames if not frame.stream.is_surge and
                   any(surge["time"] < frame.time < surge["end_time"] for surge in history.surges)]
         self.check_black_ratio("P5 existing streams", frames)

@@ -3,23 +3,20 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from history import SHORTAGE_FAULTS, exclude_intervals, has_overlap, select_interval
+from history import RESUMPTION_SECONDS, SHORTAGE_FAULTS, exclude_intervals, has_overlap, select_interval
 from override_checks import list_capacity_losses
+from quarantine_checks import DETECTION_SECONDS
 
 SUDDEN_FAULTS = ("kill", "pause", "partition")
 MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10}
-MAX_HEALTH_AGE_SECONDS = 1.5
 LEASE_SECONDS = 5
-# One second to meet a canary, and the two that P3 allows.
-DETECTION_SECONDS = 3
 SHED_BUCKET_SECONDS = 0.25
-MAX_QUARANTINE_SECONDS = 2
 
 
 def check_relay_faults(checker):
     """A stream is moved if the audit log shows it on the faulty relay around the start of the fault."""
     history = checker.history
-    other_outages = history.list_outage_intervals("controller", "worker")
+    other_outages = history.list_outage_intervals("worker") + history.list_partition_intervals("relay", 0, 2)
     unmoved_frames, drain_frames, moved_counts, black_counts = [], [], Counter(), Counter()
     for fault in history.faults["relay"]:
         start_time, end_time = fault["time"] - 0.5, fault["end_time"] + 2
@@ -51,7 +48,7 @@ def check_relay_faults(checker):
 def check_relay_shortages(checker):
     """A stream is exempt if it has a record on that relay, or starts meanwhile and may be placed there."""
     history = checker.history
-    other_outages = history.list_outage_intervals("controller", "worker")
+    other_outages = history.list_outage_intervals("worker") + history.list_partition_intervals("relay", 0, 2)
     other_frames = []
     for fault, next_fault in itertools.pairwise([*history.faults["relay"], {"time": math.inf}]):
         if fault["fault"] not in SHORTAGE_FAULTS or len(fault["nodes"]) > 1:
@@ -66,17 +63,6 @@ def check_relay_shortages(checker):
     checker.check_black_ratio("relay shortage, other streams", exclude_intervals(other_frames, other_outages))
 
 
-def check_false_quarantines(checker):
-    """No other node's fault, and no overload, may quarantine a worker."""
-    history = checker.history
-    for event in history.events["quarantine"]:
-        checker.counts["false quarantine: quarantines examined"] += 1
-        if event["worker"] not in history.list_recovering_workers(event["start_time"], event["time"],
-                                                                  MAX_QUARANTINE_SECONDS):
-            checker.report_violation("false quarantine", event["time"], f"{event['node']} quarantined "
-                                     f"{event['worker']} for {event['cause']}, but it had no fault")
-
-
 def check_kept_streams(checker):
     """Once a loss of workers is detected, only shed frames are black."""
     history = checker.history
@@ -85,7 +71,7 @@ def check_kept_streams(checker):
               for frame in select_interval(checker.unforced_frames, start_time + DETECTION_SECONDS, end_time)
               if all(record.reason != "shed" for record in frame.audit_records)]
     checker.check_black_ratio("capacity loss, kept streams",
-                              exclude_intervals(frames, history.list_outage_intervals("relay", "controller")))
+                              exclude_intervals(frames, history.list_outage_intervals("relay")))
 
 
 def check_shed_order(checker):
@@ -108,29 +94,17 @@ def check_shed_order(checker):
 
 def list_majority_losses(history, role):
     return [fault for fault in history.faults[role]
-            if len(fault["nodes"]) > 1 and fault["fault"] in SUDDEN_FAULTS]
-
-
-def check_controller_majority(checker):
-    for fault in list_majority_losses(checker.history, "controller"):
-        frames = [frame for frame in select_interval(
-            checker.frames, fault["applied_time"] + MAX_HEALTH_AGE_SECONDS, fault["undo_time"])
-            if frame.time + frame.delay < fault["undo_time"]]
-        checker.counts["controller majority: frames"] += len(frames)
-        if processed_times := [frame.time for frame in frames if not frame.is_black]:
-            checker.report_violation("controller majority", processed_times[0], f"{len(processed_times)} "
-                                     f"frames are not black although {fault['nodes']} had failed")
+            if len(fault["nodes"]) > 1 and fault["fault"] in (*SUDDEN_FAULTS, "outage")]
 
 
 def has_futile_move(stream, fault):
-    """docs/guarantees.md exempts a relay that dispatches almost nothing, which a verified frame rules out."""
     records = [record for record in stream.list_audit_records(fault["applied_time"], fault["undo_time"])
                if record.time < fault["undo_time"]]
-    return len({record.relay for record in records}) > 1 and any(record.reason is None for record in records)
+    return len({record.relay for record in records}) > 1
 
 
 def check_futile_moves(checker):
-    """Without a majority of controllers, no relay can process frames, so a move gains nothing."""
+    """A fault of the controllers is the same for every relay, so a move gains nothing."""
     history = checker.history
     relay_outages = history.list_outage_intervals("relay")
     for fault in list_majority_losses(history, "controller"):
@@ -161,10 +135,23 @@ def check_write_times(checker):
                 checker.report_violation("write delay", write["time"], f"{duration:.3f} s for {write}")
 
 
+def check_write_resumption(checker):
+    """A write that waited for the controllers or the store completes soon after both serve again."""
+    history = checker.history
+    outages = [interval for role in ("controller", "store")
+               for interval in history.list_fault_intervals(role, 1, 0, RESUMPTION_SECONDS)]
+    outages += history.list_fault_intervals("relay", 1, 0, LEASE_SECONDS + 1)
+    for write in itertools.chain(*history.writes.values()):
+        if write.get("status") == 200 and write["end_time"] - write["time"] > LEASE_SECONDS + 1:
+            checker.counts["write resumption: writes"] += 1
+            if not has_overlap(outages, write["end_time"], write["end_time"]):
+                checker.report_violation("write resumption", write["end_time"], f"{write} completed over "
+                                         f"{RESUMPTION_SECONDS} s after the last fault")
+
+
 def run_checks(checker):
-    check_controller_majority(checker)
     check_write_times(checker)
-    check_false_quarantines(checker)
+    check_write_resumption(checker)
     for event in checker.history.events["status"]:
         if alarm := event["status"]["registry"]["alarm"]:
             checker.report_violation("registry alarm", event["time"], f"{event['node']}: {alarm}")

@@ -1,4 +1,5 @@
 """Random faults. Each role has its own schedule, so faults of different roles overlap."""
+import contextlib
 import shutil
 import signal
 import time
@@ -13,20 +14,23 @@ FAULT_TYPES = {"worker": PROCESS_FAULTS + WORKER_MODES, "relay": PROCESS_FAULTS,
                "controller": PROCESS_FAULTS, "store": [*PROCESS_FAULTS, "empty_disk"]}
 # These are the names of `privacy-relay admin` commands.
 OVERRIDES = {"worker": ["quarantine-worker", "drain-worker"], "relay": ["drain-relay"]}
-EXTENDED_FAULT_TYPES = {**OVERRIDES, "controller": [], "store": ["old_disk", "old_majority"]}
+EXTENDED_FAULT_TYPES = {**OVERRIDES, "controller": ["outage"], "store": ["old_disk", "old_majority"]}
+MAX_OUTAGE_SECONDS = 60
 # Only timeouts reveal these faults, so their detection depends on the relays' CPU time.
 SHORTAGE_FAULT_TYPES = {"worker": ["slow", "stall"] * 6}
-DISK_FAULT_NODE_COUNTS = {"empty_disk": 1, "old_disk": 1, "old_majority": 3}
+FIXED_NODE_COUNTS = {"empty_disk": 1, "old_disk": 1, "old_majority": 3, "outage": 3}
 # Each fault draws its number of nodes from this list.
 NODE_COUNTS = {"worker": [1] * 16 + [2, 3, 6, 12], "relay": [1] * 6 + [2],
                "controller": [1] * 8 + [2, 3], "store": [1] * 6 + [2, 3]}
 MAX_GAP_SECONDS = {"worker": 8, "relay": 36, "controller": 36, "store": 30}
 
 
-def hold_fault(run, role, duration):
-    run.write_event("fault_applied", role=role)
+def hold_fault(run, roles, duration):
+    for role in roles:
+        run.write_event("fault_applied", role=role)
     time.sleep(duration)
-    run.write_event("fault_undo", role=role)
+    for role in roles:
+        run.write_event("fault_undo", role=role)
 
 
 def inject_process_fault(run, nodes, fault, duration):
@@ -35,7 +39,7 @@ def inject_process_fault(run, nodes, fault, duration):
             node.set_partitioned(True)
         else:
             node.send_signal({"pause": signal.SIGSTOP, "drain": signal.SIGTERM}.get(fault, signal.SIGKILL))
-    hold_fault(run, nodes[0].role, duration)
+    hold_fault(run, {node.role for node in nodes}, duration)
     for node in nodes:
         if fault == "partition":
             node.set_partitioned(False)
@@ -80,15 +84,31 @@ def inject_old_disk(run, members):
         member.start()
 
 
+def inject_outage(run, generator):
+    """Every controller is killed or paused for a long time. In two cases of three, so is the store."""
+    fault = generator.choice(["kill", "kill", "pause"])
+    duration = generator.uniform(10, MAX_OUTAGE_SECONDS) * run.time_scale
+    if generator.random() < 1 / 3:
+        inject_process_fault(run, run.cluster.controllers, fault, duration)
+        return
+    with record_fault(run, run.cluster.stores, fault):
+        inject_process_fault(run, run.cluster.controllers + run.cluster.stores, fault, duration)
+
+
 def inject_override(run, role, command, targets, duration):
     def run_commands(*arguments):
-        deadline = get_time() + 120
+        deadline = get_time() + 150
         for target in targets:
-            while run.cluster.run_command("admin", command, target, *arguments,
-                                          check=get_time() > deadline).returncode != 0:
+            while True:
+                result = run.cluster.run_command("admin", command, target, *arguments,
+                                                 check=get_time() > deadline, timeout=120)
+                run.write_event("override_command", command=[command, *arguments], code=result.returncode,
+                                log=result.stderr)
+                if result.returncode == 0:
+                    break
                 time.sleep(0.2)
     run_commands()
-    hold_fault(run, role, duration)
+    hold_fault(run, [role], duration)
     run_commands("--undo")
 
 
@@ -100,30 +120,39 @@ def run_forced_black(run, generator, creators):
         run.write_event("fault_end", role="creator")
 
 
-def run_faults(run, generator, role):
+@contextlib.contextmanager
+def record_fault(run, nodes, fault, probability=1):
     """A fault ends when its nodes are ready again, so at most one store member lacks its data."""
+    role = nodes[0].role
+    with run.fault_locks[role]:
+        run.write_event("fault_start", role=role, fault=fault, nodes=[node.name for node in nodes],
+                        probability=probability,
+                        exited_nodes=[node.name for node in run.cluster.nodes
+                                      if node.role == role and not node.is_running()])
+        yield
+        for node in nodes:
+            node.wait_until_ready(90 + MAX_OUTAGE_SECONDS)
+        run.write_event("fault_end", role=role)
+
+
+def run_faults(run, generator, role):
     candidates = [node for node in run.cluster.nodes if node.role == role]
     fault_types = (FAULT_TYPES[role] + EXTENDED_FAULT_TYPES[role] * run.is_extended +
                    SHORTAGE_FAULT_TYPES.get(role, []) * (run.shortage_core is not None))
     while not run.are_faults_finished.wait(generator.uniform(2, MAX_GAP_SECONDS[role]) * run.time_scale):
         fault = generator.choice(fault_types)
-        node_count = generator.choice(NODE_COUNTS[role])
-        node_count = DISK_FAULT_NODE_COUNTS.get(fault, node_count)
+        node_count = FIXED_NODE_COUNTS.get(fault, generator.choice(NODE_COUNTS[role]))
         nodes = generator.sample(candidates, min(node_count, len(candidates)))
         probability = generator.choice([1, 1, 1, 0.3, 0.02]) if fault in WORKER_MODES else 1
-        names = [node.name for node in nodes]
-        run.write_event("fault_start", role=role, fault=fault, nodes=names, probability=probability,
-                        failure_domain_count=len({node.failure_domain for node in nodes}),
-                        exited_nodes=[node.name for node in candidates if not node.is_running()])
-        if fault in WORKER_MODES:
-            inject_worker_mode(run, nodes, fault, generator.uniform(4, 7), probability)
-        elif fault in OVERRIDES.get(role, ()):
-            inject_override(run, role, fault, names, generator.uniform(3, 8))
-        elif fault in EXTENDED_FAULT_TYPES["store"]:
-            inject_old_disk(run, nodes)
-        else:
-            duration = generator.choice([0.2, 1, 3, 7]) * generator.uniform(0.7, 1.3)
-            inject_process_fault(run, nodes, fault, duration)
-        for node in nodes:
-            node.wait_until_ready(90)
-        run.write_event("fault_end", role=role)
+        with record_fault(run, nodes, fault, probability):
+            if fault in WORKER_MODES:
+                inject_worker_mode(run, nodes, fault, generator.uniform(4, 7), probability)
+            elif fault in OVERRIDES.get(role, ()):
+                inject_override(run, role, fault, [node.name for node in nodes], generator.uniform(3, 8))
+            elif fault in EXTENDED_FAULT_TYPES["store"]:
+                inject_old_disk(run, nodes)
+            elif fault == "outage":
+                inject_outage(run, generator)
+            else:
+                duration = generator.choice([0.2, 1, 3, 7]) * generator.uniform(0.7, 1.3)
+                inject_process_fault(run, nodes, fault, duration)

@@ -10,14 +10,18 @@ from record_format import (BASE_DIMENSIONS, MIXED_DIMENSIONS, PROBE_CREATOR, WOR
 # A black frame of unknown dimensions has one tile.
 BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
                 for dimensions in (*MIXED_DIMENSIONS, BASE_DIMENSIONS, (1, 1)) for step in (1, -1)}
-# For each role, the number of faulty nodes that may cost frames, and the seconds that recovery may take.
+# For each role, the number of faulty nodes that is an outage, and the seconds that recovery may take.
 # The longest quarantine is 16 s, and readmission takes 2 s of passed canaries.
 OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 18)}
+# Admission and writes resume within this time once the controllers and the store serve again.
+RESUMPTION_SECONDS = 5
 SHORTAGE_FAULTS = ("starve", "throttle")
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
 AuditRecord = namedtuple("AuditRecord",
                          "sequence time relay reason worker face_version hash delay input_hash")
+# `hash` and `visible` describe the frame after any opaque encoding is undone, and `emitted_hash` before.
+Output = namedtuple("Output", "time hash visible emitted_hash")
 
 
 @dataclass
@@ -30,7 +34,7 @@ class Stream:
     admission: dict | None = None
     end_time: float = math.inf
     input_times: list = field(default_factory=list)
-    outputs: list = field(default_factory=list)  # Of (time, hash, visible identities).
+    outputs: list = field(default_factory=list)  # Of Output.
     exits: dict = field(default_factory=dict)
     audit_records: dict = field(default_factory=dict)  # From a sequence number to a list of AuditRecord.
 
@@ -89,7 +93,6 @@ class History:
         self.worker_count = self.events["start"][0]["worker_count"]
         self.admitted_streams = [stream for stream in self.streams.values() if stream.is_admitted]
         self.is_extended = self.events["start"][0]["is_extended"]
-        self.verifier = self.events["start"][0]["verifier"]
         creators = {stream.creator for stream in self.streams.values() if not stream.is_surge}
         # Frames per second of one worker, from its settings.
         self.worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
@@ -109,7 +112,8 @@ class History:
             case "input":
                 stream.input_times.append(time)
             case "output":
-                stream.outputs.append((time, event["hash"], event["visible"]))
+                stream.outputs.append(Output(time, event["hash"], event["visible"],
+                                             event.get("emitted_hash", event["hash"])))
             case "request":
                 stream = Stream(event["stream"], event["creator"], event["is_surge"], time,
                                 event.get("disruption"))
@@ -147,12 +151,18 @@ class History:
     def format_time(self, time):
         return f"{time - self.start_time:.3f} s"
 
-    def list_fault_intervals(self, role, min_node_count, margin_before=0, margin_after=0):
+    def list_partition_intervals(self, role, margin_before=0, margin_after=0):
         return [(fault["time"] - margin_before, fault["end_time"] + margin_after)
-                for fault in self.faults[role] if len(fault["nodes"]) >= min_node_count]
+                for fault in self.faults["network"] if role in fault["affected_roles"]]
+
+    def list_fault_intervals(self, role, min_node_count, margin_before=0, margin_after=0):
+        """A partition that can disable nodes of `role` counts as a fault of all of them."""
+        return self.list_partition_intervals(role, margin_before, margin_after) + [
+            (fault["time"] - margin_before, fault["end_time"] + margin_after)
+            for fault in self.faults[role] if len(fault["nodes"]) >= min_node_count]
 
     def list_outage_intervals(self, *roles):
-        """The periods in which faults of `roles` may cost frames."""
+        """The periods in which `roles` may not serve. Those of relays and workers may cost frames."""
         return [interval for role in roles
                 for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1])]
 
@@ -162,6 +172,8 @@ class History:
 
     def list_recovering_workers(self, start_time, end_time, recovery_seconds=OUTAGES["worker"][1]):
         """Those with a fault in the interval, or up to `recovery_seconds` before it."""
+        if has_overlap(self.list_partition_intervals("worker", 0, recovery_seconds), start_time, end_time):
+            return {f"worker-{index}" for index in range(self.worker_count)}
         return {node for fault in self.faults["worker"] for node in fault["nodes"]
                 if fault["time"] < end_time and start_time < fault["end_time"] + recovery_seconds}
 

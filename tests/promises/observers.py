@@ -3,7 +3,7 @@ import datetime
 import json
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from host_monitor import poll_metrics
 from record_format import HASH_DIGIT_COUNT, get_time, stand_in
@@ -13,7 +13,7 @@ from registry_workload import REQUEST_ERRORS
 FACE_PATTERNS = [re.compile(re.escape(stand_in.FACE_MARKER)), re.compile(rb"write (?<=\d{16}write )")]
 
 
-def run_monitor(run, controller):
+def run_controller_monitor(run, controller):
     token = run.cluster.issue_token("admin")
     while not run.is_finished.wait(0.5):
         try:
@@ -24,36 +24,30 @@ def run_monitor(run, controller):
             run.write_event("status", node=controller.name, status=status)
 
 
-def run_quarantine_monitor(run, controller):
-    """The controller decided a `quarantine` between that event's `start_time` and `time`."""
-    token = run.cluster.issue_token("admin")
-    previous_counts, previous_time = {}, get_time()
-    while not run.is_finished.wait(0.5):
-        request_time = get_time()
-        try:
-            workers = controller.send_request("GET", "/v1/workers", token=token, timeout=1).json()["workers"]
-        except (*REQUEST_ERRORS, KeyError):
-            continue
-        for worker in workers:
-            # A restarted controller counts from 0.
-            if worker["quarantine_count"] not in (0, previous_counts.get(worker["name"])):
-                run.write_event("quarantine", node=controller.name, start_time=previous_time,
-                                worker=worker["name"], cause=worker["quarantine_cause"])
-            previous_counts[worker["name"]] = worker["quarantine_count"]
-        previous_time = request_time
+def sum_series(metrics, name, label):
+    """Return the sums over a relay's loops, by the value of `label`."""
+    sums = Counter()
+    for series, value in metrics.items():
+        if match := re.match(rf'{name}{{.*\b{label}="([^"]*)"', series):
+            sums[match[1]] += float(value)
+    return sums
 
 
-def run_canary_monitor(run, relay):
-    """A `wrong_canary` event follows the failure by up to one period."""
-    previous_count = 0
+def run_relay_monitor(run, relay):
+    """A `quarantine` or `wrong_canary` occurred between that event's `start_time` and `time`."""
+    previous_quarantines, previous_canaries, previous_time = Counter(), Counter(), get_time()
     for metrics in poll_metrics(relay.http_address, run.cluster.create_tls_context(), 0.1):
         if run.is_finished.is_set():
             return
-        counts = [float(value) for name, value in metrics.items()
-                  if name.startswith("canaries_total") and 'outcome="wrong"' in name]
-        if sum(counts) > previous_count:
-            run.write_event("wrong_canary", node=relay.name)
-        previous_count = sum(counts) if counts else previous_count
+        if not metrics:
+            continue
+        quarantines = sum_series(metrics, "worker_quarantines_total", "worker")
+        canaries = sum_series(metrics, "canaries_total", "outcome")
+        for worker in quarantines - previous_quarantines:
+            run.write_event("quarantine", node=relay.name, start_time=previous_time, worker=worker)
+        if canaries["wrong"] > previous_canaries["wrong"]:
+            run.write_event("wrong_canary", node=relay.name, start_time=previous_time)
+        previous_quarantines, previous_canaries, previous_time = quarantines, canaries, get_time()
 
 
 def record_audit_log(run, creator):

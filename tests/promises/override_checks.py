@@ -1,55 +1,74 @@
-"""Checks the overrides of docs/administration.md. One that has taken effect must outlast later faults."""
-from history import exclude_intervals, select_interval
+"""Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
+import math
 
-EFFECT_SECONDS = 1
-ELECTION_SECONDS = 3
+from history import BLACK_HASHES, exclude_intervals, has_overlap, select_interval
+
+# A drained node finishes its work, and frames are visible again, within this time.
+TRANSITION_SECONDS = 1
+MAX_FORCE_BLACK_SECONDS = 2
 WORKER_OVERRIDES = ("quarantine-worker", "drain-worker")
-
-
-def get_effect_time(history, change_time, roles=("controller", "store")):
-    """The end of the first second after `change_time` without a fault of `roles` or a pending election."""
-    for start_time, end_time in sorted(interval for role in roles for interval in
-                                       history.list_fault_intervals(role, 1, 0, ELECTION_SECONDS)):
-        if start_time < change_time + EFFECT_SECONDS:
-            change_time = max(change_time, end_time)
-    return change_time + EFFECT_SECONDS
-
-
-def get_forced_effect_time(history, change_time):
-    return get_effect_time(history, change_time, ("controller", "store", "relay"))
 
 
 def list_capacity_losses(history):
     """Return (start_time, end_time, node_count) of each fault that removes workers for certain."""
-    return [(get_effect_time(history, fault["applied_time"]) - EFFECT_SECONDS, fault["undo_time"],
-             len(fault["nodes"])) if fault["fault"] in WORKER_OVERRIDES else
-            (fault["time"], fault["end_time"], len(fault["nodes"]))
+    return [(fault["applied_time"], fault["undo_time"], len(fault["nodes"]))
+            if fault["fault"] in WORKER_OVERRIDES else (fault["time"], fault["end_time"], len(fault["nodes"]))
             for fault in history.faults["worker"] if fault["probability"] == 1]
+
+
+def get_release_time(history, undo_time):
+    """A relay that is cut off learns of an undo only afterwards, and until then errs towards black."""
+    for start_time, end_time in sorted(interval for role in ("controller", "relay")
+                                       for interval in history.list_outage_intervals(role)):
+        if start_time < undo_time + TRANSITION_SECONDS:
+            undo_time = max(undo_time, end_time)
+    return undo_time + TRANSITION_SECONDS
 
 
 def exclude_forced_frames(history, frames):
     """Removes the frames that may be forced to black, including those in flight when the command starts."""
     forced_frames = {id(frame) for fault in history.faults["creator"]
                      for frame in select_interval(frames, fault["time"] - 0.5,
-                                                  get_forced_effect_time(history, fault["end_time"]))
+                                                  get_release_time(history, fault["end_time"]))
                      if frame.stream.creator in fault["nodes"]}
     return [frame for frame in frames if id(frame) not in forced_frames]
+
+
+def check_forced_stream(checker, fault, stream):
+    """It also covers the first frame, and a stream whose own client misbehaves."""
+    for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
+        emission_time = min((record.time for record in stream.audit_records.get(sequence, ())
+                             if record.hash == output.emitted_hash), default=output.time)
+        earliest_time = emission_time if sequence in stream.audit_records else input_time
+        if fault["applied_time"] < earliest_time and emission_time < fault["undo_time"]:
+            checker.counts["force-black: frames"] += 1
+            if output.hash not in BLACK_HASHES:
+                checker.report_violation("force-black", output.time, f"frame {sequence} of stream "
+                                         f"{stream.index} (creator {stream.creator}) is not black")
 
 
 def check_forced_black(checker):
     history = checker.history
     for fault in history.faults["creator"]:
-        frames = [frame for frame in select_interval(
-            checker.frames, get_forced_effect_time(history, fault["applied_time"]), fault["undo_time"])
-            if frame.stream.creator in fault["nodes"] and frame.time + frame.delay < fault["undo_time"]]
-        checker.counts["force-black: frames"] += len(frames)
-        if processed_times := [frame.time for frame in frames if not frame.is_black]:
-            checker.report_violation("force-black", processed_times[0], f"{len(processed_times)} frames of "
-                                     f"creator {fault['nodes'][0]} are not black")
+        for stream in history.admitted_streams:
+            if stream.creator in fault["nodes"] and stream.request_time < fault["undo_time"]:
+                check_forced_stream(checker, fault, stream)
     for frame in checker.unforced_frames:
         if frame.is_black and any(record.reason == "forced" for record in frame.audit_records):
-            checker.report_violation("force-black", frame.time, f"frame {frame.sequence} of stream "
+            checker.report_violation("needless force-black", frame.time, f"frame {frame.sequence} of stream "
                                      f"{frame.stream.index} is forced to black without an override")
+
+
+def check_force_black_time(checker):
+    """No fault of the controllers or the store delays it. A faulty relay does, until its lease ends."""
+    history = checker.history
+    relay_faults = history.list_fault_intervals("relay", 1, 0, 6)
+    for fault in history.faults["creator"]:
+        if not has_overlap(relay_faults, fault["time"], fault["time"] + MAX_FORCE_BLACK_SECONDS):
+            is_in_outage = has_overlap(history.list_fault_intervals("controller", 2), *[fault["time"]] * 2)
+            checker.counts["force-black time: commands" + " without controllers" * is_in_outage] += 1
+            if MAX_FORCE_BLACK_SECONDS < (duration := fault["applied_time"] - fault["time"]) < math.inf:
+                checker.report_violation("force-black time", fault["time"], f"it took {duration:.3f} s")
 
 
 def check_node_overrides(checker):
@@ -57,9 +76,9 @@ def check_node_overrides(checker):
     for fault in history.faults["worker"] + history.faults["relay"]:
         if fault["fault"] not in (*WORKER_OVERRIDES, "drain-relay"):
             continue
-        frames = select_interval(checker.frames, get_effect_time(history, fault["applied_time"]),
-                                 fault["undo_time"])
-        # A stream moves only to a relay that is ready, and none is without a majority of controllers.
+        start_time = fault["applied_time"] + TRANSITION_SECONDS * (fault["fault"] != "quarantine-worker")
+        frames = select_interval(checker.frames, start_time, fault["undo_time"])
+        # A stream needs the controllers to leave a drained relay if its standby cannot take it.
         frames = exclude_intervals(frames, history.list_outage_intervals("controller")
                                    if fault["role"] == "relay" else ())
         checker.counts[f"{fault['fault']}: frames"] += len(frames)
@@ -72,4 +91,5 @@ def check_node_overrides(checker):
 
 def run_checks(checker):
     check_forced_black(checker)
+    check_force_black_time(checker)
     check_node_overrides(checker)

@@ -15,16 +15,19 @@ from pathlib import Path
 
 import cpu_shortage
 import faults
+import misbehaving_clients
 import observers
+import partitions
 from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
                            get_service_ms)
 from registry_workload import read_face, run_shared_writer, run_writer
 from stream_workload import run_creator, run_disrupted_creator, run_stream, run_surges
 
-from cluster import Cluster, start_child  # record_format extends sys.path.
+from cluster import BINARY, Cluster, start_child  # record_format extends sys.path.
 
 WORKER_COUNT = 12
 NODE_COMMANDS = ("up", "relay", "worker", "controller", "store")
+TRANSFORMS = {"stand-in": "stand-in", "opaque": BINARY.parents[1] / "lib/privacy-relay/libopaque_v1.so"}
 
 
 class PinnedCluster(Cluster):
@@ -33,6 +36,7 @@ class PinnedCluster(Cluster):
     def __init__(self, directory, node_cores, **options):
         super().__init__(directory, **options)
         self.node_cores = node_cores
+        self.group_ids = {}  # By a node's arguments.
         # A new context for each request would make the recorder the largest consumer of CPU time.
         self.create_tls_context = functools.cache(self.create_tls_context)
 
@@ -40,7 +44,7 @@ class PinnedCluster(Cluster):
         thread_cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, self.node_cores if arguments[0] in NODE_COMMANDS else thread_cores)
         try:
-            return super().start_command(*arguments, **options)
+            return super().start_command(*arguments, group=self.group_ids.get(arguments), **options)
         finally:
             os.sched_setaffinity(0, thread_cores)
 
@@ -55,15 +59,18 @@ class Run:
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
+        self.is_opaque = options.transform == "opaque"
+        self.has_partitions = options.has_partitions
         self.audit_directory = options.audit_directory
         self.shortage_core = options.shortage_core
         self.shared_write_indexes = itertools.count(1)
         self.write_counts = {}
         self.are_faults_finished = threading.Event()
         self.is_finished = multiprocessing.Event()
+        self.fault_locks = {role: threading.Lock() for role in faults.FAULT_TYPES}
         self.stream_indexes = itertools.count(1)
         Run.instance = self
-        self.processes = ProcessPoolExecutor(2 * options.stream_count + 1,
+        self.processes = ProcessPoolExecutor(2 * options.stream_count + 2,
                                              multiprocessing.get_context("fork"))
         self.processes.submit(int).result()  # Forks every process before the workload's threads exist.
 
@@ -100,14 +107,17 @@ def record_clients_and_faults(run, seed, duration, stream_count):
                                 create_generator(creator), creator) for creator in creators]
     threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
                                  exclusive_creators[index::8]) for index in range(8)]
-    threads += [run.start_thread(run_monitor, node) for node in run.cluster.controllers
-                for run_monitor in (observers.run_monitor, observers.run_quarantine_monitor)]
+    threads += [run.start_thread(observers.run_controller_monitor, node) for node in run.cluster.controllers]
+    threads += [run.start_thread(observers.run_relay_monitor, node) for node in run.cluster.relays]
     fault_threads = [run.start_thread(run_surges, create_generator("surges"), surge_creators)]
     if run.is_extended:
         threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
                     for index in range(3)]
-        threads += [run.start_thread(observers.run_canary_monitor, node) for node in run.cluster.relays]
         fault_threads.append(run.start_thread(faults.run_forced_black, create_generator("forced"), creators))
+        fault_threads.append(run.start_thread(misbehaving_clients.run_misbehaving_clients,
+                                              create_generator("clients")))
+    if run.has_partitions:
+        fault_threads.append(run.start_thread(partitions.run_partitions, create_generator("partitions")))
     roles = list(faults.FAULT_TYPES)
     if run.shortage_core is not None:
         roles.remove("relay")
@@ -151,6 +161,7 @@ def create_cluster(options, node_cores):
     service_ms = get_service_ms(options.stream_count)
     settings = f"""
         verifier = "{options.verifier}"
+        transforms = ['{TRANSFORMS[options.transform]}']
         [worker]
         slot_count = {WORKER_SLOT_COUNT * (2 if options.verifier == "witness" else 1)}
         service_median_ms = {service_ms}
@@ -158,15 +169,16 @@ def create_cluster(options, node_cores):
         [relay]
         thread_count = {2 if options.is_extended else 1}
         audit_directory = '{options.audit_directory}'"""
-    cluster = PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
-                            failure_domains=4, settings=settings)
-    return cluster
+    return PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
+                         failure_domains=4, settings=settings)
 
 
 def record_run(arguments):
     """Return the record's path. `arguments` is the command line."""
     options = parse_arguments(arguments)
     print(f"seed {options.seed}", flush=True)
+    if options.has_partitions:
+        partitions.enter_network_namespace()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[-options.client_core_count:])
     node_cores = cores[:len(cores) - options.client_core_count]
@@ -175,6 +187,8 @@ def record_run(arguments):
     writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
+        if options.has_partitions:
+            partitions.restart_with_group_ids(cluster)
         cluster.issue_token("subscribe", "*")  # Cached for the processes that Run forks.
         if options.client_core_count:
             cluster.processes.append(start_child([sys.executable, Path(__file__).with_name("host_monitor.py"),
@@ -203,6 +217,10 @@ def parse_arguments(arguments):
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
     parser.add_argument("--verifier", choices=("checker", "witness"), default="checker")
+    parser.add_argument("--transform", choices=TRANSFORMS, default="stand-in",
+                        help="opaque has no checker, and requires --verifier witness")
+    parser.add_argument("--partitions", dest="has_partitions", action="store_true",
+                        help="the kernel drops packets between nodes; needs root and nft")
     options = parser.parse_args(arguments)
     options.audit_directory = options.directory.resolve() / "audit"
     return options

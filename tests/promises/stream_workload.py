@@ -1,5 +1,6 @@
 """Publishers and subscribers that record what they send and receive."""
 import asyncio
+import contextlib
 import itertools
 import json
 import signal
@@ -9,12 +10,15 @@ import threading
 import time
 from collections import Counter
 
+from history import BLACK_HASHES
+from opaque_encoding import decode_opaque_frame
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, create_input_frame,
                            get_dimensions, get_time, hash_frame, list_visible_identities, stand_in)
 
 import privacy_relay  # record_format extends sys.path.
 
-EXIT_TIMEOUT_SECONDS = 90
+# The end of a stream waits for the store, through the longest outage and the recovery from it.
+EXIT_TIMEOUT_SECONDS = 150
 # In an extended run, one stream in this many uses the Python client instead of the command line.
 PYTHON_STREAM_PERIOD = 5
 DISRUPTIONS = ("pause_publisher", "pause_subscriber", "kill_publisher", "replace")
@@ -31,7 +35,12 @@ def record_exit(run, stream, client, process):
 
 
 def record_output(run, stream, frame):
-    run.write_event("output", stream=stream, hash=hash_frame(frame), visible=list_visible_identities(frame))
+    emitted_hash = hash_frame(frame)
+    if run.is_opaque and emitted_hash not in BLACK_HASHES:
+        with contextlib.suppress(ValueError):  # An invalid frame then matches no expected output.
+            frame = decode_opaque_frame(frame)
+    run.write_event("output", stream=stream, hash=hash_frame(frame), visible=list_visible_identities(frame),
+                    **({"emitted_hash": emitted_hash} if run.is_opaque else {}))
 
 
 def record_outputs(run, stream, subscriber):

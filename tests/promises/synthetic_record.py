@@ -11,8 +11,8 @@ def create_event(kind, time, **fields):
     return {"kind": kind, "time": time, **fields}
 
 
-def create_start_event(verifier="checker"):
-    return create_event("start", 0, worker_count=12, is_extended=False, verifier=verifier)
+def create_start_event():
+    return create_event("start", 0, worker_count=12, is_extended=False)
 
 
 def describe_output(frame):
@@ -45,9 +45,9 @@ def create_write_events(time, index, is_deletion=False, duration=0.1):
             create_event("write_end", time + duration, creator=1, status=200, body={"version": str(index)})]
 
 
-def create_fault_events(role, fault, nodes, start_time, end_time, probability=1):
+def create_fault_events(role, fault, nodes, start_time, end_time, probability=1, **fields):
     return [create_event("fault_start", start_time, role=role, fault=fault, nodes=nodes, exited_nodes=[],
-                         probability=probability, failure_domain_count=len(nodes)),
+                         probability=probability, **fields),
             create_event("fault_applied", start_time + 0.01, role=role),
             create_event("fault_undo", end_time - 0.01, role=role),
             create_event("fault_end", end_time, role=role)]

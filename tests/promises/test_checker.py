@@ -46,7 +46,7 @@ def describe_first_output(stream, reference_face):
     ("P2 order", "output", 1, 0, {"time": 4.9}),
     ("P2 order", "exit", 1, 0, {"code": 1}),
     ("P2 delay", "output", 2, -1, {"time": 39.1}),
-    ("P3", "worker_statistics", None, -1, {"last_real_frame_ns": 13.1e9}),
+    ("P3", "worker_statistics", None, -1, {"last_real_frame_ns": 12.1e9}),
     ("P4 frames", "output", 1, 0, describe_first_output(1, create_reference_face(1, 1))),
     ("P4 frames", "output", 1, 0, describe_first_output(1, None)),
     ("P4 frames", "output", 2, 0, describe_first_output(2, create_reference_face(1, 2))),
@@ -119,7 +119,7 @@ def test_black_stream_after_the_faults_fails(events):
 @pytest.mark.parametrize("check, index, value", [
     ("audit", 0, 20),  # The sequence number of a frame that was never published.
     ("audit time", 1, 4.5),  # A time before the input.
-    ("audit time", 1, 6.5),  # A time after the output.
+    ("audit time", 1, 5.7),  # A time after the output.
     ("audit", 6, BLACK_HASH),
     ("P2 deadline", 7, 0.16),
     ("P1 binding", 8, BLACK_HASH),
@@ -164,17 +164,24 @@ def test_audit_record_may_be_missing_only_before_a_relay_is_killed(events):
     assert list_failed_checks(events + create_fault_events("relay", "kill", ["relay-0"], 5.6, 6)) == set()
 
 
-@pytest.mark.parametrize("verifier, node_count, skipped_indexes, is_permitted", [
-    ("witness", 2, [12], True), ("witness", 2, [3], True), ("witness", 2, [3, 12], False),
-    ("witness", 1, [12], False), ("checker", 2, [12], False)])
-def test_one_skipped_face_is_permitted_only_with_witness_and_two_failure_domains(
-        events, verifier, node_count, skipped_indexes, is_permitted):
+@pytest.mark.parametrize("skipped_index", [3, 12])
+def test_skipped_face_fails_whatever_the_faults(events, skipped_index):
     """Stream 2 has no reference face. Tile 3 is a former face of its creator, and tile 12 a stranger."""
-    events[0] = create_start_event(verifier)
     input_frame = create_input_frame(1, 2, 0)
     column_count, tiles = stand_in.decode_frame(stand_in.transform_frame(input_frame, None))
-    for index in skipped_indexes:
-        tiles[index] = stand_in.decode_frame(input_frame)[1][index]
+    tiles[skipped_index] = stand_in.decode_frame(input_frame)[1][skipped_index]
     select_events(events, "output", 2)[0].update(describe_output(stand_in.encode_frame(column_count, tiles)))
-    events += create_fault_events("worker", "skip_face", ["worker-0", "worker-1"][:node_count], 36, 38)
-    assert list_failed_checks(events).isdisjoint({"P1", "P4 frames"}) == is_permitted
+    events += create_fault_events("worker", "skip_face", [f"worker-{index}" for index in range(12)], 36, 38)
+    assert not list_failed_checks(events).isdisjoint({"P1", "P4 frames"})
+
+
+def test_faulty_worker_that_gets_no_canary_fails(events):
+    for sample in select_events(events, "worker_statistics"):
+        sample.update(canary_count=0, last_real_frame_ns=sample["time"] * 1e9)
+    assert list_failed_checks(events) == {"P3"}
+
+
+def test_visible_frame_may_not_be_late_even_on_a_faulty_relay(events):
+    events += create_fault_events("relay", "pause", ["relay-0"], 6.9, 7.2)
+    select_events(events, "audit")[0]["records"][-1][1] = 7.2
+    assert "P2 late visible" in list_failed_checks(events)

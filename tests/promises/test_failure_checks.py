@@ -46,8 +46,7 @@ def test_only_a_current_shortage_exempts_from_the_delay_limit(fault, end_time, i
 @pytest.mark.parametrize("worker, time, is_violation",
                          [("worker-0", 6, False), ("worker-1", 6, True), ("worker-0", 13, True)])
 def test_only_a_worker_with_a_fault_may_be_quarantined(worker, time, is_violation):
-    event = create_event("quarantine", time, start_time=time - 0.5, node="controller-0", worker=worker,
-                         cause="canary_timeouts")
+    event = create_event("quarantine", time, start_time=time - 0.5, node="relay-0", worker=worker)
     faults = create_fault_events("worker", "slow", ["worker-0"], 5, 10)
     assert has_failed("false quarantine", faults, [event]) == is_violation
 
@@ -63,20 +62,32 @@ def test_newest_stream_must_be_shed_first():
     assert has_failed("shed order", create_stream(1, ALL_FRAMES, "shed"), create_stream(2))
 
 
-def test_frames_must_be_black_without_a_majority_of_controllers():
-    faults = create_fault_events("controller", "pause", ["controller-0", "controller-1"], 9.45, 20)
-    assert not has_failed("controller majority", faults, create_stream(1, range(10, FRAME_COUNT)))
-    assert has_failed("controller majority", faults, create_stream(1, range(11, FRAME_COUNT)))
+@pytest.mark.parametrize("faults", [
+    create_fault_events("controller", "outage", ["controller-0", "controller-1", "controller-2"], 5, 60),
+    create_fault_events("network", "cut_controllers", ["relay-0"], 5, 20, affected_roles=["controller"])])
+def test_loss_of_the_controllers_may_cost_no_frame(faults):
+    assert not has_failed("controller outage", faults, create_stream())
+    assert has_failed("controller outage", faults, create_stream(1, [7]))
 
 
-@pytest.mark.parametrize("black_sequences, is_violation",
-                         [(range(5, FRAME_COUNT), True), (ALL_FRAMES, False)])
-def test_dispatched_stream_stays_on_its_relay_without_controllers(black_sequences, is_violation):
+def test_misbehaving_client_may_cost_no_frame():
+    faults = create_fault_events("client", "unread_responses", ["controller-0"], 9, 12)
+    assert not has_failed("misbehaving clients", faults, create_stream())
+    assert has_failed("misbehaving clients", faults, create_stream(1, [7]))
+
+
+def test_stream_stays_on_its_relay_without_controllers():
     faults = create_fault_events("controller", "pause", ["controller-0", "controller-1"], 9, 20)
-    events = create_stream(1, black_sequences)
+    events = create_stream()
     assert not has_failed("futile moves", faults, events)
     select_events(events, "audit")[0]["records"][-1][2] = "relay-1"
-    assert has_failed("futile moves", faults, events) == is_violation
+    assert has_failed("futile moves", faults, events)
+
+
+def test_write_resumes_within_five_seconds():
+    faults = create_fault_events("store", "kill", ["store-0", "store-1"], 5, 20)
+    assert not has_failed("write resumption", faults, create_write_events(6, 1, duration=18.9))
+    assert has_failed("write resumption", faults, create_write_events(6, 1, duration=19.1))
 
 
 def test_write_needs_a_store_quorum():
@@ -96,17 +107,31 @@ def test_registry_alarm_fails(alarm):
     assert has_failed("registry alarm", [create_status_event(1, alarm=alarm)]) == bool(alarm)
 
 
-def test_forced_stream_must_be_black_after_one_second():
-    faults = create_fault_events("creator", "force-black", [1], 9.95, 20)
-    assert not has_failed("force-black", faults, create_stream(1, range(10, FRAME_COUNT), "forced"))
-    assert has_failed("force-black", faults, create_stream(1, range(11, FRAME_COUNT), "forced"))
+@pytest.mark.parametrize("disruption", [None, "pause_publisher"])
+def test_forced_stream_must_be_black_once_the_command_succeeds(disruption):
+    """No other fault is an excuse."""
+    faults = create_fault_events("creator", "force-black", [1], 10.95, 20)
+    faults += create_fault_events("relay", "partition", ["relay-0"], 5, 20)
+    for first_black_sequence, is_violation in ((10, False), (11, True)):
+        events = create_stream(1, range(first_black_sequence, FRAME_COUNT), "forced")
+        select_events(events, "request", 1)[0]["disruption"] = disruption
+        assert has_failed("force-black", faults, events) == is_violation
+
+
+@pytest.mark.parametrize("role, duration, is_violation",
+                         [("controller", 1.9, False), ("controller", 2.1, True), ("relay", 5, False)])
+def test_only_a_faulty_relay_may_delay_force_black(role, duration, is_violation):
+    faults = create_fault_events("creator", "force-black", [1], 10, 20)
+    faults[1]["time"] = 10 + duration
+    faults += create_fault_events(role, "kill", [f"{role}-0", f"{role}-1"], 5, 20)
+    assert has_failed("force-black time", faults) == is_violation
 
 
 def test_other_streams_may_not_be_forced():
     faults = create_fault_events("creator", "force-black", [2], 5, 20)
     assert not has_failed("tolerated faults", faults, create_stream(2, ALL_FRAMES, "forced"))
     assert has_failed("tolerated faults", faults, create_stream(1, ALL_FRAMES, "forced"))
-    assert has_failed("force-black", faults, create_stream(1, ALL_FRAMES, "forced"))
+    assert has_failed("needless force-black", faults, create_stream(1, ALL_FRAMES, "forced"))
 
 
 @pytest.mark.parametrize("role, command, used_node", [
