@@ -32,6 +32,7 @@ struct LoadOptions {
   // By default each publisher and viewer connects to the controllers itself, as a phone does. With this, the
   // streams of a ramp do not, but their replacements still do.
   bool shares_controller_connections = false;
+  std::string zone;  // Of the publishers. Empty for none.
   std::string host;  // As in the addresses of the relays that run on the same host.
 };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/histogram.h"
+#include "bench/late_frame_legs.h"
 #include "protocol/black_reason.h"
 
 namespace privacy_relay::bench {
@@ -50,6 +51,7 @@ struct LoadStatistics {
   std::array<std::uint64_t, kBlankCauseCount> blank_frames{};
   Duration max_blank_run{};
   Histogram delay;
+  LateFrameLegs late_frames;
   Histogram generator_lag;  // From when a frame was due until the generator published it.
 
   std::uint64_t admitted_streams = 0;

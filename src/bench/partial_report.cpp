@@ -83,6 +83,11 @@ void PartialReport::add_load_statistics(const LoadStatistics& statistics) {
       counts["blank_by_cause/" + get_cause_name(cause)] = statistics.blank_frames[cause];
     }
   }
+  for (std::size_t index = 0; index < kLegNames.size(); ++index) {
+    const std::string name(kLegNames[index]);
+    counts["late_frames_by_longest_leg/" + name] = statistics.late_frames.longest_counts[index];
+    sums["late_frame_total_ms/" + name] += to_milliseconds(statistics.late_frames.total_delays[index]);
+  }
   for (const auto& [name, count] : counts) {
     sums[name] += static_cast<double>(count);
   }

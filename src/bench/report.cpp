@@ -84,6 +84,12 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   for (const std::string name : {"delay", "write", "admission", "generator_lag"}) {
     fields["p99_" + name + "_ms"] = get_quantile_ms(measurements, name, 0.99);
   }
+  const double late_count = fields.contains("blank_by_cause/late") ? fields["blank_by_cause/late"] : 0;
+  for (const std::string_view leg : kLegNames) {
+    const auto total = fields.extract(fmt::format("late_frame_total_ms/{}", leg));
+    fields[fmt::format("late_frame_mean_ms/{}", leg)] = total ? compute_ratio(total.mapped(), late_count) : 0;
+    fields.try_emplace(fmt::format("late_frames_by_longest_leg/{}", leg));
+  }
   for (const std::string role : {"relay", "worker", "controller", "store", "generator"}) {
     const double cpu_seconds = fields["roles/" + role + "/cpu_seconds"];
     fields["roles/" + role + "/cpu_cores"] = cpu_seconds / seconds;
@@ -174,6 +180,7 @@ std::string format_summary(const Json& report) {
       {"relay_cpu_us_per_frame", "relay_peak_rss_bytes", "max_worker_connections",
        "busiest_controller_cores"},
       {"p99_generator_lag_ms", "max_generator_lag_ms", "local_client_fraction"},
+      {"late_frame_mean_ms"},
       {"client_errors"}};
   std::string summary;
   for (const std::vector<const char*>& line : lines) {

@@ -27,8 +27,11 @@ StreamSession::StreamSession(LoadContext& context, Subscriber& egress, const Pla
                       context.get_history(session.creator_index), stream.viewer_count > 0),
       checker_(planted_stream_, context.statistics.violations),
       publisher_(context.runtime, *controllers_,
-                 {get_creator_id(session.creator_index), group_.frames_per_second,
-                  group_.get_bytes_per_second(), context.options.get_publish_token},
+                 {.creator = get_creator_id(session.creator_index),
+                  .frames_per_second = group_.frames_per_second,
+                  .bytes_per_second = group_.get_bytes_per_second(),
+                  .get_token = context.options.get_publish_token,
+                  .zone = context.options.zone},
                  *this),
       frame_timer_(context.runtime.create_timer([this] { publish_due_frames(); })),
       resubscribe_timer_(context.runtime.create_timer([this] { subscribe_egress(); })),
@@ -96,6 +99,8 @@ void StreamSession::publish_due_frames() {
       frame_timer_->arm_at(context_.options.start_time + due_time);
       return;
     }
+    lag_seconds_[planted_stream_.get_frame_count() % lag_seconds_.size()] =
+        static_cast<float>(to_seconds(now - due_time));
     // A dropped stream keeps creating frames, which count as missing.
     Buffer frame = planted_stream_.create_next_frame();
     if (!is_publisher_finished_) {
@@ -122,6 +127,20 @@ void StreamSession::publish_due_frames() {
   }
   finish_timer_->arm_at(context_.runtime.now() + kDrainTimeout);
   finish_when_complete();
+}
+
+void StreamSession::record_late_frame(const OutputFrame& frame) {
+  const std::uint64_t sequence = to_integer(frame.sequence);
+  const Duration due_time = schedule_->get_due_time(sequence);
+  const Duration delay = context_.get_elapsed_time() - due_time;
+  if (frame.black_reason || delay <= kMaxFrameDelay || due_time < context_.scenario.warmup) {
+    return;
+  }
+  const Duration lag = from_seconds(lag_seconds_[sequence % lag_seconds_.size()]);
+  const Duration read_wait = context_.runtime.now() - frame.arrival_time;
+  // The relay's clock is not comparable with this host's, so the ways to and from it are one remainder.
+  const Duration remainder = std::max(delay - lag - frame.relay_delay - read_wait, Duration{});
+  context_.statistics.late_frames.record_frame({lag, remainder, frame.relay_delay, read_wait});
 }
 
 void StreamSession::finish_when_complete() {
@@ -155,6 +174,7 @@ void StreamSession::EgressHandler::on_frame(const OutputFrame& frame) {
   const Duration arrival_time = session_.context_.get_elapsed_time();
   if (session_.checker_.check_frame(observe_frame(frame))) {
     session_.recorder_->record_frame(to_integer(frame.sequence), frame.black_reason, arrival_time);
+    session_.record_late_frame(frame);
     session_.context_.statistics.violations.overdue_frames += arrival_time > session_.overdue_time_ ? 1 : 0;
   }
 }

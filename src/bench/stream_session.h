@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
 #include <optional>
@@ -49,6 +50,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   void record_primary(const wire::RelayEndpoint& relay);
   void subscribe_egress();
   void publish_due_frames();
+  void record_late_frame(const OutputFrame& frame);
   void finish_when_complete();
   void record_results();
 
@@ -64,6 +66,9 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   // Both exist from the first frame on.
   std::optional<FrameSchedule> schedule_;
   std::optional<EgressRecorder> recorder_;
+
+  // The generator's lag on recent frames, by sequence number modulo the size.
+  std::array<float, 128> lag_seconds_{};
 
   bool is_admitted_ = false;
   bool has_moved_ = false;

@@ -103,7 +103,7 @@ void RelayLink::on_message(Connection& connection, const Message& message) {
     const auto header = parse_header<OutputFrameHeader>(message);
     is_valid = header.has_value();
     if (LinkObserver* observer = header ? find_observer(header->subscription_id) : nullptr) {
-      observer->on_output(*header, message.body.slice(sizeof(OutputFrameHeader)));
+      observer->on_output(*header, message);
     }
   } else if (message.type == MessageType::kSubscriptionUpdate) {
     is_valid = handle_proto<wire::SubscriptionUpdate>(message, [this](const auto& update) {

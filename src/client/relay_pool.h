@@ -18,7 +18,7 @@ class LinkObserver {
  public:
   virtual ~LinkObserver() = default;
   virtual void on_update(const wire::SubscriptionUpdate& update) = 0;
-  virtual void on_output(const OutputFrameHeader& header, const Buffer& payload) = 0;
+  virtual void on_output(const OutputFrameHeader& header, const Message& message) = 0;
   // The subscription no longer exists. `error` is set if the relay gave a reason for closing the connection.
   virtual void on_link_lost(const std::optional<wire::Error>& error) = 0;
   // RelayLink::is_responsive() has become false.

@@ -78,14 +78,16 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   }
 }
 
-void StreamCursor::handle_output(Source& source, const OutputFrameHeader& header, const Buffer& payload) {
+void StreamCursor::handle_output(Source& source, const OutputFrameHeader& header, const Message& message) {
   const bool is_black = header.is_black != 0;
   OutputFrame frame{.stream = header.stream,
                     .sequence = header.sequence,
                     .dimensions = header.dimensions,
                     .black_reason = is_black ? std::optional(header.black_reason) : std::nullopt,
                     .face_version = header.face_version,
-                    .payload = payload};
+                    .payload = message.body.slice(sizeof(header)),
+                    .relay_delay = std::chrono::milliseconds(header.relay_delay_milliseconds),
+                    .arrival_time = message.arrival_time};
   const bool is_count_valid =
       header.frame_count > 0 && header.frame_count <= (is_black ? kMaxOutputRunFrames : 1);
   if (&source != current_ || !is_subscribed_ || header.sequence != next_sequence_ ||

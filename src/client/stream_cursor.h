@@ -25,7 +25,7 @@ class StreamCursor : public Subscription {
   class Source;
 
   void handle_update(Source& source, const wire::SubscriptionUpdate& update);
-  void handle_output(Source& source, const OutputFrameHeader& header, const Buffer& payload);
+  void handle_output(Source& source, const OutputFrameHeader& header, const Message& message);
   void handle_failure(Source& source, const std::optional<wire::Error>& error);
   void handle_location(const wire::PlacementResponse& response);
 

@@ -29,8 +29,8 @@ class StreamCursor::Source : public LinkObserver {
 
  private:
   void on_update(const wire::SubscriptionUpdate& update) override { cursor_.handle_update(*this, update); }
-  void on_output(const OutputFrameHeader& header, const Buffer& payload) override {
-    cursor_.handle_output(*this, header, payload);
+  void on_output(const OutputFrameHeader& header, const Message& message) override {
+    cursor_.handle_output(*this, header, message);
   }
   void on_link_lost(const std::optional<wire::Error>& error) override {
     cursor_.handle_failure(*this, error);

@@ -18,6 +18,10 @@ struct OutputFrame {
   std::optional<BlackReason> black_reason;  // Empty for a verified frame.
   FaceVersion face_version{};               // The version that a verified frame was processed with.
   Buffer payload;                           // Empty for a black frame.
+  Duration
+      relay_delay{};  // From a verified frame's arrival at the relay to its emission, in whole milliseconds.
+  TimePoint
+      arrival_time;  // When the frame reached this host, which precedes the callback if the loop is busy.
   // As the publisher declared them. The rate is 0 if the stream ended before a relay reported it.
   FrameFormat format = FrameFormat::kSynthetic;
   double frames_per_second = 0;

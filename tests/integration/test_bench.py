@@ -58,6 +58,29 @@ def read_report(directory):
     return json.loads((directory / "report.json").read_text())
 
 
+def run_on_two_hosts(directory, scenario, *arguments):
+    """Return the merged report."""
+    # The whole of 127.0.0.0/8 is loopback, so addresses from the process ID keep concurrent tests apart.
+    hosts = ",".join(f"127.{index + 1}.{os.getpid() // 256 % 256}.{os.getpid() % 256}" for index in range(2))
+    shared_arguments = [scenario, "--hosts", hosts, "--key-directory", "keys", *arguments]
+    assert run_bench(directory, *shared_arguments, "--generate-keys").returncode == 0
+
+    processes = [
+        start_child(
+            [BINARY, "bench", *shared_arguments, "--host-index", str(index), "--report", f"{index}.json"],
+            cwd=directory)
+        for index in range(2)]
+    try:
+        assert [process.wait(timeout=240) for process in processes] == [0, 0]
+    finally:
+        for process in processes:
+            process.kill()
+
+    result = run_bench(directory, scenario, "--report", "report.json", "--merge", "0.json", "1.json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    return read_report(directory)
+
+
 def test_smoke_scenario_passes_and_can_be_plotted(tmp_path):
     result = run_bench(tmp_path, SOURCE_DIRECTORY / "scenarios/smoke.toml", "--report", "report.json")
     assert result.returncode == 0, result.stdout + result.stderr
@@ -111,25 +134,7 @@ def test_two_hosts_share_every_kind_of_event_and_their_reports_merge(tmp_path):
         f'[[events]]\nat_s = {start}\nduration_s = {length}\ntarget = "{target}"\ncount = 1\n'
         f'select = "{selection}"\naction = "{action}"\n{keys}\n'
         for start, length, target, selection, action, keys in EVENTS))
-    # The whole of 127.0.0.0/8 is loopback, so addresses from the process ID keep concurrent tests apart.
-    hosts = ",".join(f"127.{index + 1}.{os.getpid() // 256 % 256}.{os.getpid() % 256}" for index in range(2))
-    shared_arguments = [scenario, "--hosts", hosts, "--key-directory", "keys"]
-    assert run_bench(tmp_path, *shared_arguments, "--generate-keys").returncode == 0
-
-    processes = [
-        start_child(
-            [BINARY, "bench", *shared_arguments, "--host-index", str(index), "--report", f"{index}.json"],
-            cwd=tmp_path)
-        for index in range(2)]
-    try:
-        assert [process.wait(timeout=240) for process in processes] == [0, 0]
-    finally:
-        for process in processes:
-            process.kill()
-
-    result = run_bench(tmp_path, scenario, "--report", "report.json", "--merge", "0.json", "1.json")
-    assert result.returncode == 0, result.stdout + result.stderr
-    report = read_report(tmp_path)
+    report = run_on_two_hosts(tmp_path, scenario)
     assert report["admitted_streams"] == 6
     assert [len(event["nodes"]) for event in report["events"]] == [1] * len(EVENTS)
     assert report["streams"]["moved"]["count"] > 0
@@ -139,3 +144,33 @@ def test_two_hosts_share_every_kind_of_event_and_their_reports_merge(tmp_path):
     incomplete = run_bench(tmp_path, scenario, "--merge", "0.json")
     assert incomplete.returncode == 1
     assert "has no report" in incomplete.stdout
+
+
+def test_clients_use_the_relays_of_their_own_host_unless_they_are_remote(tmp_path):
+    scenario = write_scenario(tmp_path, 2, "[[streams]]\ncount = 30\nfps = 2\nmean_frame_bytes = 1000\n")
+    assert run_on_two_hosts(tmp_path, scenario)["local_client_fraction"] == 1
+    assert run_on_two_hosts(tmp_path, scenario, "--remote-clients")["local_client_fraction"] < 0.9
+
+
+def test_periodic_pauses_delay_frames_and_a_relays_workers_can_be_selected(tmp_path):
+    scenario = write_scenario(tmp_path, 4, """
+[[events]]
+at_s = 1
+target = "relay"
+fraction = 1.0
+action = "pause"
+period_s = 0.3
+duty = 0.3
+[[events]]
+at_s = 2
+target = "worker"
+count = 2
+select = "busiest"
+action = "fault"
+mode = "echo"
+""")
+    result = run_bench(tmp_path, scenario, "--report", "report.json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = read_report(tmp_path)
+    assert report["p99_delay_ms"] > 70
+    assert [len(event["nodes"]) for event in report["events"]] == [3, 2]

@@ -15,8 +15,6 @@ using Json = nlohmann::json;
 constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kSelectionLead = kQueryTimeout + 100ms;
 constexpr Duration kRetryDelay = 100ms;
-// Without a leader or a busiest node by then, the targets are random and the run fails.
-constexpr Duration kMaxSelectionDelay = 5s;
 
 using Bodies = std::vector<std::string>;
 
@@ -71,15 +69,11 @@ void EventScheduler::schedule_selection(std::size_t event_index) {
 
 void EventScheduler::fetch_scores(std::size_t event_index) {
   const Event& event = context_.scenario.events[event_index];
-  const auto handle_scores = [this, event_index, &event](const std::vector<double>& scores) {
+  const auto handle_scores = [this, event_index](const std::vector<double>& scores) {
     const Duration now = context_.get_elapsed_time();
     if (std::ranges::max(scores) > 0) {
       publish_targets(event_index, scores);
-    } else if (now > event.start + kMaxSelectionDelay) {
-      context_.report.failures.push_back(
-          fmt::format("no node matches the select key of the event at {} s", to_seconds(event.start)));
-      publish_targets(event_index, scores);
-    } else {
+    } else if (now < context_.scenario.duration) {
       context_.schedule_task(now + kRetryDelay, [this, event_index] { fetch_scores(event_index); });
     }
   };
@@ -108,7 +102,15 @@ void EventScheduler::fetch_scores(std::size_t event_index) {
 void EventScheduler::publish_targets(std::size_t event_index, const std::vector<double>& scores) {
   const std::vector<std::uint32_t>& targets = selector_.select_targets(event_index, scores);
   coordinator_.publish_value(get_targets_key(event_index), Json(targets).dump());
-  schedule_selection(event_index + 1);
+  schedule_selection(++selected_event_count_);
+}
+
+void EventScheduler::check_all_selected() {
+  if (selected_event_count_ < context_.scenario.events.size()) {
+    context_.report.failures.push_back(
+        fmt::format("no node matched the select key of the event at {} s",
+                    to_seconds(context_.scenario.events[selected_event_count_].start)));
+  }
 }
 
 }  // namespace privacy_relay::bench

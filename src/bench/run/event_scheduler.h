@@ -18,6 +18,9 @@ class EventScheduler {
  public:
   EventScheduler(RunContext& context, Coordinator& coordinator);
 
+  // Fails the run if it has ended before the targets of an event were selected.
+  void check_all_selected();
+
  private:
   void schedule_selection(std::size_t event_index);
   void fetch_scores(std::size_t event_index);
@@ -26,6 +29,7 @@ class EventScheduler {
   RunContext& context_;
   Coordinator& coordinator_;
   EventSelector selector_;
+  std::size_t selected_event_count_ = 0;
 };
 
 }  // namespace privacy_relay::bench

@@ -87,6 +87,7 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
                                  CreatorId /*creator*/) { return token; },
       .transform = context.options.transform == "opaque" ? KnownTransform::kOpaque : KnownTransform::kStandIn,
       .shares_controller_connections = context.options.shares_controller_connections,
+      .zone = context.options.get_zone(context.options.host_index),
       .host = context.options.hosts[context.options.host_index]};
   result_ = std::async(std::launch::async, &LoadThread::run_load, this, std::cref(context), std::cref(plan),
                        std::move(options));

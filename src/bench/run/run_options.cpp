@@ -111,6 +111,9 @@ ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& op
     if (node.role == Role::kWorker) {
       node.arguments.insert(node.arguments.end(),
                             {"--slowdown", fmt::to_string(scenario.get_worker_slowdown(node.index))});
+    } else if (const std::string zone = options.get_zone(node.host_index);
+               node.role == Role::kRelay && !zone.empty()) {
+      node.arguments.insert(node.arguments.end(), {"--zone", zone});
     }
   }
   return plan;

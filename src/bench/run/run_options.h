@@ -37,6 +37,10 @@ struct RunOptions {
 
   [[nodiscard]] bool is_distributed() const { return hosts.size() > 1; }
   [[nodiscard]] std::uint16_t get_base_port() const { return base_port.value_or(7000); }
+  // Empty if the run has no zones.
+  [[nodiscard]] std::string get_zone(std::size_t index) const {
+    return is_distributed() && !has_remote_clients ? "host-" + std::to_string(index) : "";
+  }
   [[nodiscard]] std::vector<std::size_t> get_load_hosts() const;
 };
 

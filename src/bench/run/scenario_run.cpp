@@ -158,6 +158,9 @@ class ScenarioRun {
       return context_.get_elapsed_time() > scenario_.duration + 2 * kLastSampleDelay &&
              !context_.has_active_calls() && std::ranges::all_of(load_threads_, &LoadThread::is_finished);
     });
+    if (scheduler) {
+      scheduler->check_all_selected();
+    }
     for (LoadThread& thread : load_threads_) {
       context_.report.add_load_statistics(thread.take_statistics());
     }
