@@ -156,7 +156,7 @@ def test_stream_survives_the_loss_of_both_relays(start_cluster, is_leader_killed
     async def kill_relays():
         leader = cluster.find_leader()
         async with run_stream(cluster, 1) as stream:
-            addresses = stream.publisher._placement.get_addresses()
+            addresses = client.messages.get_addresses(stream.publisher._placement)
             relays = [relay for relay in cluster.relays if relay.address in addresses]
             assert len(relays) == 2
             for relay in relays:

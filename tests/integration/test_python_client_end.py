@@ -58,7 +58,7 @@ def test_end_is_not_confirmed_by_a_primary_that_cannot_store_it(cluster):
             assert not finish_task.done() or stream.get_relay() is not primary
             primary.kill()
             await finish_task
-        wait_until(lambda: [node.get_metric("recorded_stream_ends") for node in cluster.controllers] == [1] * 3)
+        wait_until(lambda: all(node.get_metric("recorded_stream_ends") == 1 for node in cluster.controllers))
     run_test(inject_faults())
 
 
@@ -72,7 +72,7 @@ def test_finish_succeeds_if_only_the_confirmation_is_lost(start_cluster):
             stream.publisher._link._on_message = lambda _: None
             finish_task = asyncio.create_task(stream.publisher.finish())
             await asyncio.to_thread(wait_until, lambda: leader.get_metric("recorded_stream_ends") == 1)
-            addresses = stream.publisher._placement.get_addresses()
+            addresses = client.messages.get_addresses(stream.publisher._placement)
             relays = [relay for relay in cluster.relays if relay.address in addresses]
             for relay in relays:
                 relay.pause()

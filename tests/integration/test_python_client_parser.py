@@ -2,10 +2,12 @@
 import contextlib
 import random
 import struct
+import subprocess
 
 import pytest
 
-from python_client_support import client
+from cluster import SOURCE_DIRECTORY
+from python_client_support import CLIENT_DIRECTORY, client
 from wire_client import MESSAGE_CLASSES, MESSAGE_TYPES, OUTPUT_HEADER, encode_message
 
 PLACEMENT = {"stream_id": 7, "generation": 2, "primary": {"address": "relay:1"}, "end_sequence": 3}
@@ -51,13 +53,9 @@ def test_corrupt_message_is_parsed_or_raises_relay_error(message_type, body):
             with contextlib.suppress(client.RelayError):
                 parsed = client.messages.pop_message(bytearray(corrupt_message))
                 if isinstance(parsed, client.messages.Error):
-                    raise parsed.create_exception()
+                    raise client.messages.create_exception(parsed)
 
 
-@pytest.mark.parametrize("name", client.schema._dataclasses)
-def test_fields_are_those_of_the_protocol_definition(name):
-    def describe_fields(message_class):
-        return {(field.name, field.number, field.TYPE_UINT32 if field.enum_type else field.type)
-                for field in message_class.DESCRIPTOR.fields}
-    python_class = client.schema._protobuf_classes[client.schema._dataclasses[name]]
-    assert describe_fields(python_class) <= describe_fields(MESSAGE_CLASSES[name])
+def test_generated_messages_are_current():
+    expected = subprocess.check_output([SOURCE_DIRECTORY / "scripts/generate_python_messages.py"], text=True)
+    assert (CLIENT_DIRECTORY / "privacy_relay/wire.py").read_text() == expected, "run the generator"

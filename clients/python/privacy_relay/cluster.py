@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .connection import Connection, split_address
 from .errors import ErrorCode, RelayError
-from .messages import AdmitRequest, LocateRequest, PlacementResponse, ResumeRequest
+from .messages import AdmitRequest, LocateRequest, PlacementResponse, ResumeRequest, create_exception
 from .timing import Backoff, Clock
 
 # A function is called for every request, so that a failover uses a current token. It must not block.
@@ -89,7 +89,7 @@ class Cluster:
 
         def get_error(index: int) -> RelayError | None:
             if response := responses.get(index):
-                return response.error.create_exception() if response.error else None
+                return create_exception(response.error) if response.error else None
             return connections[index].error
 
         clock, backoff = Clock(), Backoff(0.05, 1)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from .errors import ErrorCode, RelayError
-from .messages import Error, encode_message, pop_message
+from .messages import Error, create_exception, encode_message, pop_message
 
 _HANDSHAKE_TIMEOUT = 10
 _CLOSE_TIMEOUT = 2
@@ -108,7 +108,7 @@ class Connection(asyncio.Protocol):
         try:
             while not self.error and (message := pop_message(self._input)) is not None:
                 if isinstance(message, Error):
-                    raise message.create_exception()
+                    raise create_exception(message)
                 self.on_message(message)
         except RelayError as error:
             self.close(error)

@@ -1,13 +1,15 @@
 """The messages of docs/protocol.md and their framing."""
 import struct
 from dataclasses import dataclass
-from typing import Optional
 
 from google.protobuf.message import DecodeError
 
 from .errors import ErrorCode, RelayError
 from .frames import BlackReason, Frame
-from .schema import Fixed64, UInt32, UInt64, parse_message, register_message, serialize_message
+from .schema import parse_message, serialize_message
+from .wire import (AdmitRequest, Error, LocateRequest, Ping, Placement, PlacementResponse, Pong, PublishEnd,
+                   PublishMoved, PublishOpen, PublishUpdate, ResumeRequest, Subscribe, SubscriptionUpdate,
+                   Unsubscribe)
 
 PROTOCOL_VERSION = 1
 MAX_BODY_BYTES = 8 << 20
@@ -17,169 +19,13 @@ _OUTPUT_HEADER = struct.Struct("<QQQIIHH?B2x")
 REDIRECT_NONE, REDIRECT_GRACEFUL = 0, 1
 
 
-@register_message
-@dataclass
-class Error:
-    code: UInt32 = 0
-    description: str = ""
-    retry_after_ms: UInt32 = 0
-    stream_id: Fixed64 = 0
-    end_sequence: Optional[UInt64] = None
-
-    def create_exception(self) -> RelayError:
-        return RelayError(ErrorCode(self.code), self.description, self.retry_after_ms / 1000,
-                          self.end_sequence)
+def create_exception(error: Error) -> RelayError:
+    return RelayError(ErrorCode(error.code), error.description, error.retry_after_ms / 1000,
+                      error.end_sequence)
 
 
-@register_message
-@dataclass
-class RelayEndpoint:
-    address: str = ""
-    node_name: str = ""
-    failure_domain: str = ""
-    zone: str = ""
-
-
-@register_message
-@dataclass
-class Placement:
-    stream_id: Fixed64 = 0
-    creator_id: Fixed64 = 0
-    generation: UInt64 = 0
-    primary: Optional[RelayEndpoint] = None
-    standby: Optional[RelayEndpoint] = None
-    end_sequence: Optional[UInt64] = None
-
-    def get_addresses(self) -> list[str]:
-        return [relay.address for relay in (self.primary, self.standby) if relay and relay.address]
-
-
-@register_message
-@dataclass
-class AdmitRequest:
-    request_id: Fixed64 = 0
-    token: str = ""
-    creator_id: Fixed64 = 0
-    frames_per_second: float = 0
-    bytes_per_second: float = 0
-    format: UInt32 = 0
-    zone: str = ""
-
-
-@register_message
-@dataclass
-class ResumeRequest:
-    request_id: Fixed64 = 0
-    token: str = ""
-    ticket: bytes = b""
-    failed_generation: UInt64 = 0
-    end_sequence: Optional[UInt64] = None
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class LocateRequest:
-    request_id: Fixed64 = 0
-    token: str = ""
-    creator_id: Fixed64 = 0
-    stream_id: Fixed64 = 0
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class PlacementResponse:
-    request_id: Fixed64 = 0
-    error: Optional[Error] = None
-    placement: Optional[Placement] = None
-    ticket: bytes = b""
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class Ping:
-    stream_id: Fixed64 = 0
-    token: str = ""
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class Pong:
-    is_ready: bool = False
-    has_stream: bool = False
-
-
-@register_message
-@dataclass
-class PublishOpen:
-    token: str = ""
-    creator_id: Fixed64 = 0
-    stream_id: Fixed64 = 0
-    epoch: UInt32 = 0
-    first_sequence: UInt64 = 0
-    is_ended: bool = False
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class PublishUpdate:
-    placement: Optional[Placement] = None
-    redirect: UInt32 = 0
-    is_ended: bool = False
-    omit_payloads: bool = False
-    is_end_recorded: bool = False
-
-
-@register_message
-@dataclass
-class PublishMoved:
-    pass
-
-
-@register_message
-@dataclass
-class PublishEnd:
-    end_sequence: UInt64 = 0
-
-
-@register_message
-@dataclass
-class Subscribe:
-    subscription_id: UInt32 = 0
-    token: str = ""
-    creator_id: Fixed64 = 0
-    stream_id: Fixed64 = 0
-    first_sequence: Optional[UInt64] = None
-    is_watch: bool = False
-    is_resume: bool = False
-    stream_token: bytes = b""
-
-
-@register_message
-@dataclass
-class Unsubscribe:
-    subscription_id: UInt32 = 0
-
-
-@register_message
-@dataclass
-class SubscriptionUpdate:
-    subscription_id: UInt32 = 0
-    error: Optional[Error] = None
-    placement: Optional[Placement] = None
-    epoch: UInt32 = 0
-    epoch_first_sequence: UInt64 = 0
-    is_superseded: bool = False
-    next_sequence: Optional[UInt64] = None
-    end_sequence: Optional[UInt64] = None
-    is_replaced: bool = False
-    frames_per_second: float = 0
-    format: UInt32 = 0
-    stream_token: bytes = b""
+def get_addresses(placement: Placement) -> list[str]:
+    return [relay.address for relay in (placement.primary, placement.standby) if relay and relay.address]
 
 
 @dataclass

@@ -97,7 +97,7 @@ class Publisher:
         request = messages.AdmitRequest(0, resolve_token(self._token), self._creator_id, *self._rates,
                                         zone=self._zone)
         response = await self._cluster.request_placement(request, self._timeout)
-        if not response.placement or not response.placement.get_addresses():
+        if not response.placement or not messages.get_addresses(response.placement):
             raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse names no relay")
         self._placement, self._ticket = response.placement, response.ticket
         self._stream_token = self._standby.stream_token = response.stream_token
@@ -160,7 +160,7 @@ class Publisher:
                                    + byte_count / (_RATE_TOLERANCE * _DEFAULT_BYTES_PER_SECOND))
 
     async def _run_stream(self) -> None:
-        address = self._placement.get_addresses()[0]
+        address = messages.get_addresses(self._placement)[0]
         connection = Connection(self._cluster.tls_context, address, "relay", self._handle_message)
         self._link = PublisherLink(connection, self._clock, self._handle_message)
         try:
@@ -181,7 +181,8 @@ class Publisher:
             self._link.connection.close()
 
     def _get_other_addresses(self) -> list[str]:
-        return [address for address in self._placement.get_addresses() if address != self.relay_address]
+        return [address for address in messages.get_addresses(self._placement)
+                if address != self.relay_address]
 
     def _open_stream(self) -> None:
         self._link.send_message(messages.PublishOpen(
@@ -247,7 +248,8 @@ class Publisher:
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{error or f'relay {self.relay_address} does not answer'}")
         if now > self._end_deadline and link.is_answering():
-            raise RelayError(ErrorCode.UNAVAILABLE, f"the cluster has not stored the end within {self._timeout} s")
+            raise RelayError(ErrorCode.UNAVAILABLE,
+                             f"the cluster has not stored the end within {self._timeout} s")
         link.check_silence(self._is_ending)
         is_graceful = link.redirect == messages.REDIRECT_GRACEFUL
         is_redirected = link.redirect != messages.REDIRECT_NONE and not (is_graceful and self._is_ending)
@@ -264,7 +266,7 @@ class Publisher:
                 return
         self._prober = self._prober or Prober(self._cluster.tls_context, self.stream_id, now,
                                               self._standby.take_connection())
-        is_placed = self.relay_address in self._placement.get_addresses()
+        is_placed = self.relay_address in messages.get_addresses(self._placement)
         if is_placed and (error or now - link.silence_start_time >= _RECONNECT_DELAY):
             candidates.append(self.relay_address)
         if connection := self._prober.poll_candidates(candidates, link, now):

@@ -30,7 +30,8 @@ class StandbyConnection:
             self._connection, self._due_time = None, now + random.uniform(2, 4)
         if not address or now < self._due_time:
             return
-        ping = Ping(stream_id) if self._connection else Ping(stream_id, resolve_token(self._token), self.stream_token)
+        ping = (Ping(stream_id) if self._connection
+                else Ping(stream_id, resolve_token(self._token), self.stream_token))
         self._connection = self._connection or Connection(self._tls_context, address, "relay",
                                                           self._record_pong)
         self._connection.send_message(ping)

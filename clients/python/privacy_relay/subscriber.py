@@ -101,9 +101,9 @@ class Subscriber:
         return frame
 
     async def _run_subscription(self) -> None:
-        if not self._placement.get_addresses():
+        if not messages.get_addresses(self._placement):
             raise RelayError(ErrorCode.UNKNOWN_STREAM, f"the stream of creator {self._creator_id} has ended")
-        self._current = self._add_link(self._placement.get_addresses()[0])
+        self._current = self._add_link(messages.get_addresses(self._placement)[0])
         locate_task = asyncio.create_task(self._refresh_placement())
         try:
             while not self._is_complete():
@@ -144,7 +144,7 @@ class Subscriber:
             is_resume=is_current and self._is_accepted))
 
     def _maintain_links(self) -> None:
-        addresses = self._placement.get_addresses()
+        addresses = messages.get_addresses(self._placement)
         for address in addresses:
             if address not in self._links:
                 self._add_link(address)

@@ -104,7 +104,7 @@ class SubscriberLink:
             return
         if isinstance(message, messages.SubscriptionUpdate):
             if message.error:
-                self._record_failure(message.error.create_exception())
+                self._record_failure(messages.create_exception(message.error))
                 return
             self.update, self.error, self._backoff = message, None, Backoff(0.02, 0.5)
         self._on_message(self, cast(RelayMessage, message))
