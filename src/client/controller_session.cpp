@@ -24,13 +24,19 @@ constexpr Duration kMaxRoundDelay = 1s;
 // A connection that answers nothing for this long is replaced, which also bounds its queue. A shorter time
 // would restart handshakes that an overloaded controller is about to complete.
 constexpr Duration kLinkTimeout = 10s;
+// A connection is closed this long after its last request, so that a running stream holds no controller
+// socket.
+constexpr Duration kIdleTimeout = 3s;
 
 }  // namespace
 
 class ControllerSession::Link : private ConnectionHandler {
  public:
   Link(ControllerSession& session, std::size_t index, std::string address)
-      : session_(session), index_(index), address_(std::move(address)) {}
+      : session_(session),
+        index_(index),
+        address_(std::move(address)),
+        idle_timer_(session.runtime_.create_timer([this] { close_if_idle(); })) {}
 
   void send(MessageType type, const Buffer& body) {
     const TimePoint now = session_.runtime_.now();
@@ -41,6 +47,7 @@ class ControllerSession::Link : private ConnectionHandler {
     }
     unanswered_since_ = unanswered_since_.value_or(now);
     connection_->send(type, {}, body);
+    idle_timer_->arm_at(now + kIdleTimeout);
   }
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
@@ -48,6 +55,14 @@ class ControllerSession::Link : private ConnectionHandler {
   [[nodiscard]] bool is_connecting() const { return connection_ && !is_connected_; }
 
  private:
+  void close_if_idle() {
+    if (session_.requests_.empty()) {
+      connection_.reset();
+    } else {
+      idle_timer_->arm_at(session_.runtime_.now() + kIdleTimeout);
+    }
+  }
+
   void on_connected(Connection& /*connection*/) override { is_connected_ = true; }
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
@@ -56,6 +71,7 @@ class ControllerSession::Link : private ConnectionHandler {
   std::size_t index_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Timer> idle_timer_;
   bool is_connected_ = false;
   std::optional<TimePoint> unanswered_since_;
 };
