@@ -41,7 +41,8 @@ include(cmake/status_page.cmake)
 add_module(relay dispatch directory config)
 add_module(client transform net)
 add_module(node http config CLI11::CLI11)
-add_module(api_client node)
+# Only the command line uses the part of it that needs `node`.
+add_module(api_client http $<BUILD_INTERFACE:node>)
 add_module(cluster http config process)
 add_module(bench client cluster api_client PkgConfig::isal)
 
@@ -54,7 +55,7 @@ include(cmake/video.cmake)
 
 add_subdirectory(examples/opaque_transform)
 # Only for the compilation database, which clang-tidy reads.
-add_library(client_example OBJECT EXCLUDE_FROM_ALL examples/client/watch_stream.cpp)
+add_library(client_example OBJECT EXCLUDE_FROM_ALL examples/client/watch_stream.cpp examples/client/face_module.cpp)
 target_link_libraries(client_example PRIVATE client)
 
 include(cmake/install.cmake)

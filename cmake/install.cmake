@@ -11,19 +11,7 @@ install(DIRECTORY packaging/systemd/ DESTINATION /lib/systemd/system COMPONENT s
 install(FILES packaging/privacy-relay.toml packaging/relay-0.env packaging/worker-0.env
         DESTINATION /etc/privacy-relay COMPONENT system EXCLUDE_FROM_ALL)
 
-set(client_modules base protocol security net frame transform client)
-target_compile_features(client PUBLIC cxx_std_20)
-install(TARGETS wire ${client_modules} EXPORT privacy-relay-targets
-        ARCHIVE DESTINATION lib/privacy-relay COMPONENT development
-        INCLUDES DESTINATION include/privacy-relay)
-list(TRANSFORM client_modules PREPEND src/ OUTPUT_VARIABLE header_directories)
-install(DIRECTORY ${header_directories} ${generated_directory}/protocol ${generated_directory}/client
-        DESTINATION include/privacy-relay COMPONENT development
-        FILES_MATCHING PATTERN *.h PATTERN *.proto)
-install(EXPORT privacy-relay-targets NAMESPACE privacy-relay:: DESTINATION lib/cmake/privacy-relay
-        COMPONENT development)
-install(FILES cmake/privacy-relay-config.cmake cmake/dependencies.cmake DESTINATION lib/cmake/privacy-relay
-        COMPONENT development)
+include(cmake/client_library.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)

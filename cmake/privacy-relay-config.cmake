@@ -1,3 +1,3 @@
-# Provides the imported target privacy-relay::client.
-include(${CMAKE_CURRENT_LIST_DIR}/dependencies.cmake)
+# Provides the imported targets privacy-relay::client and privacy-relay::face_client.
+include(${CMAKE_CURRENT_LIST_DIR}/client_dependencies.cmake)
 include(${CMAKE_CURRENT_LIST_DIR}/privacy-relay-targets.cmake)

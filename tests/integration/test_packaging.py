@@ -1,4 +1,5 @@
 """The Debian packages, unpacked outside the checkout, run the main job."""
+import ctypes
 import json
 import os
 import re
@@ -76,6 +77,11 @@ def test_program_built_against_the_client_library_receives_frames(root, start_cl
     assert outcomes.count("verified") > 15
     assert viewer.wait(20) == 0
 
+    face = json.loads(cluster.run_command("face", "register", "--creator", 2, "-", input="f" * 16).stdout)
+    arguments = cluster.key_directory, cluster.controllers[0].http_address, cluster.issue_token("face", 2)
+    module = ctypes.CDLL(tmp_path / "libface_module.so")
+    assert module.get_face_version(*map(os.fsencode, arguments), ctypes.c_uint64(2)) == int(face["version"])
+
 
 def test_plugin_built_against_the_installed_header_conforms(root, tmp_path):
     plugin_path = tmp_path / "libopaque.so"
@@ -88,7 +94,8 @@ def test_plugin_built_against_the_installed_header_conforms(root, tmp_path):
 
 def test_installed_program_finds_the_detector_and_its_header(root):
     subprocess.run([root / "usr/bin/privacy-relay", "conformance", "detector", "dlib"], check=True)
-    subprocess.run(["cc", "-fsyntax-only", root / "usr/include/privacy-relay/detect/detector_plugin.h"], check=True)
+    subprocess.run(["cc", "-fsyntax-only", root / "usr/include/privacy-relay/detect/detector_plugin.h"],
+                   check=True)
 
 
 def test_demo_shows_a_quarantine_and_every_frame():
