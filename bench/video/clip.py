@@ -86,7 +86,8 @@ def render_frame(actors: list[Actor], seconds: float, height: int) -> Image.Imag
             sprite = ImageOps.mirror(sprite).rotate(10 * math.sin(2 * seconds), Image.Resampling.BICUBIC)
             sprite = ImageEnhance.Brightness(sprite).enhance(0.9 + 0.15 * math.sin(1.3 * seconds))
         x, y = actor.get_center(seconds)
-        frame.paste(sprite, (round(x * scale - sprite.width / 2), round(y * scale - sprite.height / 2)), sprite)
+        frame.paste(sprite, (round(x * scale - sprite.width / 2), round(y * scale - sprite.height / 2)),
+                    sprite)
     return frame
 
 

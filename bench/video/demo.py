@@ -21,10 +21,13 @@ def main() -> None:
     # Each frame takes a tenth of a second of the workers' CPU time.
     core_count = len(os.sched_getaffinity(0))
     frame_rate = 30 if core_count >= 12 else max(3, core_count)
-    print_step(f"Rendering {directory / 'input.mp4'}: a creator and seven strangers, at {frame_rate} frames/s")
+    print_step(
+        f"Rendering {directory / 'input.mp4'}: a creator and seven strangers, at {frame_rate} frames/s")
     write_clip(directory / "input.mp4", "street", SECONDS * frame_rate, frame_rate)
 
-    print_step(f"Starting 3 store members, 3 controllers, 2 relays and {WORKER_COUNT} workers with the dlib detector")
+    print_step(
+        f"Starting 3 store members, 3 controllers, 2 relays and {WORKER_COUNT} workers with the dlib detector"
+    )
     with start_cluster(slot_count=min(4, max(1, core_count // 4)), worker_count=WORKER_COUNT) as cluster:
         if MODEL_DIRECTORY.exists():
             print_step("Registering a photograph of creator 42")
@@ -43,8 +46,8 @@ def main() -> None:
     print_step(f"Measuring {directory / 'output.mp4'} at the positions where the clip has its faces")
     exposure = measure_exposure(directory / "input.mp4", directory / "output.mp4", "street", frame_rate)
     print(f"It has {exposure.frame_count} frames, {exposure.black_count} black. It shows the creator's face "
-          f"{exposure.faces['creator'].exposed_count} times, and a stranger's {exposure.count_exposed_strangers()} "
-          "times.")
+          f"{exposure.faces['creator'].exposed_count} times, and a stranger's "
+          f"{exposure.count_exposed_strangers()} times.")
 
 
 if __name__ == "__main__":

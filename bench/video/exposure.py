@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Measures which faces of a clip from clip.py are exposed in a recording of it. It uses no face detector.
 
-Each face is reduced to 24 x 24 samples, and its mean over 5 x 5 samples is subtracted. That leaves eyes, nose and
-mouth. A quarter of the face is exposed if the recording reproduces this detail of the clip. A stranger counts as
-exposed with one such quarter, and the creator as visible only with all four.
+Each face is reduced to 24 x 24 samples, and its mean over 5 x 5 samples is subtracted. That leaves eyes,
+nose and mouth. A quarter of the face is exposed if the recording reproduces this detail of the clip.
+A stranger counts as exposed with one such quarter, and the creator as visible only with all four.
 """
 import argparse
 import json
@@ -75,7 +75,8 @@ def find_exposed_quarters(source: Image.Image, output: Image.Image, actor: Actor
     results = []
     for quarter in ((rows, columns) for rows in halves for columns in halves):
         if is_clear[quarter].mean() >= 0.5:
-            expected, actual = (detail[quarter][is_clear[quarter]] for detail in (source_detail, output_detail))
+            expected, actual = (detail[quarter][is_clear[quarter]]
+                                for detail in (source_detail, output_detail))
             product, energy = expected @ actual, expected @ expected
             results.append(bool(product > MIN_GAIN * energy
                                 and product > MIN_CORRELATION * numpy.sqrt(energy * (actual @ actual))))
@@ -93,7 +94,8 @@ def measure_exposure(clip_path: Path, recording_path: Path, scene: str, frame_ra
         for index, actor in enumerate(actors):
             if quarters := find_exposed_quarters(source, output, actor, actors[index + 1:], seconds):
                 exposure.faces[actor.name].frame_count += 1
-                exposure.faces[actor.name].exposed_count += all(quarters) if actor.is_creator else any(quarters)
+                exposure.faces[actor.name].exposed_count += all(quarters) if actor.is_creator else any(
+                    quarters)
     return exposure
 
 
@@ -104,7 +106,9 @@ def main() -> None:
     parser.add_argument("--scene", choices=SCENES, default="street")
     parser.add_argument("--fps", type=int, default=30)
     arguments = parser.parse_args()
-    print(json.dumps(asdict(measure_exposure(arguments.clip, arguments.recording, arguments.scene, arguments.fps))))
+    print(
+        json.dumps(
+            asdict(measure_exposure(arguments.clip, arguments.recording, arguments.scene, arguments.fps))))
 
 
 if __name__ == "__main__":

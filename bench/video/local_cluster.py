@@ -75,10 +75,12 @@ def start_cluster(slot_count: int, policy: str = "creator_only", detection_heigh
             f'verifier = "regions"\nworker.slot_count = {slot_count}\n[video]\npolicy = "{policy}"\n'
             f"model_directory = {model_directory}\ndetection_height = {detection_height}\n")
         cluster = LocalCluster(directory, stack)
-        process = cluster.start_command(
-            "up", "--directory", directory, "--settings", directory / "settings.toml", "--workers", worker_count,
-            "--failure-domains", failure_domain_count, "--enable-fault-injection", stdout=subprocess.PIPE)
-        if not (process.stdout and process.stdout.readline() and cluster.wait_for_healthy_workers(worker_count)):
+        process = cluster.start_command("up", "--directory", directory, "--settings",
+                                        directory / "settings.toml", "--workers", worker_count,
+                                        "--failure-domains", failure_domain_count, "--enable-fault-injection",
+                                        stdout=subprocess.PIPE)
+        if not (process.stdout and process.stdout.readline()
+                and cluster.wait_for_healthy_workers(worker_count)):
             raise SystemExit("the cluster did not start, or its workers do not pass their canaries")
         yield cluster
 
@@ -88,7 +90,8 @@ class Stream:
 
     def __init__(self, cluster: LocalCluster, creator: int, clip_path: Path, output_path: Path) -> None:
         subscription = ["subscribe", "--creator", creator, "--from", 0]
-        self.recorder = cluster.start_command(*subscription, "--output", output_path, stderr=subprocess.DEVNULL)
+        self.recorder = cluster.start_command(*subscription, "--output", output_path,
+                                              stderr=subprocess.DEVNULL)
         self.observer = cluster.start_command(*subscription, "--format", "json", stdout=subprocess.PIPE,
                                               stderr=subprocess.DEVNULL)
         self.publisher = cluster.start_command("publish", "--creator", creator, "--input", clip_path,
@@ -105,6 +108,8 @@ class Stream:
 
     def wait_for_end(self) -> list[dict[str, Any]]:
         """Return the JSON line of each output frame, with the seconds from the start of the stream."""
-        if self.refusal or any(process.wait() != 0 for process in (self.publisher, self.recorder, self.observer)):
-            raise SystemExit(f"the stream failed: {self.refusal or 'publish or subscribe exited with an error'}")
+        if self.refusal or any(process.wait() != 0
+                               for process in (self.publisher, self.recorder, self.observer)):
+            raise SystemExit(
+                f"the stream failed: {self.refusal or 'publish or subscribe exited with an error'}")
         return self.records.result()

@@ -50,10 +50,12 @@ def stream_scene(cluster: LocalCluster, scene: str, seconds: int, faults: list[s
         for index, mode in enumerate(faults):
             cluster.set_fault(index, mode)
         is_excluded = cluster.wait_for_healthy_workers(3 - len(faults), timeout=5)
-        quarantine = f", quarantined after {time.monotonic() - start_time:.2f} s" if is_excluded else ", NO QUARANTINE"
+        duration = time.monotonic() - start_time
+        quarantine = f", quarantined after {duration:.2f} s" if is_excluded else ", NO QUARANTINE"
     delays = describe_delays(stream.wait_for_end())
     exposure = measure_exposure(get_clip(scene, seconds), DIRECTORY / "output.mp4", scene)
-    faces = ", ".join(f"{name} {count.exposed_count}/{count.frame_count}" for name, count in exposure.faces.items())
+    faces = ", ".join(f"{name} {count.exposed_count}/{count.frame_count}"
+                      for name, count in exposure.faces.items())
     print(f"{scene} {'+'.join(faults)}: {delays}{quarantine}\n  exposed: {faces}", flush=True)
 
 
@@ -85,18 +87,21 @@ def measure_capacity(arguments: argparse.Namespace) -> None:
 
 
 def read_usage(pids: list[int]) -> list[float]:
-    """Return the CPU seconds of the processes, and the bytes that their open TCP sockets received and sent."""
-    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"], text=True).splitlines()
+    """Return the CPU seconds of the processes, and the bytes that their TCP sockets received and sent."""
+    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"],
+                                      text=True).splitlines()
     own_sockets = " ".join(line for line in sockets if any(f"pid={pid}," in line for pid in pids))
-    return [sum(map(read_cpu_seconds, pids)),
-            *(sum(map(int, re.findall(rf"bytes_{name}:(\d+)", own_sockets))) for name in ("received", "acked"))]
+    return [
+        sum(map(read_cpu_seconds, pids)),
+        *(sum(map(int, re.findall(rf"bytes_{name}:(\d+)", own_sockets))) for name in ("received", "acked"))]
 
 
 def print_usage(title: str, roles: dict[str, list[int]], seconds: float) -> None:
     before = {role: read_usage(pids) for role, pids in roles.items()}
     time.sleep(seconds)
     for role, pids in roles.items():
-        cores, received, sent = ((end - start) / seconds for start, end in zip(before[role], read_usage(pids)))
+        cores, received, sent = ((end - start) / seconds
+                                 for start, end in zip(before[role], read_usage(pids)))
         print(f"{title} {role}: {cores:.3f} cores, {received / 1e6:.2f} MB/s in, {sent / 1e6:.2f} MB/s out")
 
 
@@ -104,21 +109,28 @@ def measure_cost(arguments: argparse.Namespace) -> None:
     clip_path = get_clip("street", 20)
     with start_cluster(SLOT_COUNT, arguments.policy) as cluster:
         cluster.register_creator(42)
-        roles = {role: [node["pid"] for node in cluster.list_nodes(role)] for role in ("relay", "worker", "controller")}
+        roles = {
+            role: [node["pid"] for node in cluster.list_nodes(role)]
+            for role in ("relay", "worker", "controller")}
         print_usage("idle", roles, 5)
         stream = Stream(cluster, 42, clip_path, DIRECTORY / "output.mp4")
         time.sleep(2)
         # The second subscriber exists only to measure delays, and would double the relay's egress.
         stream.observer.terminate()
-        print_usage("streaming", {**roles, "publish": [stream.publisher.pid], "subscribe": [stream.recorder.pid],
-                                  "decoder": find_children(stream.publisher.pid, "decode"),
-                                  "encoder": find_children(stream.recorder.pid, "encode")}, 15)
+        print_usage(
+            "streaming", {
+                **roles, "publish": [stream.publisher.pid],
+                "subscribe": [stream.recorder.pid],
+                "decoder": find_children(stream.publisher.pid, "decode"),
+                "encoder": find_children(stream.recorder.pid, "encode")}, 15)
         stream.wait_for_end()
     print(f"H.264 output: {(DIRECTORY / 'output.mp4').stat().st_size / 20e6:.3f} MB/s")
     start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    subprocess.run([BINARY.parent / "video_single_process", clip_path, DIRECTORY / "single.mp4", MODEL_DIRECTORY,
-                    IMAGE_DIRECTORY / "collins.jpg"], check=True)
-    print(f"single process: {(sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds) / 20:.3f} cores")
+    subprocess.run([
+        BINARY.parent / "video_single_process", clip_path, DIRECTORY / "single.mp4", MODEL_DIRECTORY,
+        IMAGE_DIRECTORY / "collins.jpg"], check=True)
+    cpu_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds
+    print(f"single process: {cpu_seconds / 20:.3f} cores")
 
 
 def main() -> None:
@@ -130,7 +142,8 @@ def main() -> None:
                         help="One run for each; such as none, echo, or stale+no_model for two workers")
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
     parser.add_argument("--detection-height", type=int, default=360)
-    parser.add_argument("--slots", type=int, default=SLOT_COUNT, help="Of each of the three workers, for capacity")
+    parser.add_argument("--slots", type=int, default=SLOT_COUNT,
+                        help="Of each of the three workers, for capacity")
     arguments = parser.parse_args()
     DIRECTORY.mkdir(parents=True, exist_ok=True)
     measurements[arguments.measurement](arguments)

@@ -46,6 +46,7 @@ class Publisher::Session : private ConnectionHandler {
     wire::AdmitRequest request;
     request.set_token(grant_.get_token(options.creator));
     request.set_creator_id(to_integer(options.creator));
+    request.set_format(static_cast<wire::FrameFormat>(options.format));
     request.set_frames_per_second(options.frames_per_second);
     request.set_bytes_per_second(options.bytes_per_second);
     request.set_zone(options.zone);

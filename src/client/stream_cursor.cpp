@@ -67,6 +67,8 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   source.state = Source::State::kAccepted;
   source.status = update;
   stream_token_ = update.stream_token();
+  format_ = update.format() == wire::FRAME_FORMAT_PICTURE ? FrameFormat::kPicture : FrameFormat::kSynthetic;
+  frames_per_second_ = update.frames_per_second();
   adopt_newer_placement(placement_, update.placement());
   is_replaced_ = is_replaced_ || update.is_replaced();
   if (update.has_end_sequence()) {
@@ -87,7 +89,9 @@ void StreamCursor::handle_output(Source& source, const OutputFrameHeader& header
                     .face_version = header.face_version,
                     .payload = message.body.slice(sizeof(header)),
                     .relay_delay = std::chrono::milliseconds(header.relay_delay_milliseconds),
-                    .arrival_time = message.arrival_time};
+                    .arrival_time = message.arrival_time,
+                    .format = format_,
+                    .frames_per_second = frames_per_second_};
   const bool is_count_valid =
       header.frame_count > 0 && header.frame_count <= (is_black ? kMaxOutputRunFrames : 1);
   if (&source != current_ || !is_subscribed_ || header.sequence != next_sequence_ ||
@@ -325,7 +329,9 @@ void StreamCursor::check_progress(TimePoint now) {
 void StreamCursor::fill_remaining_frames(SequenceNumber end_sequence) {
   OutputFrame frame{.stream = StreamId{placement_.stream_id()},
                     .sequence = next_sequence_.value_or(end_sequence),
-                    .black_reason = BlackReason::kNotRetained};
+                    .black_reason = BlackReason::kNotRetained,
+                    .format = format_,
+                    .frames_per_second = frames_per_second_};
   if (frame.sequence + kMaxOutputRunFrames < end_sequence) {
     error_ = make_error(wire::SLOW_SUBSCRIBER,
                         fmt::format("the stream ended with {} frames, too far ahead of frame {}",

@@ -59,6 +59,8 @@ class StreamCursor : public Subscription {
 
   std::optional<SequenceNumber> next_sequence_;
   std::optional<SequenceNumber> end_sequence_;
+  FrameFormat format_ = FrameFormat::kSynthetic;
+  double frames_per_second_ = 0;
   bool is_subscribed_ = false;
   bool is_replaced_ = false;
   std::optional<wire::Error> error_;  // Ends the subscription.

@@ -107,6 +107,18 @@ def test_ffmpeg_reads_y4m(shared_cluster, tmp_path):
     assert stand_in.FACE_MARKER not in pixels
 
 
+def test_recordings_have_the_declared_rate_and_timestamps(shared_cluster, tmp_path):
+    subscribers = [start_subscriber(shared_cluster, 12, "--format", name, "--output", tmp_path / name)
+                   for name in ("y4m", "json")]
+    shared_cluster.run_command("publish", "--creator", 12, "--synthetic", "--fps", 15, "--frames", 30)
+    assert [subscriber.wait(30) for subscriber in subscribers] == [0, 0]
+    duration = subprocess.check_output(["ffprobe", "-v", "error", "-show_entries", "format=duration", "-of",
+                                        "csv=p=0", tmp_path / "y4m"])
+    assert float(duration) == 2
+    assert [record["timestamp_microseconds"] for record in read_records(tmp_path / "json")] == [
+        round(index * 1e6 / 15) for index in range(30)]
+
+
 @pytest.mark.parametrize("arguments, expected", [
     (["publish", "--creator", 4, "--synthetic", "--token", "invalid"], "UNAUTHORIZED"),
     (["publish", "--creator", 4, "--synthetic", "--bytes-per-second", 10**9], "NO_CAPACITY"),

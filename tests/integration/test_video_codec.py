@@ -60,7 +60,8 @@ def test_exif_orientation_of_a_photograph_is_applied(tmp_path, orientation):
 
 
 def test_large_odd_and_fast_input_is_reduced(tmp_path):
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=641x361:rate=60:duration=1", "-c:v", "ffv1", tmp_path / "in.mkv")
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=641x361:rate=60:duration=1", "-c:v", "ffv1",
+               tmp_path / "in.mkv")
     pictures = decode_pictures(tmp_path / "in.mkv", max_height=180)
     assert {picture[:3] for picture in pictures} == {(318, 180, 33_333)}
     assert 30 <= len(pictures) <= 31 and pictures[-1].timestamp > 950_000
@@ -78,7 +79,8 @@ def test_size_and_rotation_change_in_mid_stream(tmp_path):
     assert [picture[:2] for picture in pictures] == [
         size for size in [(160, 90), (320, 180), (180, 320), (90, 160)] for _ in range(3)]
 
-    run_codec("encode", f"file:{tmp_path}/out.mp4", input=run_codec("decode", f"file:{tmp_path}/in.ts", 720, 30))
+    run_codec("encode", f"file:{tmp_path}/out.mp4", input=run_codec("decode", f"file:{tmp_path}/in.ts", 720,
+                                                                    30))
     outputs = decode_pictures(tmp_path / "out.mp4")
     assert [picture.timestamp for picture in outputs] == list(range(0, 1_200_000, 100_000))
     # The portrait pictures take 50 of the 160 columns.
@@ -88,8 +90,9 @@ def test_size_and_rotation_change_in_mid_stream(tmp_path):
 
 @pytest.mark.parametrize("extension", ["mp4", "mkv", "ts", "flv"])
 def test_variable_frame_rate_keeps_its_timestamps(tmp_path, extension):
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=64x48:rate=25:duration=2", "-vf", "select=lt(n\\,20)+gt(n\\,44)",
-               "-fps_mode", "passthrough", "-pix_fmt", "yuv420p", tmp_path / "in.mkv")
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=64x48:rate=25:duration=2", "-vf",
+               "select=lt(n\\,20)+gt(n\\,44)", "-fps_mode", "passthrough", "-pix_fmt", "yuv420p",
+               tmp_path / "in.mkv")
     output_path = tmp_path / f"out.{extension}"
     run_codec("encode", f"file:{output_path}", input=run_codec("decode", f"file:{tmp_path}/in.mkv", 720, 30))
     times = [float(packet["pts_time"]) for packet in probe_video(output_path)["packets"]]

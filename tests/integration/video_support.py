@@ -34,8 +34,10 @@ def run_ffmpeg(*arguments):
 
 def probe_video(path):
     """Return ffprobe's description of the container, its streams and its packets."""
-    return json.loads(subprocess.run(["ffprobe", "-v", "error", "-of", "json", "-show_format", "-show_streams",
-                                      "-show_packets", path], check=True, stdout=subprocess.PIPE).stdout)
+    return json.loads(
+        subprocess.run(
+            ["ffprobe", "-v", "error", "-of", "json", "-show_format", "-show_streams", "-show_packets", path],
+            check=True, stdout=subprocess.PIPE).stdout)
 
 
 def record_stream(cluster, creator, input_path, output_path, on_first_frame=None):

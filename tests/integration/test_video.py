@@ -1,0 +1,114 @@
+"""Real pictures through a cluster with the dlib detector, judged by where the clip has its faces."""
+import json
+import time
+
+import pytest
+
+from cluster import Cluster, wait_until
+from controller_support import get_worker_states
+from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, get_video_options, probe_video, record_stream,
+                           requires_model, run_ffmpeg)
+
+import clip
+from exposure import measure_exposure
+
+FRAME_RATE = 4
+FRAME_COUNT = 12
+
+
+@pytest.fixture(scope="module")
+def clip_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clip") / "clip.mp4"
+    clip.write_clip(path, "close", FRAME_COUNT, FRAME_RATE, height=360)
+    return path
+
+
+def measure_recording(cluster, clip_path, on_first_frame=None):
+    wait_until(lambda: set(get_worker_states(cluster.controllers[0]).values()) == {"healthy"})
+    record_stream(cluster, 42, clip_path, cluster.directory / "output.mp4", on_first_frame)
+    exposure = measure_exposure(clip_path, cluster.directory / "output.mp4", "close", FRAME_RATE)
+    print(exposure)
+    return exposure
+
+
+def test_measurement_finds_every_face_in_an_unmasked_recording(clip_path, tmp_path):
+    run_ffmpeg("-i", clip_path, "-crf", 35, tmp_path / "copy.mp4")
+    faces = measure_exposure(clip_path, tmp_path / "copy.mp4", "close", FRAME_RATE).faces
+    assert all(count.exposed_count == count.frame_count > 0 for count in faces.values()), faces
+
+
+@requires_model
+def test_only_the_creator_is_visible_also_while_two_of_three_workers_fail(start_cluster, clip_path, tmp_path):
+    cluster = start_cluster(**get_video_options(model_directory=MODEL_DIRECTORY))
+    run_ffmpeg("-i", clip_path, "-frames:v", 1, "-s", "1280x720", tmp_path / "crowd.png")
+    (tmp_path / "text.jpg").write_text("not a photograph")
+    for path, expected in [(tmp_path / "crowd.png", "shows 3 faces"),
+                           (IMAGE_DIRECTORY / "profile.jpg", "shows 0 faces"),
+                           (tmp_path / "text.jpg", "is not a photograph")]:
+        assert expected in cluster.run_command("face", "register", "--creator", 42, path, check=False).stderr
+    result = cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
+    assert json.loads(result.stdout)["reference_bytes"] == 12 + 128 * 4
+
+    exposure = measure_recording(cluster, clip_path)
+    assert exposure.count_exposed_strangers() == 0
+    assert exposure.faces["creator"].exposed_count == FRAME_COUNT - exposure.black_count >= FRAME_COUNT / 2
+    description = probe_video(cluster.directory / "output.mp4")
+    assert [stream["codec_name"] for stream in description["streams"]] == ["h264"]
+    assert "private title" in json.dumps(probe_video(clip_path)) and "private" not in json.dumps(description)
+    assert [float(packet["pts_time"]) for packet in description["packets"]] == pytest.approx(
+        [index / FRAME_RATE for index in range(FRAME_COUNT)])
+
+    def inject_faults():
+        for worker, mode in zip(cluster.workers, ["stale", "skip_face"]):
+            worker.set_fault(mode)
+    assert measure_recording(cluster, clip_path, inject_faults).count_exposed_strangers() == 0
+
+
+@requires_model
+def test_strangers_policy_hides_detected_faces_while_one_worker_skips_them(start_cluster, clip_path):
+    cluster = start_cluster(**get_video_options("strangers", MODEL_DIRECTORY))
+    cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
+    exposure = measure_recording(cluster, clip_path, lambda: cluster.workers[0].set_fault("skip_face"))
+    verified_count = FRAME_COUNT - exposure.black_count
+    assert exposure.faces["frontal 340"].exposed_count == 0
+    assert exposure.faces["creator"].exposed_count == verified_count >= FRAME_COUNT / 2
+    # The scene is kept, and with it a face that the model misses.
+    assert exposure.faces["profile 150"].exposed_count == verified_count
+
+
+def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_path):
+    cluster = start_cluster(**get_video_options())
+    result = cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg",
+                                 check=False)
+    assert result.returncode == 1 and "set video.model_directory" in result.stderr
+    result = cluster.run_command("publish", "--creator", 1, "--synthetic", check=False)
+    assert result.returncode == 1 and "picture" in result.stderr
+
+    exposure = measure_recording(cluster, clip_path)
+    assert exposure.black_count <= FRAME_COUNT / 2
+    assert not any(count.exposed_count for count in exposure.faces.values())
+
+    for mode in ["no_model", "echo", "stale", "skip_face"]:
+        worker = cluster.workers[0]
+        wait_until(lambda: get_worker_states(cluster.controllers[0])[worker.name] == "healthy")
+        start_time = time.monotonic()
+        worker.set_fault(mode)
+        wait_until(lambda: get_worker_states(cluster.controllers[0])[worker.name] == "quarantined")
+        assert time.monotonic() - start_time < 2, mode
+        worker.set_fault("none")
+
+
+def test_stand_in_refuses_pictures(start_cluster, clip_path):
+    cluster = start_cluster(relays=1, workers=1, controllers=1)
+    result = cluster.run_command("publish", "--creator", 1, "--input", clip_path, check=False)
+    assert result.returncode == 1 and "synthetic" in result.stderr
+    for node in cluster.relays + cluster.workers:
+        with open(f"/proc/{node.pid}/maps") as maps:
+            assert not [line for line in maps if "libavcodec" in line or "dlib" in line]
+
+
+@pytest.mark.parametrize("arguments",
+                         [[], pytest.param(["--model-directory", MODEL_DIRECTORY], marks=requires_model)])
+def test_dlib_passes_conformance(tmp_path, arguments):
+    result = Cluster(tmp_path).run_command("conformance", "detector", "dlib", *arguments)
+    assert result.stdout.count("PASS") == (3 if arguments else 2)
