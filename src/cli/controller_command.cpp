@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "controller/api/admin_routes.h"
 #include "controller/controller.h"
+#include "controller/overview/overview_service.h"
 #include "controller/page/status_page.h"
 #include "node/node.h"
 #include "node/node_flags.h"
@@ -43,6 +44,8 @@ void run_controller(const IndexedNodeFlags& flags) {
   add_face_routes(
       node.get_http_server(), loop, controller.get_registry(), authority,
       [&config](std::string_view reference) { return find_reference_format_error(config, reference); });
+  overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store, config,
+                                             flags.index, authority, node.get_metrics());
   StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 

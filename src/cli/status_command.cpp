@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -20,23 +22,46 @@ void print_controller(const Json& controller) {
   }
   const Json& registry = controller.at("registry");
   const std::string alarm = registry.at("alarm");
-  const char* readiness = registry.at("is_ready") ? "ready" : "not ready";
+  const char* readiness = registry.at("is_ready") ? "loaded" : "not loaded";
   fmt::print("controller {}: {}, term {}, registry {}\n", address,
              controller.at("is_leader") ? "leader" : "follower", controller.at("term").dump(),
              alarm.empty() ? readiness : "ALARM: " + alarm);
 }
 
-void print_pool(const Json& leader) {
+void print_pool(const Json& leader, const Json& overview) {
   const auto get_number = [&leader](const char* key) { return leader.at(key).get<double>(); };
-  fmt::print("workers:   {} healthy, {} quarantined, {} connected\n", get_number("healthy_worker_count"),
-             get_number("quarantined_worker_count"), get_number("worker_count"));
-  fmt::print("relays:    {} ready, {} connected\n", get_number("ready_relay_count"),
-             get_number("relay_count"));
+  const auto count_missing = [&overview](const char* role) {
+    return std::ranges::count_if(overview.at("missing_nodes"),
+                                 [role](const Json& node) { return node.at("role") == role; });
+  };
+  fmt::print("workers:   {} healthy, {} quarantined, {} connected, {} missing\n",
+             get_number("healthy_worker_count"), get_number("quarantined_worker_count"),
+             get_number("worker_count"), count_missing("worker"));
+  fmt::print("relays:    {} ready, {} connected, {} missing\n", get_number("ready_relay_count"),
+             get_number("relay_count"), count_missing("relay"));
   fmt::print("streams:   {} admitted, {} shed\n", get_number("stream_count"),
              get_number("shed_stream_count"));
   fmt::print("load:      {:.0f} dispatches/s admitted, limit {:.0f}, capacity {:.0f}\n",
              get_number("admitted_load"), get_number("admission_limit"), get_number("capacity"));
-  fmt::print("admission: {}\n", leader.at("is_admitting") ? "open" : "closed");
+  if (const Json& admission = overview.at("admission"); !admission.is_null()) {
+    fmt::print("admission: room for {} more streams, limited by {}\n",
+               admission.at("room_stream_count").dump(),
+               admission.at("binding_limit_text").get<std::string>());
+  }
+}
+
+// Control characters in a node's name are escaped, so that they cannot act on the terminal.
+void print_verdict(const Json& overview) {
+  fmt::print("verdict:   {}\n", overview.at("verdict").get<std::string>());
+  for (const Json& finding : overview.at("findings")) {
+    const std::string text = absl::Utf8SafeCHexEscape(finding.at("text").get<std::string>());
+    fmt::print("  - {}\n", absl::StrReplaceAll(text, {{"\\'", "'"}}));
+  }
+  const Json& frames = overview.at("frames");
+  fmt::print("frames:    {:.0f} a second, {:.0f} per million black\n",
+             frames.at("frames_per_second").get<double>(), frames.at("black_per_million").get<double>());
+  fmt::print("store:     {}\n",
+             overview.at("store").at("write_error") == "" ? "accepts writes" : "NO WRITES");
 }
 
 void print_status(const AdminFlags& flags) {
@@ -53,13 +78,20 @@ void print_status(const AdminFlags& flags) {
     }
     controllers.push_back(std::move(controller));
   }
+  const bool has_answer =
+      std::ranges::any_of(controllers, [](const Json& entry) { return !entry.contains("error"); });
+  const Json overview = has_answer ? Json::parse(client.send_request("GET", "/v1/overview")) : Json();
   if (flags.prints_json) {
-    fmt::print("{}\n", Json{{"leader", leader}, {"controllers", controllers}}.dump(2));
+    fmt::print("{}\n",
+               Json{{"overview", overview}, {"leader", leader}, {"controllers", controllers}}.dump(2));
   } else {
-    std::for_each(controllers.begin(), controllers.end(), print_controller);
-    if (!leader.is_null()) {
-      print_pool(leader);
+    if (has_answer) {
+      print_verdict(overview);
     }
+    if (!leader.is_null()) {
+      print_pool(leader, overview);
+    }
+    std::for_each(controllers.begin(), controllers.end(), print_controller);
   }
   if (leader.is_null()) {
     throw std::runtime_error("no controller reports that it is the leader");

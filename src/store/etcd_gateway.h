@@ -18,6 +18,7 @@ struct EtcdStatus {
   std::uint64_t revision = 0;
   std::uint64_t database_bytes = 0;
   bool is_learner = false;
+  std::string errors;  // Alarms, such as NOSPACE, and the lack of a leader.
 
   [[nodiscard]] bool is_leader() const { return leader_id != 0 && leader_id == member_id; }
 };

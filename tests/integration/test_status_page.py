@@ -9,9 +9,10 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 from cluster import wait_until
-from controller_support import start_admitted_publisher
+from controller_support import list_admin_records, start_admitted_publisher, wait_for_output
 from test_streams import create_frame, stand_in
 
 RELAY_HELLO_TYPE = 0x0301
@@ -43,6 +44,26 @@ def browser(cluster, tmp_path):
 
 def get_text(browser, element_id):
     return browser.find_element(By.ID, element_id).text
+
+
+def open_page(cluster, browser, controller):
+    browser.get(f"https://{controller.http_address}/#token={cluster.issue_token('admin')}")
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+
+
+def find_follower(cluster):
+    leader = cluster.find_leader()
+    return next(controller for controller in cluster.controllers if controller is not leader)
+
+
+def find_button(browser, table_id, label):
+    selector = f'#{table_id} button[aria-label="{label}"]'
+    return wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, selector), description=label)[0]
+
+
+def press_keys(browser, *keys):
+    for key in keys:
+        browser.switch_to.active_element.send_keys(key)
 
 
 def convert_to_pixels(frame):
@@ -79,20 +100,20 @@ def test_page_shows_workers_rates_and_processed_output(cluster, browser, tmp_pat
     wait_until(lambda: get_text(browser, "blank-rate") == "0" and get_text(browser, "delay") != "0.0 ms")
 
     cluster.workers[1].set_fault("echo")
-    cell = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#workers .quarantined"))[0]
-    assert cell.get_attribute("title").startswith("worker-1 ")
+    wait_until(lambda: get_text(browser, "workers").startswith("worker-1 quarantined: wrong"))
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#worker-grid .quarantined")) == 1
 
     cluster.run_command("admin", "force-black", 5)
     wait_until(lambda: "black (forced)" in get_text(browser, "picture-caption"))
     assert set(browser.execute_script(READ_PIXELS_SCRIPT)) == {0}
     wait_until(lambda: get_text(browser, "blank-rate") == "1,000,000")
+    assert "100% of the frames are black because an administrator forced" in get_text(browser, "findings")
 
 
 def test_page_needs_a_token_and_renders_names_as_text(cluster, browser):
     markup = "<b id=injected>bold</b>"
     start_admitted_publisher(cluster, 1)
-    leader = cluster.find_leader()
-    follower = next(controller for controller in cluster.controllers if controller is not leader)
+    follower = find_follower(cluster)
     browser.get(f"https://{follower.http_address}/#token=invalid")
     wait_until(lambda: browser.find_element(By.ID, "login").is_displayed())
     assert "token" in get_text(browser, "error")
@@ -102,8 +123,104 @@ def test_page_needs_a_token_and_renders_names_as_text(cluster, browser):
     with register_relay(cluster, follower, markup):
         wait_until(lambda: markup in get_text(browser, "relays"))
         assert not browser.find_elements(By.ID, "injected")
-    assert get_text(browser, "role").startswith("Follower")
-    browser.find_element(By.ID, "creator").send_keys("1")
     wait_until(lambda: "verified" in get_text(browser, "picture-caption"))
     browser.find_element(By.ID, "creator").send_keys("2")
     wait_until(lambda: "creator 12 has no live stream" in get_text(browser, "picture-caption"))
+
+
+def test_picture_is_cleared_as_soon_as_another_creator_is_selected(cluster, browser):
+    start_admitted_publisher(cluster, 1)
+    controller = cluster.controllers[0]
+    open_page(cluster, browser, controller)
+    wait_until(lambda: "verified" in get_text(browser, "picture-caption"))
+    controller.pause()
+    browser.find_element(By.ID, "creator").send_keys("2")
+    assert set(browser.execute_script(READ_PIXELS_SCRIPT)) == {0}
+    controller.resume()
+
+    def is_refused():
+        assert set(browser.execute_script(READ_PIXELS_SCRIPT)) == {0}
+        return "creator 12 has no live stream" in get_text(browser, "picture-caption")
+    wait_until(is_refused)
+
+
+def test_unusable_tokens_get_a_message_and_the_form(cluster, browser):
+    def wait_for_form(expected_error):
+        wait_until(lambda: expected_error in get_text(browser, "error"), description=expected_error)
+        assert browser.find_element(By.ID, "login").is_displayed()
+        assert not browser.find_element(By.ID, "dashboard").is_displayed()
+
+    browser.get(f"https://{cluster.controllers[0].http_address}/")
+    for token, expected_error in [("\u201ctoken\u201d", "the character"), ("x" * 20_000, "20000 characters")]:
+        browser.execute_script("document.getElementById('token').value = arguments[0]", token)
+        press_keys(browser, Keys.ENTER)
+        wait_for_form(expected_error)
+        browser.refresh()
+        wait_for_form("")
+
+    token = cluster.run_command("token", "--action", "admin", "--lifetime", 5).stdout.strip()
+    press_keys(browser, token, Keys.ENTER)
+    wait_until(browser.find_element(By.ID, "dashboard").is_displayed)
+    wait_for_form("expired")
+
+
+def test_follower_shows_the_whole_cluster_and_controls_work_by_keyboard(cluster, browser):
+    for creator in (71, 82):
+        start_admitted_publisher(cluster, creator)
+    open_page(cluster, browser, find_follower(cluster))
+    wait_until(lambda: get_text(browser, "stream-count") == "2")
+    assert int(get_text(browser, "room").replace(",", "")) > 0
+    relay_rows = [row.split() for row in get_text(browser, "relays").splitlines()]
+    assert sum(int(row[2]) for row in relay_rows) == 2
+
+    browser.find_element(By.ID, "search").send_keys("82")
+    wait_until(lambda: len(browser.find_elements(By.CSS_SELECTOR, "#streams tr")) == 1)
+    button = find_button(browser, "streams", "Force black 82")
+    browser.execute_script("arguments[0].focus()", button)
+    frame_caption = get_text(browser, "picture-caption")
+    wait_until(lambda: int(get_text(browser, "picture-caption").split()[1][:-1])
+               > int(frame_caption.split()[1][:-1]) + 45, description="a refresh")
+    press_keys(browser, Keys.ENTER)
+    assert "creator 82" in get_text(browser, "question")
+    press_keys(browser, Keys.ENTER)
+    assert list_admin_records(cluster, "overrides") == [] and not get_text(browser, "outcome")
+
+    press_keys(browser, Keys.ENTER, Keys.TAB, Keys.ENTER)
+    wait_until(lambda: "force-black 82: done" in get_text(browser, "outcome"))
+    wait_for_output(cluster, 82, "forced")
+    find_button(browser, "overrides", "Undo force black 82")
+    browser.find_element(By.ID, "undo").send_keys(Keys.ENTER)
+    wait_for_output(cluster, 82, None)
+
+
+def test_controls_fit_a_phone(cluster, browser):
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True})
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    start_admitted_publisher(cluster, 1)
+    open_page(cluster, browser, cluster.controllers[0])
+    for table_id, label in [("workers", "Quarantine worker-0"), ("workers", "Drain worker-1"),
+                            ("relays", "Drain relay-0"), ("overrides", "Undo drain worker-1")]:
+        button = find_button(browser, table_id, label)
+        assert button.size["height"] >= 44 and button.location["x"] + button.size["width"] <= 360
+        browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", button)
+        button.click()
+        browser.find_element(By.ID, "confirm").click()
+        wait_until(lambda: f"{label.split()[-1]}: done" in get_text(browser, "outcome"))
+    assert sorted(entry["target"] for entry in list_admin_records(cluster, "overrides")) == ["relay-0", "worker-0"]
+    wait_until(lambda: "worker-0 quarantined: by an administrator" in get_text(browser, "workers"))
+    assert browser.execute_script("return document.documentElement.scrollWidth") <= 360
+
+
+def test_page_moves_away_from_a_hung_controller_and_marks_old_figures(cluster, browser):
+    hung_controller = cluster.find_leader()
+    open_page(cluster, browser, hung_controller)
+    hung_controller.pause()
+    wait_until(lambda: hung_controller.http_address not in browser.current_url)
+    wait_until(lambda: f"{hung_controller.http_address} does not answer" in get_text(browser, "findings"))
+    assert "token" not in browser.current_url
+
+    for controller in cluster.controllers:
+        controller.kill()
+    wait_until(lambda: "These figures are 5 s old" in get_text(browser, "staleness"))
+    assert get_text(browser, "verdict") == "Unknown"

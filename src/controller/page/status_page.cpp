@@ -13,14 +13,16 @@ constexpr Duration kPictureTimeout = 2s;
 constexpr std::size_t kMaxPictureRequestCount = 16;
 constexpr std::chrono::seconds kSubscribeTokenLifetime{60};
 
-void add_asset_route(HttpServer& server, const std::string& path, const char* content_type,
-                     const char* body) {
-  server.add_route("GET", path, [content_type, body](const HttpRequest& /*request*/) {
-    return HttpResponse{
-        .body = body,
-        .content_type = content_type,
-        .headers = {{"content-security-policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
-                    {"x-content-type-options", "nosniff"}}};
+// The page connects to other controllers to find one that answers.
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'self'; connect-src https:; img-src data:; frame-ancestors 'none'";
+
+void add_asset_route(HttpServer& server, const PageAsset& asset) {
+  server.add_route("GET", asset.path, [&asset](const HttpRequest& /*request*/) {
+    return HttpResponse{.body = asset.body,
+                        .content_type = asset.content_type,
+                        .headers = {{"content-security-policy", kContentSecurityPolicy},
+                                    {"x-content-type-options", "nosniff"}}};
   });
 }
 
@@ -103,9 +105,9 @@ StatusPage::StatusPage(HttpServer& server, Runtime& runtime,
       subscriber_(runtime, controllers_, [&authority](CreatorId creator) {
         return authority.issue_token(Action::kSubscribe, creator, kSubscribeTokenLifetime);
       }) {
-  add_asset_route(server, "/", "text/html; charset=utf-8", kStatusPageHtml);
-  add_asset_route(server, "/status.css", "text/css; charset=utf-8", kStatusPageCss);
-  add_asset_route(server, "/status.js", "text/javascript; charset=utf-8", kStatusPageJs);
+  for (const PageAsset& asset : kPageAssets) {
+    add_asset_route(server, asset);
+  }
   server.add_deferred_route("GET", "/v1/creators/{creator}/picture",
                             [this](const HttpRequest& request, HttpReply reply) {
                               handle_picture_request(request, std::move(reply));

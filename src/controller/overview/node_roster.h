@@ -1,0 +1,51 @@
+#pragma once
+
+#include <compare>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "store/store.h"
+
+namespace privacy_relay::overview {
+
+struct NodeName {
+  std::string role;  // "relay" or "worker".
+  std::string name;
+  auto operator<=>(const NodeName&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+struct MissingNode {
+  NodeName node;
+  Duration absence{};  // Since this controller last saw it, or learned of it.
+};
+
+// Remembers the relays and workers that have been connected, so that one that disappears is reported for a
+// day. The leader keeps the names in the store, for its successor.
+class NodeRoster {
+ public:
+  // `store` must not invoke a callback after this object is destroyed.
+  explicit NodeRoster(Store& store) : store_(store) {}
+
+  // Call it periodically.
+  void update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now);
+  // Stops reporting a node that was removed on purpose. It has no lasting effect on a connected node.
+  void forget_node(const NodeName& node);
+  [[nodiscard]] std::vector<MissingNode> list_missing_nodes() const;
+
+ private:
+  void load_names();
+  void save_names();
+
+  Store& store_;
+  std::map<NodeName, TimePoint> last_seen_times_;
+  TimePoint update_time_;
+  TimePoint next_save_time_;
+  bool is_loaded_ = false;  // In this term of leadership.
+  bool has_unsaved_changes_ = false;
+  bool is_request_pending_ = false;
+};
+
+}  // namespace privacy_relay::overview

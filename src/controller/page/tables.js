@@ -1,0 +1,139 @@
+// The lists of streams, nodes and overrides.
+import { makeForgetAction, makeOverrideAction } from "/actions.js";
+import { createElement, formatInteger, getElement, renderList, setText } from "/dom.js";
+import { selectCreator } from "/picture.js";
+
+const MAX_ROW_COUNT = 50;
+const DENSE_WORKER_COUNT = 500;
+// Rows are listed in this order, so that the row limit never hides a faulty worker.
+const WORKER_STATES = ["missing", "quarantined", "probation", "draining", "healthy"];
+const STREAM_STATES = { live: "live", shed: "black: no capacity", waiting: "no publisher yet" };
+const QUARANTINE_CAUSES = {
+  wrong_canary: "wrong answer to a canary",
+  canary_timeouts: "canaries timed out",
+  wrong_frames: "wrong results for real frames",
+};
+
+const collator = new Intl.Collator("en", { numeric: true });
+export const getSearchText = () => getElement("search").value.trim();
+const matchesSearch = (row) =>
+  row.cells.slice(0, 3).some((cell) => String(cell).toLowerCase().includes(getSearchText().toLowerCase()));
+
+function renderRow(element, row, headers) {
+  element.className = row.needsAttention ? "attention" : "";
+  headers.forEach((header, index) => {
+    const cell = element.cells[index] ?? element.appendChild(createElement("td", { className: header.className }));
+    if (index < row.cells.length) {
+      setText(cell, row.cells[index]);
+      return;
+    }
+    renderList(cell, row.actions, "button", (button, action) => {
+      setText(button, action.text);
+      button.setAttribute("aria-label", `${action.text} ${row.target ?? row.cells[0]}`);
+      button.onclick = action.run;
+    });
+  });
+}
+
+// A row has a `key`, its `cells` and, for the last column, `actions`.
+function renderTable(id, rows, emptyNote) {
+  const headers = [...getElement(id).parentElement.tHead.rows[0].cells];
+  renderList(getElement(id), rows.slice(0, MAX_ROW_COUNT), "tr", (element, row) => renderRow(element, row, headers));
+  const note = rows.length > MAX_ROW_COUNT ? `The first ${MAX_ROW_COUNT} are shown; search for others.` : "";
+  setText(`${id}-note`, rows.length ? note : emptyNote ?? (getSearchText() ? "No match." : "None."));
+}
+
+const makeMissingRows = (overview, role, columnCount) =>
+  overview.missing_nodes.filter((node) => node.role === role).map((node) => ({
+    key: `missing ${node.name}`,
+    state: "missing",
+    needsAttention: true,
+    cells: [node.name, `missing for ${formatInteger(node.absent_seconds)} s`, ...Array(columnCount - 2).fill("")],
+    actions: [makeForgetAction(node)],
+  }));
+
+function renderStreams({ streams, admission }, makeAction, isSet) {
+  const describeState = (stream) =>
+    isSet("force-black", stream.creator_id) ? "black: forced" : STREAM_STATES[stream.state];
+  const makeViewAction = (creator) => ({
+    key: "view",
+    text: "View",
+    run() {
+      selectCreator(creator);
+      getElement("output").scrollIntoView({ block: "nearest" });
+    },
+  });
+  renderTable("streams", streams.map((stream) => ({
+    key: stream.stream_id,
+    needsAttention: describeState(stream).startsWith("black"),
+    cells: [stream.creator_id, describeState(stream), stream.stream_id, stream.primary],
+    actions: [makeViewAction(stream.creator_id), makeAction("force-black", stream.creator_id)],
+  })), admission ? undefined : "Unknown while no controller leads.");
+}
+
+function renderWorkers(workers, overview, makeAction, isSet) {
+  const describeState = (worker) => {
+    const cause = isSet("quarantine-worker", worker.name) ? "by an administrator" :
+      QUARANTINE_CAUSES[worker.quarantine_cause] ?? worker.quarantine_cause;
+    return worker.state === "quarantined" ? `quarantined: ${cause}` : worker.state;
+  };
+  const rows = workers.map((worker) => ({
+    key: `${worker.name} ${worker.address}`,
+    state: worker.state,
+    needsAttention: worker.state === "quarantined",
+    cells: [worker.name, describeState(worker), worker.failure_domain, worker.quarantine_count],
+    actions: ["quarantine-worker", "drain-worker"].map((kind) => makeAction(kind, worker.name)),
+  })).concat(makeMissingRows(overview, "worker", 4));
+  rows.sort((left, right) => collator.compare(left.cells[0], right.cells[0]));
+
+  getElement("worker-grid").classList.toggle("dense", rows.length > DENSE_WORKER_COUNT);
+  renderList(getElement("worker-grid"), rows, "div", (cell, row) => Object.assign(cell, {
+    className: `cell ${row.state}`,
+    title: `${row.cells[0]} ${row.cells[1]}`,
+    onclick: () => { getElement("search").value = row.cells[0]; },
+  }));
+  const groups = WORKER_STATES.map((state) => rows.filter((row) => row.state === state));
+  getElement("legend").replaceChildren(...WORKER_STATES.map((state, index) => {
+    const entry = createElement("span");
+    entry.append(createElement("i", { className: `cell ${state}` }), `${groups[index].length} ${state}`);
+    return entry;
+  }));
+  renderTable("workers", groups.flat().filter(matchesSearch));
+}
+
+function renderRelays(relays, overview, makeAction) {
+  const rows = makeMissingRows(overview, "relay", 7).concat(relays.map((relay) => ({
+    key: relay.address,
+    needsAttention: !relay.is_ready && !relay.is_draining,
+    cells: [relay.node_name, relay.is_draining ? "draining" : relay.is_ready ? "ready" : "not ready",
+      ...(overview.admission && overview.relay_streams[relay.address]) ?? ["–", "–"],
+      relay.failure_domain, relay.subscriber_count, relay.p99_delay_ms.toFixed(1)],
+    actions: [makeAction("drain-relay", relay.node_name)],
+  })));
+  rows.sort((left, right) =>
+    right.needsAttention - left.needsAttention || collator.compare(left.cells[0], right.cells[0]));
+  renderTable("relays", rows.filter(matchesSearch));
+}
+
+function renderControlNodes(overview) {
+  const makeRows = (role, nodes) => nodes.map((node, index) => ({
+    key: `${role}-${index}`,
+    needsAttention: Boolean(node.error),
+    cells: [`${role}-${index}`, node.error ? "not serving" : node.is_leader ? "leader" : "follower", node.address],
+  }));
+  renderTable("control-nodes",
+    [...makeRows("controller", overview.controllers), ...makeRows("store", overview.store.members)]);
+}
+
+export function renderTables({ overview, workers, relays, overrides }) {
+  const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
+  const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
+  const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target));
+  renderStreams(overview, makeAction, isSet);
+  renderWorkers(workers, overview, makeAction, isSet);
+  renderRelays(relays, overview, makeAction);
+  renderTable("overrides", overrides.map(({ kind, target }) => (
+    { key: `${kind} ${target}`, target, cells: [kind, target], actions: [makeAction(kind, target)] }
+  )).filter(matchesSearch));
+  renderControlNodes(overview);
+}

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "config/config.h"
+#include "http/http_client.h"
+#include "store/store.h"
+
+namespace privacy_relay {
+
+struct StoreMemberHealth {
+  std::string address;
+  std::string error;  // Why it does not serve; empty if it does.
+  bool is_leader = false;
+};
+
+struct StoreHealth {
+  std::string write_error;  // Why writes fail; empty if they succeed.
+  std::vector<StoreMemberHealth> members;
+};
+
+// Tests the store once a second with a real write, because a store that has a leader can still refuse writes.
+class StoreMonitor {
+ public:
+  // `store` must not invoke a callback after this object is destroyed. `probe_key` is overwritten.
+  StoreMonitor(EventLoop& loop, Store& store, const std::vector<StoreAddresses>& stores,
+               std::string probe_key, const Metrics& metrics);
+
+  [[nodiscard]] StoreHealth get_health() const;
+
+ private:
+  void send_probes();
+  void send_write_probe();
+
+  EventLoop& loop_;
+  Store& store_;
+  std::string probe_key_;
+  prometheus::Gauge& is_writable_gauge_;
+  std::vector<StoreMemberHealth> members_;
+  std::optional<TimePoint> last_write_time_;
+  std::string last_write_error_;
+  bool is_write_pending_ = false;
+  HttpClient client_;
+  PeriodicTimer probe_timer_;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,81 @@
+"""The verdict that `status` and /v1/overview give under faults."""
+import json
+import re
+
+from cluster import wait_until
+from controller_support import start_admitted_publisher, start_publisher
+from store_members import call_etcd, encode_text, kill_members
+
+
+def wait_for_status(cluster, verdict, *patterns):
+    """Return the output of `status` once it has `verdict` and matches all `patterns`."""
+    outputs = [""]
+
+    def is_reported():
+        outputs.append(cluster.run_command("status", check=False).stdout)
+        return all(re.search(pattern, outputs[-1]) for pattern in (f"verdict: +{verdict}", *patterns))
+    try:
+        wait_until(is_reported, 30)
+    except AssertionError as error:
+        raise AssertionError(f"expected {verdict} and {patterns} in:\n{outputs[-1]}") from error
+    return outputs[-1]
+
+
+def test_store_that_refuses_writes_or_is_down_is_failing(cluster):
+    wait_for_status(cluster, "healthy", "store: +accepts writes")
+    member = cluster.stores[0]
+    member_id = call_etcd(member, "maintenance/status", {})["header"]["member_id"]
+    alarm = {"memberID": member_id, "alarm": "NOSPACE"}
+    assert call_etcd(member, "maintenance/alarm", {"action": "ACTIVATE", **alarm})
+    wait_for_status(cluster, "failing", "accepts no writes.*database space exceeded", "Store member 0 .*NOSPACE")
+    wait_until(lambda: cluster.controllers[0].get_metric("store_is_writable") == 0)
+    assert call_etcd(member, "maintenance/alarm", {"action": "DEACTIVATE", **alarm})
+    wait_for_status(cluster, "healthy")
+
+    kill_members(cluster.stores)
+    wait_for_status(cluster, "failing", "accepts no writes.*no reachable leader", "Store member 2", "NO WRITES")
+
+
+def test_missing_nodes_are_named_across_a_restart_of_every_controller(start_cluster):
+    cluster = start_cluster(relays=3)
+    wait_for_status(cluster, "healthy")
+    lost_nodes = [*cluster.workers[:2], cluster.relays[2]]
+    wait_until(lambda: call_etcd(cluster.stores[0], "kv/range", {"key": encode_text("controller/roster")}).get("kvs"))
+    for node in lost_nodes:
+        node.kill()
+    patterns = ["Missing workers: worker-0, worker-1", "Missing relays: relay-2"]
+    wait_for_status(cluster, "degraded", *patterns)
+    for controller in cluster.controllers:
+        controller.kill()
+    for controller in cluster.controllers:
+        controller.start()
+    wait_for_status(cluster, "degraded", *patterns)
+
+    cluster.workers[0].start()
+    for controller, node in zip(cluster.controllers, lost_nodes[1:]):
+        response = controller.send_request("DELETE", f"/v1/missing-nodes/{node.role}/{node.name}",
+                                           token=cluster.issue_token("admin"))
+        assert response.status == 200
+    wait_for_status(cluster, "healthy")
+
+
+def test_black_frames_are_explained(cluster):
+    start_admitted_publisher(cluster, 1)
+    for worker in cluster.workers:
+        worker.set_fault("echo")
+    wait_for_status(cluster, "failing", "No worker is healthy",
+                    "100% of the frames are black because .*(no healthy worker|lack the capacity)")
+
+
+def test_room_is_the_number_of_streams_that_the_full_relays_still_admit(start_cluster):
+    cluster = start_cluster(settings="[relay]\nmax_frames_per_second = 100")
+    wait_for_status(cluster, "healthy")
+
+    def get_room():
+        return json.loads(cluster.run_command("status", "--json").stdout)["overview"]["admission"]["room_stream_count"]
+    room = get_room()
+    assert 0 < room <= 6
+    for creator in range(room):
+        start_admitted_publisher(cluster, creator)
+    wait_for_status(cluster, "degraded", "room for 0 more streams, limited by the relays' frame rate")
+    assert start_publisher(cluster, room).wait(20) != 0
