@@ -165,6 +165,7 @@ def test_audit_log_matches_the_output_across_relay_threads_and_a_drain(start_clu
     records = query_audit_log()
     assert len({record["relay"] for record in records}) == 2
     for output, record in zip(outputs, records):
+        del output["timestamp_microseconds"]  # The subscriber derives it from the sequence number.
         assert output.items() <= record.items() or output["reason"] == "not_retained"
 
     # Frames that waited for a delayed one are emitted together, so a window may hold several records.
