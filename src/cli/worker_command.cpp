@@ -28,13 +28,6 @@ std::uint32_t count_usable_cores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-// The CPU time of the calling thread, plus that of the other threads spread over the usable cores.
-Duration get_serial_cpu_time() {
-  static const std::uint32_t core_count = count_usable_cores();
-  const Duration loop_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  return loop_time + (read_clock(CLOCK_PROCESS_CPUTIME_ID) - loop_time) / core_count;
-}
-
 void add_debug_routes(Node& node, Worker& worker) {
   node.add_debug_route("POST", "/debug/fault", [&worker](const HttpRequest& request) {
     try {
@@ -88,8 +81,7 @@ void run_worker(const WorkerFlags& flags) {
                                .config = config.worker,
                                .slowdown = flags.slowdown,
                                .processor = processor,
-                               .executor = is_stand_in ? nullptr : &pool,
-                               .get_cpu_time = get_serial_cpu_time},
+                               .executor = is_stand_in ? nullptr : &pool},
                  node.get_metrics());
   add_debug_routes(node, *worker);
   node.set_readiness_check([&] { return worker->is_ready(); });

@@ -106,10 +106,12 @@ bool Session::handle_relay_message(const Message& message) {
   }
   switch (message.type) {
     case MessageType::kHealthReport:
-      return handle_proto<wire::HealthReport>(
-          message, [this](const auto& report) { context_.health.handle_report(*relay_, report); });
+      return handle_proto<wire::HealthReport>(message, [&](const auto& report) {
+        context_.health.handle_report(*relay_, report, message.arrival_time);
+      });
     case MessageType::kRelayLoad:
-      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) { relay_->load = load; });
+      return handle_proto<wire::RelayLoad>(
+          message, [this](const auto& load) { context_.health.handle_load(*relay_, load); });
     case MessageType::kStreamEnds:
       return handle_proto<wire::StreamEnds>(message, [this](const auto& ends) { record_ends(ends); });
     case MessageType::kRelayInventory:
@@ -213,7 +215,7 @@ bool Session::register_worker(const wire::WorkerHello& hello) {
     }
     evict_peer(*previous->peer);
   }
-  if (context_.health.get_membership().find_worker(hello.incarnation()) != nullptr) {
+  if (context_.health.get_membership().workers.contains(hello.incarnation())) {
     return false;
   }
   worker_ = &context_.health.add_worker(*this, hello);
@@ -221,13 +223,13 @@ bool Session::register_worker(const wire::WorkerHello& hello) {
 }
 
 void Session::unregister_node() {
-  if (RelayMember* relay = std::exchange(relay_, nullptr)) {
+  if (const RelayMember* relay = std::exchange(relay_, nullptr)) {
     if (context_.leader) {
       context_.leader->remove_relay(*relay);
     }
     context_.health.remove_relay(*relay);
   }
-  if (WorkerMember* worker = std::exchange(worker_, nullptr)) {
+  if (const WorkerMember* worker = std::exchange(worker_, nullptr)) {
     context_.health.remove_worker(*worker);
   }
 }

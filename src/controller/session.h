@@ -61,8 +61,8 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   TimePoint last_message_at_;
   RateLimiter refusal_limiter_;  // For the requests that no token's quota pays for.
   bool is_throttled_ = false;
-  RelayMember* relay_ = nullptr;
-  WorkerMember* worker_ = nullptr;
+  const RelayMember* relay_ = nullptr;
+  const WorkerMember* worker_ = nullptr;
 };
 
 }  // namespace privacy_relay

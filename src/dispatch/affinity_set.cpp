@@ -33,7 +33,7 @@ void AffinitySet::update_ranking(TimePoint now) {
     member.removal_time = std::min(member.removal_time, now + kRemovalDelay);
   }
   std::ptrdiff_t rank = 0;
-  for (WorkerLink* link : pool_.rank_workers(creator_)) {
+  for (WorkerLink* link : rank_workers(creator_, pool_.get_affinity_candidates())) {
     auto* member = std::find_if(members_.begin(), members_.end(),
                                 [&](const Member& other) { return other.link == link; });
     if (member == members_.end()) {
@@ -47,7 +47,7 @@ void AffinitySet::update_ranking(TimePoint now) {
 void AffinitySet::remove_expired_members(TimePoint now) {
   for (std::size_t index = members_.size(); index-- > 0;) {
     const Member& member = members_[index];
-    if (index >= kMaxMemberCount || member.removal_time <= now || !member.link->status.is_member) {
+    if (index >= kMaxMemberCount || member.removal_time <= now || member.link->is_closed()) {
       member.link->release_face(creator_);
       members_.erase(members_.begin() + static_cast<std::ptrdiff_t>(index));
     }
@@ -55,24 +55,23 @@ void AffinitySet::remove_expired_members(TimePoint now) {
 }
 
 void AffinitySet::prepare_members() {
+  if (!face_) {
+    return;
+  }
   const auto is_prepared = [&](const Member& member) {
-    return member.link->is_ready() && (!face_ || member.hold->get_state(*face_) != FaceHold::State::kAbsent);
+    return member.hold->get_state(*face_) != FaceHold::State::kAbsent;
   };
-  auto prepared_count =
-      static_cast<std::size_t>(std::count_if(members_.begin(), members_.end(), [&](const Member& member) {
-        return member.link->is_eligible && is_prepared(member);
-      }));
+  auto prepared_count = static_cast<std::size_t>(std::ranges::count_if(
+      members_, [&](const Member& member) { return member.link->is_healthy() && is_prepared(member); }));
   for (const Member& member : members_) {
-    if (face_ && face_->reference.empty() && member.link->is_ready()) {
+    if (face_->reference.empty() && member.link->is_ready()) {
       member.link->load_face(*member.hold, *face_);
     }
-    if (member.removal_time != TimePoint::max() || is_prepared(member)) {
+    if (member.removal_time != TimePoint::max() || is_prepared(member) || !member.link->is_healthy()) {
       continue;
     }
     const bool is_urgent = prepared_count++ < kUrgentMemberCount;
-    if (!member.link->is_ready()) {
-      pool_.request_connection(*member.link, is_urgent);
-    } else if (!member.link->is_congested() && (is_urgent || pool_.try_acquire_load_token())) {
+    if (!member.link->is_congested() && (is_urgent || pool_.get_face_load_pacer().try_acquire_token())) {
       member.link->load_face(*member.hold, *face_);
     }
   }

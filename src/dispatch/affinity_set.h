@@ -21,7 +21,7 @@ class AffinitySet {
   ~AffinitySet();
 
   void set_face(FacePointer face) { face_ = std::move(face); }
-  // Follows changes in the pool, and starts the connections and face loads that are missing.
+  // Follows changes in the pool, and starts the face loads that are missing.
   void refresh(TimePoint now);
 
   [[nodiscard]] CreatorId get_creator() const { return creator_; }

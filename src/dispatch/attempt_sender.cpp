@@ -7,7 +7,7 @@ namespace privacy_relay {
 bool AttemptSender::try_start_attempt(PendingFrame& frame, TimePoint now) {
   const StreamContext& stream = *frame.stream;
   const Duration remaining = frame.deadline - now;
-  if (!stream.workers.get_face() || context_.health.get_update_age(now) > HealthView::kMaxUpdateAge ||
+  if (!stream.workers.get_face() ||
       remaining < std::min(context_.timing.get_median_latency(), kFrameDeadline / 2) ||
       should_keep_previous_face(frame, now)) {
     return false;
@@ -44,7 +44,7 @@ void AttemptSender::start_canary(PendingFrame& canary, const PendingFrame& frame
     const auto is_on_member = [&](const SentAttempt& attempt) {
       return attempt.is_executed() && attempt.is_from(*member.link);
     };
-    if (member.link->accepts_frames() && frame.count_attempts(is_on_member) > 0) {
+    if (member.link->accepts_frames(now) && frame.count_attempts(is_on_member) > 0) {
       send_attempt(canary, {&member}, true, now);
       return;
     }
@@ -110,7 +110,6 @@ void AttemptSender::send_attempt(PendingFrame& frame, const WorkerChoice& select
   link.load_face(*selection.member->hold, face);
   link.send_attempt(frame.get_attempt_id(frame.attempts.size()), frame.verification, remaining,
                     frame.is_burst ? kDispatchBurst : 0);
-  link.set_delivery_deadline(context_.health.get_delivery_deadline());
   frame.add_attempt(attempt);
 }
 

@@ -1,28 +1,15 @@
 #include "dispatch/canary_prober.h"
 
 #include <algorithm>
-#include <cmath>
-
-#include "protocol/pool_parameters.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kAwaitingPassesPeriod = 100ms;
-constexpr Duration kRefusalRetryDelay = 30ms;
-constexpr std::uint32_t kImmediateRetryCount = 3;
-constexpr std::uint32_t kMaxBackoffSteps = 8;
-
 // An overloaded worker refuses a canary that it cannot finish within the budget. The gap between the
 // budget and the timeout covers its service time variance, so overload does not look like a fault.
 constexpr Duration kCanaryBudget = 100ms;
-constexpr Duration kCanaryTimeout = kFrameDeadline;
-constexpr Duration kSetupTimeout = 1s;
-
-constexpr Duration kLongSuspectDelay = 400ms;
-constexpr Duration kSuspicionHalfLife = 2s;
-constexpr double kMaxRequiredPassCount = 6;
-constexpr Duration kProbeRetention = 10s;
+// Wrong answers from this many workers in a row suggest that the relay is at fault.
+constexpr std::size_t kMaxWrongStreak = 4;
 
 prometheus::Counter& add_outcome_counter(const Metrics& metrics, const std::string& outcome) {
   return metrics.add_counter("canaries_total", "Canaries by outcome.", {{"outcome", outcome}});
@@ -30,28 +17,31 @@ prometheus::Counter& add_outcome_counter(const Metrics& metrics, const std::stri
 
 }  // namespace
 
-CanaryProber::CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health,
-                           const StallDetector& stall_detector, const Metrics& metrics)
+CanaryProber::CanaryProber(Runtime& runtime, WorkerPool& pool, VerdictExchange& exchange,
+                           const Metrics& metrics)
     : runtime_(runtime),
       pool_(pool),
-      health_(health),
-      stall_detector_(stall_detector),
+      exchange_(exchange),
       passed_counter_(add_outcome_counter(metrics, "passed")),
       wrong_counter_(add_outcome_counter(metrics, "wrong")),
       timeout_counter_(add_outcome_counter(metrics, "timeout")),
-      refused_counter_(add_outcome_counter(metrics, "refused")),
-      late_counter_(add_outcome_counter(metrics, "late")) {}
+      refused_counter_(add_outcome_counter(metrics, "refused")) {}
 
-CanaryProber::~CanaryProber() {
-  for (const auto& [incarnation, probe] : probes_) {
-    probe.link->release_face(probe.face->creator);
+void CanaryProber::run_maintenance() {
+  std::erase_if(probes_,
+                [&](const auto& entry) { return pool_.find_link(entry.first) != entry.second.link; });
+  const TimePoint now = runtime_.now();
+  for (const auto& [incarnation, member] : pool_.get_members()) {
+    Probe& probe = get_probe(*member.link);
+    if (probe.canary && now - probe.send_time >= WorkerHealth::kCanaryTimeout) {
+      handle_timeout(*member.link, probe);
+    }
+    send_canary_if_due(*member.link, probe);
   }
 }
 
-// The face hold keeps the link alive for as long as the probe exists.
 CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
   const auto [entry, is_new] = probes_.try_emplace(link.get_source().worker_incarnation);
-  Probe& probe = entry->second;
   if (is_new) {
     Verifier& verifier = link.get_verifier();
     FacePointer& face = faces_[verifier.get_transform_version()];
@@ -59,110 +49,18 @@ CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
       face = std::make_shared<Face>(Face{CreatorId{runtime_.generate_random() | kCanaryIdBit}, FaceVersion{1},
                                          verifier.create_canary_reference(runtime_.generate_random())});
     }
-    probe.link = &link;
-    probe.face = face;
-    probe.hold = &link.acquire_face(face->creator);
-    probe.next_start_time = probe.suspicion_time = runtime_.now();
+    entry->second.link = &link;
+    entry->second.face = face;
+    entry->second.hold = &link.acquire_face(face->creator);
+    exchange_.apply_verdicts(link);
   }
-  return probe;
+  return entry->second;
 }
 
-void CanaryProber::on_status_changed(WorkerLink& link) {
-  if (link.status.is_probe_assigned || link.is_suspect) {
-    Probe& probe = get_probe(link);
-    probe.next_start_time = std::min(probe.next_start_time, runtime_.now());
-  }
-}
-
-void CanaryProber::request_probe(WorkerLink& link) {
-  Probe& probe = get_probe(link);
-  probe.next_start_time = runtime_.now();
-  advance_probe(probe, probe.next_start_time);
-}
-
-void CanaryProber::block_link(Probe& probe, TimePoint now) {
-  if (!std::exchange(probe.link->is_suspect, true)) {
-    probe.block_time = now;
-    probe.suspicion_score *=
-        std::exp2(-to_seconds(now - probe.suspicion_time) / to_seconds(kSuspicionHalfLife));
-    probe.suspicion_score += 1;
-    probe.suspicion_time = now;
-  }
-  probe.required_pass_count =
-      static_cast<std::uint32_t>(std::lround(std::min(probe.suspicion_score, kMaxRequiredPassCount)));
-}
-
-void CanaryProber::suspect_worker(WorkerLink& link) {
-  if (link.is_suspect) {
-    return;
-  }
-  Probe& probe = get_probe(link);
-  block_link(probe, runtime_.now());
-  if (probe.canary) {
-    // It was sent before the evidence, so its pass says nothing about the worker's present state.
-    ++probe.required_pass_count;
-  }
-  request_probe(link);
-}
-
-void CanaryProber::run_maintenance(const Stall& stall) {
+void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe) {
   const TimePoint now = runtime_.now();
-  for (auto entry = probes_.begin(); entry != probes_.end();) {
-    Probe& probe = entry->second;
-    WorkerLink& link = *probe.link;
-    const bool is_needed = link.status.is_probe_assigned || link.is_suspect || probe.timeout_time ||
-                           now - probe.suspicion_time < kProbeRetention;
-    if (!link.status.is_member || !is_needed) {
-      link.is_suspect = link.is_long_suspect = false;
-      link.release_face(probe.face->creator);
-      entry = probes_.erase(entry);
-      continue;
-    }
-    if (probe.timeout_time) {
-      // A handshake needs this relay's CPU time, whatever other workers have answered.
-      *probe.timeout_time += probe.canary ? stall.get_timeout_extension(link) : stall.duration;
-    }
-    if (link.is_suspect && !link.is_long_suspect && now - probe.block_time > kLongSuspectDelay) {
-      link.is_long_suspect = true;
-      pool_.update_eligibility(link);
-    }
-    if (probe.timeout_time && now >= *probe.timeout_time) {
-      // A busy worker postpones face loads, so a load that is still queued is not evidence against it.
-      // The assigned relays loaded their canary face before the worker got any traffic.
-      if (!probe.canary && link.is_ready() && !link.status.is_probe_assigned) {
-        probe.timeout_time.reset();
-      } else {
-        finish_canary(probe, wire::CANARY_TIMEOUT);
-      }
-    }
-    advance_probe(probe, now);
-    ++entry;
-  }
-}
-
-void CanaryProber::advance_probe(Probe& probe, TimePoint now) {
-  WorkerLink& link = *probe.link;
-  const bool should_probe = link.status.is_probe_assigned || (link.is_suspect && link.status.is_healthy);
-  if (probe.canary || now < probe.next_start_time) {
-    return;
-  }
-  if (!should_probe) {
-    probe.timeout_time.reset();
-    return;
-  }
-  // The wait for this relay's own pacing of connections is not evidence against the worker.
-  if (!probe.timeout_time || (link.is_connect_queued && link.connect_failure_count == 0)) {
-    probe.timeout_time = now + kSetupTimeout;
-  }
-  if (!link.is_ready()) {
-    pool_.request_connection(link, false);
-    return;
-  }
-  if (link.is_congested()) {
-    return;
-  }
-  link.load_face(*probe.hold, *probe.face);
-  if (probe.hold->get_state(*probe.face) != FaceHold::State::kLoaded) {
+  if (probe.canary || now < link.get_health().get_next_canary_time() || !link.is_ready() ||
+      link.is_congested()) {
     return;
   }
   probe.attempt_id = kCanaryIdBit | ++canary_count_;
@@ -170,86 +68,84 @@ void CanaryProber::advance_probe(Probe& probe, TimePoint now) {
                                                     SequenceNumber{canary_count_}, probe.face,
                                                     runtime_.generate_random());
   probe.send_time = now;
-  probe.timeout_time = now + kCanaryTimeout;
-  link.send_attempt(probe.attempt_id, *probe.canary, kCanaryBudget, 0);
+  link.load_face(*probe.hold, *probe.face);
+  link.send_canary(probe.attempt_id, *probe.canary, kCanaryBudget);
 }
 
-void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output) {
+void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output,
+                             TimePoint arrival_time) {
   const auto entry = probes_.find(link.get_source().worker_incarnation);
-  if (entry == probes_.end() || !entry->second.canary || entry->second.attempt_id != header.attempt_id) {
+  if (link.is_closed() || entry == probes_.end() || !entry->second.canary ||
+      entry->second.attempt_id != header.attempt_id) {
     return;
   }
   Probe& probe = entry->second;
-  const TimePoint now = runtime_.now();
-  if (header.status == ResultStatus::kOk &&
-      link.get_verifier().is_canary_correct(*probe.canary, header.binding, output)) {
-    const Duration latency = now - probe.send_time;
-    const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
-    link.load.record_service(now, latency - wait, pool_.get_averages());
-    pool_.get_meter().record_result(header, latency, true);
-    const bool is_slot_reassigned = header.queued_count + header.queued_burst_count > 0;
-    // The leader would take this relay's own delay for a slow pool, and shed streams on every relay.
-    const bool is_relay_delayed = stall_detector_.has_stalled_since(probe.send_time, now);
-    if (is_relay_delayed && latency > kCanaryTimeout) {
-      // The stall may hide a slow worker, whose pass would cancel the other relays' timeouts.
-      late_counter_.Increment();
-      probe.canary.reset();
-      probe.timeout_time.reset();
-    } else {
-      finish_canary(probe, wire::CANARY_PASSED, is_relay_delayed ? Duration::zero() : latency - wait,
-                    header.busy_slot_count + (is_slot_reassigned ? 1 : 0));
-    }
-  } else if (header.status == ResultStatus::kOk || header.status == ResultStatus::kInvalidInput) {
-    finish_canary(probe, wire::CANARY_WRONG);
-  } else {
+  const Duration latency = std::max(arrival_time - probe.send_time, Duration::zero());
+  if (header.status != ResultStatus::kOk && header.status != ResultStatus::kInvalidInput) {
     refused_counter_.Increment();
     if (header.status == ResultStatus::kFaceMissing) {
-      probe.hold->state = FaceHold::State::kAbsent;
+      probe.hold->mark_absent();
     }
-    probe.canary.reset();
-    probe.timeout_time.reset();
-    probe.next_start_time = now + (link.is_suspect ? kRefusalRetryDelay : kAwaitingPassesPeriod);
+    link.get_health().record_refusal(probe.send_time, runtime_.now());
+  } else if (header.status != ResultStatus::kOk ||
+             !link.get_verifier().is_canary_correct(*probe.canary, header.binding, output)) {
+    handle_wrong_answer(link);
+  } else if (latency > WorkerHealth::kCanaryTimeout) {
+    handle_timeout(link, probe);
+  } else {
+    passed_counter_.Increment();
+    wrong_workers_.clear();
+    link.record_service(arrival_time, latency - std::min<Duration>(header.wait_microseconds * 1us, latency));
+    pool_.get_meter().record_result(header, latency, true);
+    link.get_health().record_pass(probe.send_time,
+                                  static_cast<double>(runtime_.generate_random() % 256) / 256);
   }
-  advance_probe(probe, now);
+  probe.canary.reset();
+  send_canary_if_due(link, probe);
 }
 
-void CanaryProber::finish_canary(Probe& probe, wire::EvidenceKind outcome, Duration service,
-                                 std::uint32_t busy_slot_count) {
-  WorkerLink& link = *probe.link;
-  const TimePoint now = runtime_.now();
-  probe.canary.reset();
-  probe.timeout_time.reset();
-  wire::Evidence& evidence = health_.add_evidence(link.get_source().worker_incarnation, outcome);
-  evidence.set_service_microseconds(to_wire_microseconds(service));
-  evidence.set_busy_slot_count(busy_slot_count);
+void CanaryProber::on_link_failed(const WorkerLink& link) {
+  if (const auto probe = probes_.find(link.get_source().worker_incarnation);
+      probe != probes_.end() && probe->second.link == &link) {
+    probe->second.canary.reset();
+  }
+}
 
-  if (outcome != wire::CANARY_PASSED) {
-    (outcome == wire::CANARY_WRONG ? wrong_counter_ : timeout_counter_).Increment();
-    block_link(probe, now);
-    // A quarantine needs consecutive timeouts, so the first ones are repeated at once.
-    const bool is_immediate = ++probe.failure_count < kImmediateRetryCount && outcome == wire::CANARY_TIMEOUT;
-    const std::uint32_t steps =
-        link.status.is_probe_assigned ? 1 : std::min(probe.failure_count, kMaxBackoffSteps);
-    probe.next_start_time = now + (is_immediate ? 0 : steps) * kAwaitingPassesPeriod;
-    return;
+// The cause of timeouts may be this relay's path, so they become a quarantine only if other workers answer or
+// another relay has them too. The worker gets no frames from this relay either way.
+void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
+  timeout_counter_.Increment();
+  probe.canary.reset();
+  WorkerHealth& health = link.get_health();
+  health.record_timeout(probe.send_time, probe.hold->get_state(*probe.face) == FaceHold::State::kLoaded);
+  if (health.get_timeout_count() >= WorkerHealth::kFailureTimeoutCount) {
+    exchange_.publish_verdict(link, false);
   }
-  passed_counter_.Increment();
-  probe.failure_count = 0;
-  if (link.is_suspect && --probe.required_pass_count == 0) {
-    if (link.is_long_suspect) {
-      link.load = {};  // Its samples describe the fault that has ended.
-    }
-    link.is_suspect = link.is_long_suspect = false;
-    pool_.update_eligibility(link);
+  if (health.get_timeout_count() > WorkerHealth::kFailureTimeoutCount &&
+      (pool_.get_usable_count() > 0 || exchange_.is_failure_confirmed(link))) {
+    health.quarantine(runtime_.now(), wire::CAUSE_CANARY_TIMEOUTS);
   }
-  if (link.is_suspect && link.status.is_healthy) {
-    probe.next_start_time = now;
-  } else {
-    // The jitter keeps the assigned relays from probing in phase.
-    const Duration period = link.status.is_awaiting_passes ? kAwaitingPassesPeriod : kHealthyCanaryPeriod;
-    const auto percent = static_cast<Duration::rep>(80 + runtime_.generate_random() % 40);
-    probe.next_start_time = probe.send_time + period * percent / 100;
+}
+
+void CanaryProber::handle_wrong_answer(WorkerLink& link) {
+  wrong_counter_.Increment();
+  if (wrong_workers_.size() < kMaxWrongStreak) {
+    wrong_workers_.insert(link.get_source().worker_incarnation);
   }
+  exchange_.publish_verdict(link, !is_own_fault_likely());
+  link.get_health().quarantine(runtime_.now() + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
+}
+
+// While this is true the relay's verdicts are not binding, so that one faulty relay cannot empty the pool.
+bool CanaryProber::is_own_fault_likely() const {
+  const WorkerPool::Members& members = pool_.get_members();
+  const auto unconfirmed_count = std::ranges::count_if(members, [&](const auto& entry) {
+    WorkerLink& link = *entry.second.link;
+    return link.get_health().get_state() == WorkerHealth::State::kQuarantined &&
+           !exchange_.is_failure_confirmed(link);
+  });
+  return wrong_workers_.size() >= std::clamp<std::size_t>(members.size() / 2, 2, kMaxWrongStreak) ||
+         unconfirmed_count > std::ssize(members) / 2;
 }
 
 }  // namespace privacy_relay

@@ -1,67 +1,54 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <optional>
 
-#include "base/metrics.h"
-#include "dispatch/stall_detector.h"
+#include "dispatch/verdict_exchange.h"
 
 namespace privacy_relay {
 
-// Sends canaries to the workers assigned to this relay and to those that it suspects, at most one at a
-// time to each, over the connection and face path of real frames.
+// Sends canaries to every worker that this relay uses, at most one at a time to each, over the connection and
+// face path of real frames.
 class CanaryProber {
  public:
-  CanaryProber(Runtime& runtime, WorkerPool& pool, HealthView& health, const StallDetector& stall_detector,
-               const Metrics& metrics);
-  CanaryProber(const CanaryProber&) = delete;
-  CanaryProber& operator=(const CanaryProber&) = delete;
-  ~CanaryProber();
+  CanaryProber(Runtime& runtime, WorkerPool& pool, VerdictExchange& exchange, const Metrics& metrics);
 
   [[nodiscard]] static bool is_canary_attempt(std::uint64_t attempt_id) { return attempt_id >= kCanaryIdBit; }
 
-  void on_status_changed(WorkerLink& link);
-  void request_probe(WorkerLink& link);
-  // Blocks real frames to `link` until it passes canaries: more of them after each recent suspicion.
-  void suspect_worker(WorkerLink& link);
-  void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output);
-  void run_maintenance(const Stall& stall);
+  void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output, TimePoint arrival_time);
+  void on_link_failed(const WorkerLink& link);
+  // Call it after each WorkerPool::run_maintenance(), which may destroy links.
+  void run_maintenance();
 
  private:
   struct Probe {
     WorkerLink* link = nullptr;
     FacePointer face;
     FaceHold* hold = nullptr;
-    TimePoint next_start_time;
-    std::optional<TimePoint> timeout_time;  // Set while a canary, or the set-up for one, is outstanding.
-    std::optional<Verification> canary;
+    std::optional<Verification> canary;  // The outstanding one.
     std::uint64_t attempt_id = 0;
     TimePoint send_time;
-    std::uint32_t failure_count = 0;  // Consecutive.
-    std::uint32_t required_pass_count = 0;
-    double suspicion_score = 0;
-    TimePoint suspicion_time;
-    TimePoint block_time;
   };
 
   Probe& get_probe(WorkerLink& link);
-  void advance_probe(Probe& probe, TimePoint now);
-  void finish_canary(Probe& probe, wire::EvidenceKind outcome, Duration service = {},
-                     std::uint32_t busy_slot_count = 0);
-  static void block_link(Probe& probe, TimePoint now);
+  void send_canary_if_due(WorkerLink& link, Probe& probe);
+  void handle_timeout(WorkerLink& link, Probe& probe);
+  void handle_wrong_answer(WorkerLink& link);
+  [[nodiscard]] bool is_own_fault_likely() const;
 
   Runtime& runtime_;
   WorkerPool& pool_;
-  HealthView& health_;
-  const StallDetector& stall_detector_;
+  VerdictExchange& exchange_;
   std::map<TransformVersion, FacePointer> faces_;
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
+  absl::flat_hash_set<std::uint64_t> wrong_workers_;  // Since the last canary that any worker passed.
   prometheus::Counter& passed_counter_;
   prometheus::Counter& wrong_counter_;
   prometheus::Counter& timeout_counter_;
   prometheus::Counter& refused_counter_;
-  prometheus::Counter& late_counter_;
 };
 
 }  // namespace privacy_relay

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "base/metrics.h"
 #include "dispatch/pool_meter.h"
 #include "protocol/controller_links.h"
+#include "protocol/relay_links.h"
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
 
@@ -25,7 +27,7 @@ class OutcomeSink {
   virtual void list_outcome_working_set(WorkingSet& /*working_set*/) const {}
 };
 
-// One stream's set of workers. While it exists, the relay keeps connections to those workers and the
+// One stream's set of workers. While it exists, the relay keeps the
 // creator's face loaded on them. The destructor cancels unfinished frames without an outcome.
 class Route {
  public:
@@ -44,22 +46,20 @@ class Dispatcher {
   // For primary and standby streams alike. Every Route must be destroyed before the Dispatcher.
   [[nodiscard]] virtual std::unique_ptr<Route> open_route(StreamId stream, CreatorId creator,
                                                           double frames_per_second, OutcomeSink& sink) = 0;
-  // True while health updates from a majority of controllers are recent enough to dispatch.
-  [[nodiscard]] virtual bool can_dispatch() const = 0;
-  // True if this relay appears to be cut off from the cluster, so its streams should move to their
-  // standbys. After a partition it becomes true well before can_dispatch() becomes false.
+  // True if this relay reaches no usable worker for a reason that other relays do not appear to share, so its
+  // streams should move to their standbys. The loss of the controllers alone never causes this.
   [[nodiscard]] virtual bool is_isolated() const = 0;
-  // True shortly before is_isolated(), and while that is true for lack of controllers. When a majority of the
-  // controllers fails, it is true on every relay before any of them becomes isolated.
-  [[nodiscard]] virtual bool is_isolation_imminent() const = 0;
+  // Replaces the names of the workers that an override keeps out of use. It takes effect before it returns.
+  virtual void set_excluded_workers(std::set<std::string> worker_names) = 0;
+  // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
-  // Sets the face load time, and the sums over the results since the previous call.
+  // Sets the sums since the previous call.
   virtual void fill_pool_report(wire::PoolReport& report) = 0;
 };
 
-// Registers itself with `links`. `verifiers` has one entry for each transform version in use.
-[[nodiscard]] std::unique_ptr<Dispatcher> create_dispatcher(Runtime& runtime, ControllerLinks& links,
-                                                            std::vector<std::unique_ptr<Verifier>> verifiers,
-                                                            const Metrics& metrics);
+// Registers itself with both kinds of links. `verifiers` has one entry for each transform version in use.
+[[nodiscard]] std::unique_ptr<Dispatcher> create_dispatcher(
+    Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
+    const std::string& node_name, std::vector<std::unique_ptr<Verifier>> verifiers, const Metrics& metrics);
 
 }  // namespace privacy_relay

@@ -14,11 +14,9 @@ constexpr Duration kMinCanaryInterval = 20ms;
 
 }  // namespace
 
-FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, HealthView& health, CanaryProber& prober,
-                               const Metrics& metrics)
-    : context_{runtime, pool, health, prober, AttemptCounters(metrics)},
-      tick_timer_(runtime.create_timer([this] { on_tick(); })),
-      stall_detector_(pool, kTickPeriod) {}
+FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics& metrics)
+    : context_{runtime, pool, AttemptCounters(metrics)},
+      tick_timer_(runtime.create_timer([this] { on_tick(); })) {}
 
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
                                   TimePoint deadline) {
@@ -41,13 +39,14 @@ void FrameScheduler::cancel_frames(const StreamContext& stream) {
 }
 
 void FrameScheduler::on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body,
-                               TimePoint now) {
+                               TimePoint arrival_time) {
   const auto [frame, attempt] = frames_.find_attempt(header.attempt_id);
   if (frame == nullptr) {
     return;
   }
   std::optional<VerifiedFrame> verified =
-      result_handler_.handle_result(*frame, *attempt, link, header, body, now);
+      result_handler_.handle_result(*frame, *attempt, link, header, body, arrival_time);
+  const TimePoint now = context_.runtime.now();
   if (verified && now <= frame->deadline) {
     complete_frame(*frame, std::move(*verified));
   }
@@ -74,23 +73,13 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
 
 void FrameScheduler::schedule_tick(TimePoint now) {
   tick_timer_->arm_at(now + kTickPeriod);
-  stall_detector_.record_timer_start(now);
 }
 
 void FrameScheduler::on_tick() {
   const TimePoint now = context_.runtime.now();
-  const Stall stall = stall_detector_.measure_stall(now);
   const Duration median_latency = context_.timing.get_median_latency();
   const Duration pool_wait = context_.pool_wait.get_wait();
   frames_.visit_frames([&](PendingFrame& frame) {
-    if (stall.duration > Duration::zero()) {
-      for (SentAttempt& attempt : frame.attempts) {
-        if (attempt.is_held_by_link()) {
-          attempt.overdue_time += stall.get_timeout_extension(*attempt.link);
-        }
-        attempt.hedge_time += std::min(stall.duration, median_latency);
-      }
-    }
     if (now < frame.next_check_time) {
       return;
     }
@@ -201,8 +190,6 @@ void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {
   BlackReason reason = BlackReason::kDeadline;
   if (wrong_count > 0 || frame.count_attempts(&SentAttempt::has_vote) > 1) {
     reason = BlackReason::kUnverified;
-  } else if (context_.health.get_update_age(now) > HealthView::kMaxUpdateAge) {
-    reason = BlackReason::kStaleHealth;
   } else if (!stream.workers.get_face()) {
     reason = BlackReason::kNoFace;
   } else if (frame.attempts.empty() && select_worker(frame, nullptr, context_.pool, now).member == nullptr) {

@@ -3,23 +3,19 @@
 #include "dispatch/attempt_sender.h"
 #include "dispatch/frame_table.h"
 #include "dispatch/result_handler.h"
-#include "dispatch/stall_detector.h"
 
 namespace privacy_relay {
 
 // Decides when each frame needs another attempt, and reports its outcome.
 class FrameScheduler {
  public:
-  FrameScheduler(Runtime& runtime, WorkerPool& pool, HealthView& health, CanaryProber& prober,
-                 const Metrics& metrics);
+  FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics& metrics);
 
   void submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input, TimePoint deadline);
   void cancel_frames(const StreamContext& stream);
-  void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body, TimePoint now);
+  void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body, TimePoint arrival_time);
   void on_link_failed(const WorkerLink& link);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
-
-  [[nodiscard]] ResultAccumulator& get_results() { return context_.results; }
 
  private:
   void schedule_tick(TimePoint now);
@@ -37,7 +33,6 @@ class FrameScheduler {
   ResultHandler result_handler_{context_};
   TimePoint last_canary_time_ = TimePoint::min();
   std::unique_ptr<Timer> tick_timer_;
-  StallDetector stall_detector_;
 };
 
 }  // namespace privacy_relay

@@ -13,7 +13,7 @@ struct PoolAverages {
 };
 
 // One relay's estimate of one worker's speed and of the load that other relays put on it.
-// Samples lose weight with age: at full scale a relay hears from a worker only a few times per second.
+// Samples lose weight with age.
 class LoadEstimate {
  public:
   // `utilization` is the other relays' running and queued attempts per slot.
@@ -42,7 +42,8 @@ class LoadEstimate {
   }
 
   [[nodiscard]] double get_service_seconds(TimePoint now, const PoolAverages& pool) const {
-    return blend(service_seconds_, kOptimism * pool.service_seconds, now - service_time_, kServiceHalfLife);
+    return blend(service_seconds_, kPriorServiceFactor * pool.service_seconds, now - service_time_,
+                 kServiceHalfLife);
   }
 
   [[nodiscard]] double get_utilization(TimePoint now, bool include_bursts, const PoolAverages& pool) const {
@@ -59,7 +60,7 @@ class LoadEstimate {
   static constexpr double kLowerBoundGain = 1.0 / 8;
   static constexpr double kPoolGain = 1.0 / 256;
   // A worker without recent samples is assumed to be a little faster than average, so that it gets some.
-  static constexpr double kOptimism = 0.9;
+  static constexpr double kPriorServiceFactor = 0.9;
   // In seconds.
   static constexpr double kMinReportHalfLife = 0.002;
   static constexpr double kMeanLoadHalfLife = 0.5;

@@ -47,20 +47,18 @@ std::uint32_t PendingFrame::count_remaining_attempts() const {
 
 void PendingFrame::add_attempt(const SentAttempt& attempt) {
   attempts.push_back(attempt);
-  ++attempt.link->pending_count;
-  attempt.link->pending_burst_count += is_burst ? 1 : 0;
+  attempt.link->add_pending_attempt(is_burst);
 }
 
 void PendingFrame::set_attempt_state(SentAttempt& attempt, SentAttempt::State state) const {
   const bool was_held = attempt.is_held_by_link();
   if (std::exchange(attempt.state, state) == SentAttempt::State::kOverdue) {
-    --attempt.link->overdue_count;
+    attempt.link->remove_overdue_attempt();
   }
   if (state == SentAttempt::State::kOverdue) {
-    ++attempt.link->overdue_count;
+    attempt.link->add_overdue_attempt();
   } else if (was_held) {
-    --attempt.link->pending_count;
-    attempt.link->pending_burst_count -= is_burst ? 1 : 0;
+    attempt.link->remove_pending_attempt(is_burst);
     attempt.link = nullptr;
   }
 }

@@ -8,7 +8,7 @@ using State = SentAttempt::State;
 
 std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, SentAttempt& attempt,
                                                           WorkerLink& link, const ResultHeader& header,
-                                                          const Buffer& body, TimePoint now) {
+                                                          const Buffer& body, TimePoint arrival_time) {
   // A result counts once, and only from the connection that the attempt was sent on:
   // FrameScheduler::on_link_failed() has ended every attempt of an earlier connection.
   if (!attempt.is_unanswered() || !attempt.is_from(link)) {
@@ -16,7 +16,7 @@ std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, S
   }
   if (header.status == ResultStatus::kOk) {
     frame.set_attempt_state(attempt, State::kVoted);
-    return handle_output(frame, attempt, link, header, body, now);
+    return handle_output(frame, attempt, link, header, body, arrival_time);
   }
   const bool was_overdue = attempt.state == State::kOverdue;
   frame.set_attempt_state(attempt,
@@ -24,19 +24,19 @@ std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, S
   handle_refusal(frame, link, header.status);
   if (was_overdue && !frame.is_burst) {
     // The attempt never got a slot. Unblocking the link now would send frames into the same queue.
-    context_.prober.suspect_worker(link);
+    link.suspend();
   }
   return std::nullopt;
 }
 
 std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, SentAttempt& attempt,
                                                           WorkerLink& link, const ResultHeader& header,
-                                                          const Buffer& body, TimePoint now) {
-  const Duration latency = now - attempt.send_time;
+                                                          const Buffer& body, TimePoint arrival_time) {
+  const Duration latency = std::max(arrival_time - attempt.send_time, Duration::zero());
   const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
   const Duration service = latency - wait;
   if (attempt.is_obsolete) {
-    link.load.record_service_lower_bound(now, service, context_.pool.get_averages());
+    link.record_service_lower_bound(arrival_time, service);
     return std::nullopt;
   }
   Verdict verdict = frame.verifier->verify_result(
@@ -45,8 +45,9 @@ std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, S
     mark_wrong(frame, incarnation);
   }
   if (!attempt.is_wrong()) {
-    link.load.record_service(now, service, context_.pool.get_averages());
-    context_.pool.get_meter().record_result(header, latency, false);
+    link.record_service(arrival_time, service);
+    link.get_health().record_correct_frame();
+    context_.pool.get_meter().record_result(header, latency, frame.is_canary);
     if (!attempt.is_cold && !frame.is_burst) {
       context_.pool_wait.record_wait(wait);
       context_.timing.record_latency(latency);
@@ -60,12 +61,11 @@ void ResultHandler::handle_refusal(PendingFrame& frame, WorkerLink& link, Result
     context_.counters.refusals.Increment();
   }
   if (status == ResultStatus::kDraining) {
-    link.is_draining = true;
-    context_.pool.update_eligibility(link);
+    link.suspend();
   } else if (status == ResultStatus::kFaceMissing && frame.stream != nullptr) {
     for (const AffinitySet::Member& member : frame.stream->workers.get_members()) {
       if (member.link == &link) {
-        member.hold->state = FaceHold::State::kAbsent;
+        member.hold->mark_absent();
       }
     }
   }
@@ -80,7 +80,7 @@ void ResultHandler::mark_wrong(PendingFrame& frame, std::uint64_t worker_incarna
   }
   WorkerLink* link = context_.pool.find_link(worker_incarnation);
   if (link != nullptr && !frame.stream->is_input_suspect) {
-    context_.prober.suspect_worker(*link);
+    link->suspend();
   }
 }
 
@@ -94,11 +94,8 @@ void ResultHandler::expire_attempts(PendingFrame& frame, TimePoint now) {
       WorkerLink& link = *attempt.link;
       frame.set_attempt_state(attempt, State::kTimedOut);
       context_.counters.timeouts.Increment();
-      link.load.record_service_lower_bound(now, 2 * overdue_delay, context_.pool.get_averages());
-      if (!link.is_suspect) {
-        context_.health.add_evidence(attempt.source.worker_incarnation, wire::FRAME_TIMEOUT);
-        context_.prober.suspect_worker(link);
-      }
+      link.record_service_lower_bound(now, 2 * overdue_delay);
+      link.suspend();
     }
   }
 }
@@ -108,9 +105,8 @@ void ResultHandler::report_wrong_workers(const PendingFrame& frame) {
     WorkerLink* link =
         attempt.is_wrong() ? context_.pool.find_link(attempt.source.worker_incarnation) : nullptr;
     if (link != nullptr) {
-      context_.health.add_evidence(attempt.source.worker_incarnation, wire::FRAME_WRONG,
-                                   frame.stream->workers.get_creator());
-      context_.prober.suspect_worker(*link);
+      link->suspend();
+      link->get_health().record_wrong_frame(frame.stream->workers.get_creator(), context_.runtime.now());
     }
   }
 }

@@ -13,7 +13,7 @@ class ResultHandler {
   // Returns the frame if this result completes its verification.
   [[nodiscard]] std::optional<VerifiedFrame> handle_result(PendingFrame& frame, SentAttempt& attempt,
                                                            WorkerLink& link, const ResultHeader& header,
-                                                           const Buffer& body, TimePoint now);
+                                                           const Buffer& body, TimePoint arrival_time);
   // Also applies to cancelled attempts; otherwise successful hedges would hide a slow worker.
   void expire_attempts(PendingFrame& frame, TimePoint now);
   // Requires that `frame` was verified. Only then is its input known to be processable, so that a wrong
@@ -23,7 +23,7 @@ class ResultHandler {
  private:
   [[nodiscard]] std::optional<VerifiedFrame> handle_output(PendingFrame& frame, SentAttempt& attempt,
                                                            WorkerLink& link, const ResultHeader& header,
-                                                           const Buffer& body, TimePoint now);
+                                                           const Buffer& body, TimePoint arrival_time);
   void handle_refusal(PendingFrame& frame, WorkerLink& link, ResultStatus status);
   void mark_wrong(PendingFrame& frame, std::uint64_t worker_incarnation);
 

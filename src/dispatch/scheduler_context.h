@@ -1,8 +1,7 @@
 #pragma once
 
-#include "dispatch/canary_prober.h"
 #include "dispatch/hedge_policy.h"
-#include "dispatch/result_accumulator.h"
+#include "dispatch/worker_pool.h"
 
 namespace privacy_relay {
 
@@ -24,12 +23,9 @@ struct AttemptCounters {
 struct SchedulerContext {
   Runtime& runtime;
   WorkerPool& pool;
-  HealthView& health;
-  CanaryProber& prober;
   AttemptCounters counters;
   HedgeTiming timing;
   PoolWaitEstimate pool_wait;
-  ResultAccumulator results;
 };
 
 }  // namespace privacy_relay

@@ -1,8 +1,8 @@
 #include "dispatch/worker_link.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
 
+#include "base/hash_text.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay {
@@ -15,36 +15,72 @@ constexpr Duration kRetransmissionTimeout = 1500ms;
 constexpr Duration kMaxBatchDuration = 4ms;
 // The kernel builds packets of at most 64 KiB, so a longer write saves little more.
 constexpr std::size_t kMaxSharedWriteBytes = std::size_t{64} << 10U;
-
-std::uint64_t hash_text(const std::string& text) {
-  return XXH3_64bits(text.data(), text.size());
-}
+constexpr Duration kMinConnectBackoff = 50ms;
+constexpr std::uint32_t kMaxBackoffDoublings = 4;
+constexpr Duration kRampDuration = 1s;
 
 }  // namespace
 
-WorkerLink::WorkerLink(Runtime& runtime, const wire::WorkerHello& hello, Verifier& verifier,
-                       Delegate& delegate)
+WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, Verifier& verifier)
     : slot_count_(std::max(1U, hello.slot_count())),
       source_{hello.incarnation(), hash_text(hello.failure_domain())},
       verifier_(verifier),
-      runtime_(runtime),
-      delegate_(delegate),
+      context_(context),
+      frame_counter_(context.metrics.add_counter("worker_frames_total", "Real frames sent to each worker.",
+                                                 {{"worker", hello.name()}})),
       name_(hello.name()),
       address_(hello.address()),
       name_hash_(hash_text(name_)) {}
 
-void WorkerLink::connect() {
-  connection_ = runtime_.connect(address_, Role::kWorker, *this);
+bool WorkerLink::connect_if_due(TimePoint now) {
+  if (connection_ && !is_ready_ && now - connect_time_ > WorkerHealth::kPassValidity) {
+    // The handshake may still complete, but the subset does not wait for it.
+    health_.record_disconnection(now);
+  }
+  if (connection_ || now < connect_time_) {
+    return false;
+  }
+  connect_time_ = now;
+  connection_ = context_.runtime.connect(address_, Role::kWorker, *this);
+  return true;
 }
 
 void WorkerLink::disconnect() {
   connection_.reset();
   is_ready_ = false;
-  is_draining = false;
-  first_unanswered_time_ = TimePoint::max();
   for (auto& [creator, hold] : faces_) {
-    hold.state = FaceHold::State::kAbsent;
+    hold.mark_absent();
   }
+}
+
+void WorkerLink::start_ramp(TimePoint now) {
+  ramp_end_time_ = now + kRampDuration;
+  load_ = {};
+}
+
+void WorkerLink::suspend() {
+  if (health_.suspend(context_.runtime.now())) {
+    context_.suspension_counter.Increment();
+  }
+}
+
+bool WorkerLink::has_creators() const {
+  return std::ranges::any_of(faces_, [](const auto& face) { return !is_canary_id(face.first); });
+}
+
+// This relay's own attempts are subtracted, because selection adds their exact current number.
+void WorkerLink::record_load_report(TimePoint now, const ResultHeader& header) {
+  const double own_burst_count = pending_burst_count_;
+  const double own_count = pending_count_ - own_burst_count;
+  const double queued_burst_count = header.queued_burst_count;
+  const double own_queued_burst_count = std::min(own_burst_count, queued_burst_count);
+  const double other_count = static_cast<double>(header.busy_slot_count) + header.queued_count - own_count -
+                             (own_burst_count - own_queued_burst_count);
+  // A refusal counts as a full worker whatever the report claims, so one that refuses everything is avoided.
+  const bool is_refusal = header.status != ResultStatus::kOk && header.status != ResultStatus::kPatch &&
+                          header.status != ResultStatus::kCancelled;
+  load_.record_load(now, std::max(other_count / slot_count_, is_refusal ? 2.0 : 0.0),
+                    (queued_burst_count - own_queued_burst_count) / slot_count_, context_.averages);
 }
 
 bool WorkerLink::is_congested() const {
@@ -62,17 +98,17 @@ bool WorkerLink::can_share_write(TimePoint now) const {
 
 FaceHold& WorkerLink::acquire_face(CreatorId creator) {
   FaceHold& hold = faces_[creator];
-  ++hold.user_count;
+  ++hold.user_count_;
   return hold;
 }
 
 void WorkerLink::release_face(CreatorId creator) {
   const auto hold = faces_.find(creator);
-  if (--hold->second.user_count > 0) {
+  if (--hold->second.user_count_ > 0) {
     return;
   }
-  if (hold->second.state != FaceHold::State::kAbsent) {
-    send_header(*connection_, MessageType::kUnloadFace, FaceKey{creator, hold->second.version});
+  if (hold->second.state_ != FaceHold::State::kAbsent) {
+    send_header(*connection_, MessageType::kUnloadFace, FaceKey{creator, hold->second.version_});
   }
   faces_.erase(hold);
 }
@@ -80,13 +116,13 @@ void WorkerLink::release_face(CreatorId creator) {
 void WorkerLink::load_face(FaceHold& hold, const Face& face) {
   if (face.reference.empty()) {
     // The worker must not keep a deleted face.
-    if (std::exchange(hold.state, FaceHold::State::kAbsent) != FaceHold::State::kAbsent) {
-      send_header(*connection_, MessageType::kUnloadFace, FaceKey{face.creator, hold.version});
+    if (std::exchange(hold.state_, FaceHold::State::kAbsent) != FaceHold::State::kAbsent) {
+      send_header(*connection_, MessageType::kUnloadFace, FaceKey{face.creator, hold.version_});
     }
   } else if (hold.get_state(face) == FaceHold::State::kAbsent) {
-    hold.state = FaceHold::State::kLoading;
-    hold.version = face.version;
-    hold.load_start_time = runtime_.now();
+    hold.state_ = FaceHold::State::kLoading;
+    hold.version_ = face.version;
+    hold.load_start_time_ = context_.runtime.now();
     send_header(*connection_, MessageType::kLoadFace, FaceKey{face.creator, face.version},
                 Buffer::copy_from(to_bytes(face.reference)));
   }
@@ -94,14 +130,27 @@ void WorkerLink::load_face(FaceHold& hold, const Face& face) {
 
 void WorkerLink::send_attempt(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
                               std::uint32_t flags) {
+  send_dispatch(attempt_id, verification, remaining, flags);
+  connection_->set_delivery_deadline(health_.get_delivery_deadline());
+  new_frame_count_ += is_canary_id(verification.binding.stream) ? 0 : 1;
+}
+
+std::uint32_t WorkerLink::take_frame_count() {
+  if (new_frame_count_ > 0) {
+    frame_counter_.Increment(new_frame_count_);
+  }
+  return std::exchange(new_frame_count_, 0);
+}
+
+void WorkerLink::send_dispatch(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
+                               std::uint32_t flags) {
   const DispatchHeader header{
       .attempt_id = attempt_id,
       .binding = verification.binding,
       .creator = verification.face->creator,
       .remaining_microseconds = to_wire_microseconds(remaining),
       .flags = flags | (verification.face->reference.empty() ? kDispatchNoReference : 0)};
-  last_attempt_time_ = runtime_.now();
-  first_unanswered_time_ = std::min(first_unanswered_time_, last_attempt_time_);
+  last_attempt_time_ = context_.runtime.now();
   send_header(*connection_, MessageType::kDispatch, header, verification.payload);
 }
 
@@ -127,13 +176,15 @@ bool WorkerLink::handle_message(const Message& message) {
       return false;
     }
     connection_->limit_retransmission(kRetransmissionTimeout);
-    delegate_.on_link_ready(*this);
+    connect_failure_count_ = 0;
     return true;
   }
   if (message.type == MessageType::kResult) {
     const auto header = parse_header<ResultHeader>(message);
     if (header) {
-      delegate_.on_result(*this, *header, message.body.slice(sizeof(ResultHeader)));
+      context_.delegate.on_result(*this, *header, message.body.slice(sizeof(ResultHeader)),
+                                  message.arrival_time);
+      record_load_report(message.arrival_time, *header);
     }
     return header.has_value();
   }
@@ -142,20 +193,23 @@ bool WorkerLink::handle_message(const Message& message) {
     return false;
   }
   const auto hold = faces_.find(key->creator);
-  if (hold != faces_.end() && hold->second.version == key->version &&
-      hold->second.state == FaceHold::State::kLoading) {
-    hold->second.state = FaceHold::State::kLoaded;
-    delegate_.on_face_loaded(runtime_.now() - hold->second.load_start_time);
+  if (hold != faces_.end() && hold->second.version_ == key->version &&
+      hold->second.state_ == FaceHold::State::kLoading) {
+    hold->second.state_ = FaceHold::State::kLoaded;
+    context_.delegate.on_face_loaded(message.arrival_time - hold->second.load_start_time_);
   }
   return true;
 }
 
 void WorkerLink::on_closed(Connection& /*connection*/, const std::string& reason) {
-  if (connect_failure_count == 0 && status.is_healthy) {
+  if (health_.get_state() <= WorkerHealth::State::kHealthy && !is_closed_) {
     spdlog::warn("connection to worker {} at {} failed: {}", name_, address_, reason);
   }
   disconnect();
-  delegate_.on_link_failed(*this);
+  const TimePoint now = context_.runtime.now();
+  connect_time_ = now + kMinConnectBackoff * (1U << std::min(connect_failure_count_++, kMaxBackoffDoublings));
+  health_.record_disconnection(now);
+  context_.delegate.on_link_failed(*this);
 }
 
 }  // namespace privacy_relay

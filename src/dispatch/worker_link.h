@@ -5,28 +5,35 @@
 #include <memory>
 #include <string>
 
-#include "dispatch/health_view.h"
+#include "base/metrics.h"
 #include "dispatch/load_estimate.h"
+#include "dispatch/worker_health.h"
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
 
 namespace privacy_relay {
 
 // The state of one creator's face on one connection.
-struct FaceHold {
+class FaceHold {
+ public:
   enum class State : std::uint8_t { kAbsent, kLoading, kLoaded };
 
   [[nodiscard]] State get_state(const Face& face) const {
     if (face.reference.empty()) {
       return State::kLoaded;
     }
-    return version == face.version ? state : State::kAbsent;
+    return version_ == face.version ? state_ : State::kAbsent;
   }
+  // The worker no longer holds the face.
+  void mark_absent() { state_ = State::kAbsent; }
 
-  std::uint32_t user_count = 0;
-  State state = State::kAbsent;
-  FaceVersion version{};
-  TimePoint load_start_time;
+ private:
+  friend class WorkerLink;
+
+  std::uint32_t user_count_ = 0;
+  State state_ = State::kAbsent;
+  FaceVersion version_{};
+  TimePoint load_start_time_;
 };
 
 // A relay's connection to one worker process, and its local knowledge of that worker.
@@ -35,52 +42,92 @@ class WorkerLink : ConnectionHandler {
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    virtual void on_link_ready(WorkerLink& link) = 0;
     // The connection attempt or the connection has failed. No earlier attempt will be answered.
     virtual void on_link_failed(WorkerLink& link) = 0;
     virtual void on_face_loaded(Duration latency) = 0;
-    virtual void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output) = 0;
+    virtual void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output,
+                           TimePoint arrival_time) = 0;
   };
 
-  WorkerLink(Runtime& runtime, const wire::WorkerHello& hello, Verifier& verifier, Delegate& delegate);
+  // What the links of one relay share.
+  struct Context {
+    Runtime& runtime;
+    Delegate& delegate;
+    PoolAverages& averages;
+    Metrics metrics;
+    prometheus::Counter& suspension_counter;
+  };
 
-  void connect();
+  // `context` must outlive the link.
+  WorkerLink(const Context& context, const wire::WorkerHello& hello, Verifier& verifier);
+
+  // Returns true if it has started a connection.
+  bool connect_if_due(TimePoint now);
+  // Requires that no attempt is pending.
   void disconnect();
+  // The link takes no more frames, permanently. Its pending attempts are still answered.
+  void close() { is_closed_ = true; }
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // True if the worker has stopped reading, so that further messages would only fill the send queue.
   [[nodiscard]] bool is_congested() const;
-  // True if a result has been read in part, so that others may be waiting behind it.
-  [[nodiscard]] bool has_partial_result() const { return connection_ && connection_->has_partial_input(); }
   // Whether a recent attempt is still queued for a write that has room for another.
   [[nodiscard]] bool can_share_write(TimePoint now) const;
 
-  // `now` is the time at which any result, even a refusal, was read.
-  void record_result(TimePoint now) {
-    last_result_time_ = now;
-    first_unanswered_time_ = TimePoint::max();
+  // True if a real frame may be sent now.
+  [[nodiscard]] bool accepts_frames(TimePoint now) const {
+    return health_.is_usable(now) && overdue_count_ == 0 && !is_closed_;
   }
-  [[nodiscard]] bool has_answered_since(TimePoint time) const { return last_result_time_ >= time; }
-  // True if the worker has sent no result since an attempt that was sent before `time`.
-  [[nodiscard]] bool is_silent_since(TimePoint time) const { return first_unanswered_time_ < time; }
+  // Implies is_ready() on a link that is not closed.
+  [[nodiscard]] bool is_healthy() const { return health_.get_state() == WorkerHealth::State::kHealthy; }
+  [[nodiscard]] WorkerHealth& get_health() { return health_; }
+  // Blocks real frames until a canary passes: more canaries after repeated errors.
+  void suspend();
 
   // The reference stays valid until the matching release_face().
   [[nodiscard]] FaceHold& acquire_face(CreatorId creator);
   void release_face(CreatorId creator);
-  [[nodiscard]] bool has_face_users() const { return !faces_.empty(); }
+  // True if a face other than the canaries' is acquired.
+  [[nodiscard]] bool has_creators() const;
 
   // These require is_ready(). load_face() does nothing if the face is loading or loaded.
   void load_face(FaceHold& hold, const Face& face);
+  // The connection fails, and its output is discarded, unless the frame arrives by the delivery deadline.
   void send_attempt(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
                     std::uint32_t flags);
-  // The connection fails, and its output is discarded, unless the attempts sent so far arrive by `deadline`.
-  void set_delivery_deadline(TimePoint deadline) { connection_->set_delivery_deadline(deadline); }
-  void cancel_attempt(std::uint64_t attempt_id);
-
-  // True if a real frame may be sent now.
-  [[nodiscard]] bool accepts_frames() const {
-    return is_ready_ && status.is_healthy && overdue_count == 0 && !is_suspect && !is_draining;
+  void send_canary(std::uint64_t attempt_id, const Verification& canary, Duration remaining) {
+    send_dispatch(attempt_id, canary, remaining, 0);
   }
+  void cancel_attempt(std::uint64_t attempt_id);
+  // Returns the number of real frames sent since the previous call, and exports it.
+  std::uint32_t take_frame_count();
+
+  // An attempt is pending until it is answered or has timed out, and may be overdue for the end of that time.
+  void add_pending_attempt(bool is_burst) {
+    ++pending_count_;
+    pending_burst_count_ += is_burst ? 1 : 0;
+  }
+  void remove_pending_attempt(bool is_burst) {
+    --pending_count_;
+    pending_burst_count_ -= is_burst ? 1 : 0;
+  }
+  void add_overdue_attempt() { ++overdue_count_; }
+  void remove_overdue_attempt() { --overdue_count_; }
+  [[nodiscard]] std::uint32_t get_pending_count() const { return pending_count_; }
+  [[nodiscard]] std::uint32_t get_pending_burst_count() const { return pending_burst_count_; }
+
+  [[nodiscard]] const LoadEstimate& get_load() const { return load_; }
+  void record_service(TimePoint now, Duration service) {
+    load_.record_service(now, service, context_.averages);
+  }
+  void record_service_lower_bound(TimePoint now, Duration service) {
+    load_.record_service_lower_bound(now, service, context_.averages);
+  }
+  // The worker has become healthy. Its load samples describe the fault, and its share of frames rises
+  // gradually.
+  void start_ramp(TimePoint now);
+  [[nodiscard]] TimePoint get_ramp_end_time() const { return ramp_end_time_; }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_name_hash() const { return name_hash_; }
@@ -88,39 +135,32 @@ class WorkerLink : ConnectionHandler {
   [[nodiscard]] double get_slot_count() const { return slot_count_; }
   [[nodiscard]] Verifier& get_verifier() const { return verifier_; }
 
-  // Maintained by WorkerPool.
-  PoolVerdict status;
-  TimePoint ramp_end_time = TimePoint::min();
-  TimePoint next_connect_time = TimePoint::min();
-  std::uint32_t connect_failure_count = 0;
-  bool is_connect_queued = false;
-  bool is_eligible = false;  // A candidate for affinity sets.
-  bool is_draining = false;
-  bool was_idle = false;
-  // Maintained by CanaryProber.
-  bool is_suspect = false;       // Blocked on local evidence until canaries pass.
-  bool is_long_suspect = false;  // Suspect for long enough to be replaced in affinity sets.
-  // Maintained by FrameScheduler.
-  std::uint32_t pending_count = 0;
-  std::uint32_t pending_burst_count = 0;  // Included in pending_count.
-  std::uint32_t overdue_count = 0;
-  LoadEstimate load;
-
  private:
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] bool handle_message(const Message& message);
+  void send_dispatch(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
+                     std::uint32_t flags);
+  void record_load_report(TimePoint now, const ResultHeader& header);
 
   bool is_ready_ = false;
+  bool is_closed_ = false;
+  std::uint32_t pending_count_ = 0;
+  std::uint32_t pending_burst_count_ = 0;  // Included in pending_count_.
+  std::uint32_t overdue_count_ = 0;
+  std::uint32_t new_frame_count_ = 0;
+  std::uint32_t connect_failure_count_ = 0;
+  TimePoint ramp_end_time_ = TimePoint::min();
   TimePoint last_attempt_time_;
-  TimePoint last_result_time_ = TimePoint::min();
-  TimePoint first_unanswered_time_ = TimePoint::max();  // Of the first attempt after last_result_time_.
+  LoadEstimate load_;
   double slot_count_;
   ResultSource source_;
   Verifier& verifier_;
+  WorkerHealth health_;
   std::unique_ptr<Connection> connection_;
-  Runtime& runtime_;
-  Delegate& delegate_;
+  const Context& context_;
+  TimePoint connect_time_ = TimePoint::min();  // Of the current connection, or the earliest for the next.
+  prometheus::Counter& frame_counter_;
   std::string name_;
   std::string address_;
   std::uint64_t name_hash_;

@@ -3,226 +3,221 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-
-#include "base/mix_bits.h"
+#include <cmath>
 
 namespace privacy_relay {
 namespace {
 
+using State = WorkerHealth::State;
+
 // A mutual TLS handshake costs about 1 ms of the event loop.
 constexpr std::size_t kConnectsPerMaintenance = 3;
-constexpr Duration kMinConnectBackoff = 50ms;
-constexpr std::uint32_t kMaxBackoffDoublings = 4;
-constexpr Duration kSweepPeriod = 500ms;
-constexpr Duration kRampDuration = 1s;
+constexpr Duration kEvictionDuration = 10s;
 
-constexpr double kMinConcurrentLoads = 4;
-constexpr double kConcurrentLoadsPerStream = 0.02;
-constexpr double kMinLoadSeconds = 0.002;
-
-// The best workers by hash, from which the spread over failure domains is chosen.
-constexpr std::size_t kShortlistSize = 3 * kAffinitySetSize;
-
-std::size_t count_in_domain(const WorkerPool::Ranking& ranking, std::uint64_t failure_domain_hash) {
-  return std::count_if(ranking.begin(), ranking.end(), [&](const WorkerLink* link) {
-    return link->get_source().failure_domain_hash == failure_domain_hash;
-  });
+bool has_failed(const WorkerPool::Member& member) {
+  return member.state == State::kUnavailable || member.state == State::kQuarantined;
 }
+
+// Extrapolates from the workers that the selection has offered to the whole directory.
+class PoolSample {
+ public:
+  void add_worker(const wire::WorkerHello& hello, State state) {
+    offered_.worker_count += 1;
+    offered_.slot_count += hello.slot_count();
+    tested_count_ += state == State::kNew ? 0 : 1;
+    healthy_.worker_count += state == State::kHealthy ? 1 : 0;
+    healthy_.slot_count += state == State::kHealthy ? hello.slot_count() : 0;
+  }
+
+  [[nodiscard]] PoolSize estimate_size(const WorkerDirectory& directory) const {
+    const double fraction = healthy_.worker_count / std::max(tested_count_, 1.0);
+    const auto scale = [&](std::uint64_t count) {
+      return static_cast<std::uint32_t>(std::llround(fraction * static_cast<double>(count)));
+    };
+    return {healthy_.worker_count + scale(directory.get_candidates().size() - offered_.worker_count),
+            healthy_.slot_count + scale(directory.get_slot_count() - offered_.slot_count)};
+  }
+
+ private:
+  PoolSize offered_;
+  PoolSize healthy_;
+  double tested_count_ = 0;
+};
 
 }  // namespace
 
-WorkerPool::WorkerPool(Runtime& runtime, std::vector<std::unique_ptr<Verifier>> verifiers,
-                       WorkerLink::Delegate& delegate)
-    : runtime_(runtime),
+WorkerPool::WorkerPool(Runtime& runtime, const WorkerDirectory& directory,
+                       std::vector<std::unique_ptr<Verifier>> verifiers, WorkerLink::Delegate& delegate,
+                       const Metrics& metrics)
+    : directory_(directory),
       verifiers_(std::move(verifiers)),
-      delegate_(delegate),
       quorum_size_(verifiers_.at(0)->get_demand({}).result_count),
-      next_sweep_time_(runtime.now()) {}
-
-WorkerLink* WorkerPool::apply_status(const wire::WorkerHello& worker, const PoolVerdict& status) {
-  WorkerLink* link = find_link(worker.incarnation());
-  if (link == nullptr) {
-    const auto verifier = std::find_if(verifiers_.begin(), verifiers_.end(), [&](const auto& candidate) {
-      return to_integer(candidate->get_transform_version()) == worker.transform_version();
-    });
-    if (verifier == verifiers_.end()) {
-      spdlog::warn("worker {} is not used: transform version {:#x} is not in `transforms`", worker.name(),
-                   worker.transform_version());
-      return nullptr;
-    }
-    auto& owner = links_[worker.incarnation()];
-    owner = std::make_unique<WorkerLink>(runtime_, worker, **verifier, delegate_);
-    link = owner.get();
-  }
-  if (status.is_healthy && !link->status.is_healthy) {
-    link->ramp_end_time = runtime_.now() + kRampDuration;
-    link->load = {};
-    link->is_draining = false;
-  }
-  const int change = static_cast<int>(status.is_healthy) - static_cast<int>(link->status.is_healthy);
-  size_.worker_count += change;
-  size_.slot_count += change * static_cast<int>(link->get_slot_count());
-  link->status = status;
-  update_eligibility(*link);
-  return link;
-}
+      link_context_{
+          runtime, delegate, averages_, metrics,
+          metrics.add_counter("worker_suspensions_total",
+                              "Times that a late or wrong frame blocked a worker until a canary passed.")},
+      connection_gauge_(metrics.add_gauge("worker_connections", "Open connections to workers.")),
+      healthy_gauge_(metrics.add_gauge("healthy_workers", "Healthy workers in this relay's subset.")) {}
 
 WorkerLink* WorkerPool::find_link(std::uint64_t worker_incarnation) const {
-  const auto link = links_.find(worker_incarnation);
-  return link == links_.end() ? nullptr : link->second.get();
+  const auto member = members_.find(worker_incarnation);
+  return member == members_.end() ? nullptr : member->second.link.get();
 }
 
-void WorkerPool::update_eligibility(WorkerLink& link) {
-  const bool is_eligible =
-      link.status.is_healthy && link.connect_failure_count == 0 && !link.is_long_suspect && !link.is_draining;
-  if (std::exchange(link.is_eligible, is_eligible) != is_eligible) {
-    ++eligibility_version_;
+void WorkerPool::set_excluded_workers(std::set<std::string> worker_names) {
+  excluded_names_ = std::move(worker_names);
+  close_links([&](const Member& member) { return excluded_names_.contains(member.link->get_name()); });
+  update_affinity_candidates();
+  selected_directory_version_.reset();
+}
+
+std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
+  const TimePoint now = link_context_.runtime.now();
+  bool has_changed = selected_directory_version_ != directory_.get_version();
+  std::uint32_t frame_count = 0;
+  std::uint32_t healthy_count = 0;
+  double worker_seconds = 0;
+  usable_count_ = 0;
+  for (auto& [incarnation, member] : members_) {
+    has_changed |= refresh_state(member, now);
+    usable_count_ += member.link->get_health().is_usable(now) ? 1 : 0;
+    healthy_count += member.state == State::kHealthy ? 1 : 0;
+    const std::uint32_t count = member.link->take_frame_count();
+    frame_count += count;
+    worker_seconds += count * averages_.service_seconds / member.link->get_slot_count();
   }
-}
-
-WorkerPool::Ranking WorkerPool::rank_workers(CreatorId creator) {
-  if (std::exchange(candidates_version_, eligibility_version_) != eligibility_version_) {
-    candidates_.clear();
-    for (const auto& [incarnation, link] : links_) {
-      if (link->is_eligible) {
-        candidates_.push_back({link->get_name_hash(), link->get_source().failure_domain_hash, link.get()});
-      }
-    }
+  healthy_gauge_.Set(healthy_count);
+  if (subset_size_.record_load(elapsed, worker_seconds) || has_changed) {
+    select_members(now);
   }
-  const std::uint64_t creator_hash = mix_bits(to_integer(creator));
-  const auto get_score = [&](const Candidate& candidate) {
-    return mix_bits(creator_hash ^ candidate.name_hash);
-  };
-  const auto is_better = [&](const Candidate& left, const Candidate& right) {
-    return get_score(left) > get_score(right);
-  };
-  std::array<Candidate, kShortlistSize> shortlist{};
-  auto* const shortlist_end = std::partial_sort_copy(candidates_.begin(), candidates_.end(),
-                                                     shortlist.begin(), shortlist.end(), is_better);
-  Ranking ranking;
-  for (std::size_t domain_limit = 1; domain_limit <= kAffinitySetSize; ++domain_limit) {
-    for (auto* entry = shortlist.begin(); entry != shortlist_end && ranking.size() < kAffinitySetSize;
-         ++entry) {
-      if (entry->link != nullptr && count_in_domain(ranking, entry->failure_domain_hash) < domain_limit) {
-        ranking.push_back(std::exchange(entry->link, nullptr));
-      }
-    }
-  }
-  // Witness needs a second domain even if one domain holds nearly all workers.
-  if (count_in_domain(ranking, shortlist[0].failure_domain_hash) == kAffinitySetSize) {
-    const Candidate* best = nullptr;
-    for (const Candidate& candidate : candidates_) {
-      if (candidate.failure_domain_hash != shortlist[0].failure_domain_hash &&
-          (best == nullptr || is_better(candidate, *best))) {
-        best = &candidate;
-      }
-    }
-    if (best != nullptr) {
-      ranking.back() = best->link;
-    }
-  }
-  return ranking;
+  close_links([](const Member& member) { return !member.is_selected && !member.link->has_creators(); });
+  maintain_connections(now);
+  return frame_count;
 }
 
-void WorkerPool::request_connection(WorkerLink& link, bool is_urgent) {
-  if (link.has_connection() || !link.status.is_member || runtime_.now() < link.next_connect_time) {
-    return;
-  }
-  if (is_urgent) {
-    link.connect();
-  } else if (!std::exchange(link.is_connect_queued, true)) {
-    connect_queue_.push_back(link.get_source().worker_incarnation);
-  }
-}
-
-void WorkerPool::record_link_ready(WorkerLink& link) {
-  link.connect_failure_count = 0;
-  update_eligibility(link);
-}
-
-void WorkerPool::record_link_failure(WorkerLink& link) {
-  const std::uint32_t doublings = std::min(link.connect_failure_count++, kMaxBackoffDoublings);
-  link.next_connect_time = runtime_.now() + kMinConnectBackoff * (1U << doublings);
-  update_eligibility(link);
-}
-
-void WorkerPool::record_face_load(Duration latency) {
-  // A load that another relay has already paid for returns at once, so the cold estimate falls slowly.
-  const double seconds = to_seconds(std::min(latency, kFrameDeadline));
-  mean_load_seconds_ += (seconds - mean_load_seconds_) / 16;
-  cold_load_seconds_ += (seconds - cold_load_seconds_) / (seconds > cold_load_seconds_ ? 8 : 64);
-}
-
-bool WorkerPool::try_acquire_load_token() {
-  if (load_tokens_ < 1) {
+// Returns true if the member's state has changed.
+bool WorkerPool::refresh_state(Member& member, TimePoint now) {
+  WorkerLink& link = *member.link;
+  const State state = link.get_health().get_state();
+  if (std::exchange(member.state, state) == state) {
     return false;
   }
-  load_tokens_ -= 1;
+  if (state == State::kHealthy) {
+    link.start_ramp(now);
+  } else if (state == State::kQuarantined) {
+    member.quarantine_counter->Increment();
+    spdlog::info("quarantined worker {}: {}", link.get_name(),
+                 wire::QuarantineCause_Name(link.get_health().get_quarantine_cause()));
+  }
   return true;
 }
 
-bool WorkerPool::have_most_workers_answered_since(TimePoint time) const {
-  std::size_t answered_count = 0;
-  std::size_t silent_count = 0;
-  for (const auto& [incarnation, link] : links_) {
-    if (link->has_answered_since(time)) {
-      ++answered_count;
-    } else if (link->is_silent_since(time) && link->status.is_healthy && !link->is_suspect) {
-      ++silent_count;
-    }
+void WorkerPool::select_members(TimePoint now) {
+  selected_directory_version_ = directory_.get_version();
+  absl::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  for (auto& [incarnation, member] : members_) {
+    member.is_selected = false;
   }
-  return answered_count > 0 && answered_count >= silent_count;
+  PoolSample sample;
+  std::size_t selected_count = 0;
+  std::vector<std::uint64_t> failed_workers;  // Most preferred first.
+  select_subset(directory_, subset_size_, [&](const WorkerDirectory::Candidate& candidate) {
+    const wire::WorkerHello& hello = candidate.worker->hello;
+    Member* member = find_or_add_member(hello);
+    sample.add_worker(hello, member == nullptr ? State::kUnavailable : member->state);
+    if (member == nullptr) {
+      return false;
+    }
+    ++selected_count;
+    member->is_selected = true;
+    member->is_verdict_recipient = candidate.rank < directory_.get_recipient_count();
+    if (has_failed(*member)) {
+      failed_workers.push_back(hello.incarnation());
+    }
+    return !has_failed(*member);
+  });
+  pool_size_ = sample.estimate_size(directory_);
+
+  const std::size_t limit = subset_size_.get_connection_limit();
+  for (; selected_count > limit && !failed_workers.empty(); --selected_count, failed_workers.pop_back()) {
+    members_.at(failed_workers.back()).is_selected = false;
+    retry_times_[failed_workers.back()] = now + kEvictionDuration;
+  }
+  const bool is_over_limit = members_.size() > limit;
+  close_links([&](const Member& member) {
+    return !member.is_selected && (is_over_limit || has_failed(member) ||
+                                   !directory_.is_candidate(member.link->get_source().worker_incarnation));
+  });
+  update_affinity_candidates();
 }
 
-void WorkerPool::run_maintenance(Duration elapsed, std::size_t stream_count) {
-  // By Little's law this rate keeps `concurrency` loads running, without depending on their responses.
-  const double concurrency =
-      std::max(kMinConcurrentLoads, kConcurrentLoadsPerStream * static_cast<double>(stream_count));
-  const double refill = concurrency * to_seconds(elapsed) / std::max(mean_load_seconds_, kMinLoadSeconds);
-  load_tokens_ = std::min(load_tokens_ + refill, 4 * concurrency);
-
-  for (std::size_t count = 0; count < kConnectsPerMaintenance && !connect_queue_.empty(); ++count) {
-    if (WorkerLink* link = find_link(connect_queue_.front())) {
-      link->is_connect_queued = false;
-      request_connection(*link, true);
-    }
-    connect_queue_.pop_front();
+// Returns null if this relay may not use the worker.
+WorkerPool::Member* WorkerPool::find_or_add_member(const wire::WorkerHello& hello) {
+  if (const auto member = members_.find(hello.incarnation()); member != members_.end()) {
+    return &member->second;
   }
-  if (runtime_.now() >= next_sweep_time_) {
-    next_sweep_time_ = runtime_.now() + kSweepPeriod;
-    sweep_links();
+  if (excluded_names_.contains(hello.name()) || retry_times_.contains(hello.incarnation())) {
+    return nullptr;
   }
+  const auto verifier = std::ranges::find_if(verifiers_, [&](const auto& candidate) {
+    return to_integer(candidate->get_transform_version()) == hello.transform_version();
+  });
+  if (verifier == verifiers_.end()) {
+    spdlog::warn("worker {} is not used: transform version {:#x} is not in `transforms`", hello.name(),
+                 hello.transform_version());
+    retry_times_[hello.incarnation()] = TimePoint::max();
+    return nullptr;
+  }
+  return &(members_[hello.incarnation()] = {
+               std::make_unique<WorkerLink>(link_context_, hello, **verifier),
+               &link_context_.metrics.add_counter("worker_quarantines_total",
+                                                  "Quarantines of each worker at this relay.",
+                                                  {{"worker", hello.name()}})});
 }
 
-// Closes idle connections, retries failed ones, removes departed workers and updates the counts.
-void WorkerPool::sweep_links() {
-  connection_count_ = reachable_count_ = suspect_count_ = 0;
-  for (auto entry = links_.begin(); entry != links_.end();) {
-    WorkerLink& link = *entry->second;
-    const bool is_idle = !link.has_face_users() && link.pending_count == 0;
-    if (is_idle && !link.status.is_member) {
-      entry = links_.erase(entry);
-      continue;
-    }
-    ++entry;
-    const bool is_unreachable = link.status.is_healthy && link.connect_failure_count > 0;
-    if (is_unreachable) {
-      request_connection(link, false);
-    } else if (std::exchange(link.was_idle, is_idle) && is_idle) {
-      link.disconnect();
-    }
-    connection_count_ += link.is_ready() ? 1 : 0;
-    if (is_unreachable || (link.status.is_healthy && link.is_long_suspect)) {
-      ++suspect_count_;
-    } else if (link.status.is_healthy && link.is_ready()) {
-      ++reachable_count_;
+void WorkerPool::close_links(const std::function<bool(const Member&)>& should_close) {
+  for (auto entry = members_.begin(); entry != members_.end();) {
+    if (should_close(entry->second)) {
+      entry->second.link->close();
+      entry->second.link->take_frame_count();
+      closed_links_.push_back(std::move(entry->second.link));
+      entry = members_.erase(entry);
+    } else {
+      ++entry;
     }
   }
 }
 
-void WorkerPool::fill_worker_counts(wire::HealthReport& report) const {
-  report.set_reachable_worker_count(reachable_count_);
-  report.set_suspect_worker_count(suspect_count_);
+// New members are included. Otherwise, after the loss of a whole subset, every creator would load its face on
+// the first replacement that passes a canary.
+void WorkerPool::update_affinity_candidates() {
+  ++eligibility_version_;
+  affinity_candidates_.clear();
+  for (const auto& [incarnation, member] : members_) {
+    if (member.is_selected && !has_failed(member)) {
+      affinity_candidates_.push_back(
+          {member.link->get_name_hash(), member.link->get_source().failure_domain_hash, member.link.get()});
+    }
+  }
+}
+
+void WorkerPool::maintain_connections(TimePoint now) {
+  std::size_t connection_count = 0;
+  std::erase_if(closed_links_, [&](const std::unique_ptr<WorkerLink>& link) {
+    if (link->get_pending_count() == 0) {
+      link->disconnect();
+    }
+    connection_count += link->has_connection() ? 1 : 0;
+    return link->get_pending_count() == 0 && !link->has_creators();
+  });
+  connection_count +=
+      std::ranges::count_if(members_, [](const auto& entry) { return entry.second.link->has_connection(); });
+  const std::size_t limit =
+      std::min(connection_count + kConnectsPerMaintenance, subset_size_.get_connection_limit());
+  for (const auto& [incarnation, member] : members_) {
+    connection_count += connection_count < limit && member.link->connect_if_due(now) ? 1 : 0;
+  }
+  connection_gauge_.Set(static_cast<double>(connection_count));
 }
 
 }  // namespace privacy_relay

@@ -50,10 +50,10 @@ double get_history_factor(const PendingFrame& frame, const WorkerLink& link, std
 }
 
 // During a rolling upgrade a worker may be the only one of its version, and then cannot reach a quorum.
-bool has_partner(const AffinitySet& workers, const WorkerLink& link) {
+bool has_partner(const AffinitySet& workers, const WorkerLink& link, TimePoint now) {
   const auto members = workers.get_members();
   return std::any_of(members.begin(), members.end(), [&](const AffinitySet::Member& member) {
-    return &member.link->get_verifier() == &link.get_verifier() && member.link->accepts_frames() &&
+    return &member.link->get_verifier() == &link.get_verifier() && member.link->accepts_frames(now) &&
            member.link->get_source().failure_domain_hash != link.get_source().failure_domain_hash;
   });
 }
@@ -68,16 +68,18 @@ WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_v
   double best_cost = kExcluded;
   for (const AffinitySet::Member& member : workers.get_members()) {
     const WorkerLink& link = *member.link;
-    if (!link.accepts_frames() ||
+    if (!link.accepts_frames(now) ||
         (required_verifier != nullptr && &link.get_verifier() != required_verifier)) {
       continue;
     }
-    const std::uint32_t own_count = link.pending_count - (frame.is_burst ? 0 : link.pending_burst_count / 2);
-    const double utilization =
-        link.load.get_utilization(now, frame.is_burst, averages) + (own_count + 1) / link.get_slot_count();
-    const double ramp =
-        now < link.ramp_end_time ? kRampUtilizationPerSecond * to_seconds(link.ramp_end_time - now) : 0;
-    const double service = link.load.get_service_seconds(now, averages);
+    const std::uint32_t own_count =
+        link.get_pending_count() - (frame.is_burst ? 0 : link.get_pending_burst_count() / 2);
+    const double utilization = link.get_load().get_utilization(now, frame.is_burst, averages) +
+                               (own_count + 1) / link.get_slot_count();
+    const double ramp = now < link.get_ramp_end_time()
+                            ? kRampUtilizationPerSecond * to_seconds(link.get_ramp_end_time() - now)
+                            : 0;
+    const double service = link.get_load().get_service_seconds(now, averages);
     const double face_load = member.hold->get_state(*workers.get_face()) == FaceHold::State::kLoaded
                                  ? 0
                                  : to_seconds(pool.get_cold_load_latency());
@@ -89,7 +91,7 @@ WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_v
       cost *= kSharedWriteFactor;
     }
     if (cost >= best_cost || link.is_congested() ||
-        (required_verifier == nullptr && pool.get_quorum_size() > 1 && !has_partner(workers, link))) {
+        (required_verifier == nullptr && pool.get_quorum_size() > 1 && !has_partner(workers, link, now))) {
       continue;
     }
     best_cost = cost;

@@ -47,6 +47,7 @@ enum class MessageType : std::uint16_t {
   kHealthReport = 0x0304,
   kHealthUpdate = 0x0305,
   kDrainRequest = 0x0306,
+  kPeerReport = 0x0307,
 
   // Admission and placement: admission.proto
   kAdmitRequest = 0x0401,
@@ -70,12 +71,19 @@ enum class MessageType : std::uint16_t {
   kFaceUpdate = 0x0505,
   kFaceApplied = 0x0506,
   kSessionReset = 0x0507,
+  kGroupFence = 0x0508,
+  kGroupFenceResponse = 0x0509,
+  kDirectOverrideList = 0x050a,
   kRegistryHello = 0x0511,
   kCommittedBatch = 0x0512,
   kConfirmation = 0x0513,
   kRecordRequest = 0x0514,
   kRecordResponse = 0x0515,
   kForwardedWrite = 0x0516,
+  kGroupLeaseRequest = 0x0521,
+  kGroupLeaseGrant = 0x0522,
+  kDirectOverride = 0x0531,
+  kDirectOverrideStatus = 0x0532,
 };
 
 enum class MessageGroup : std::uint8_t { kCommon, kClient, kWorker, kHealth, kAdmission, kRegistry };

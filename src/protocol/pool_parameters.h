@@ -9,9 +9,9 @@ namespace privacy_relay {
 
 // The workers on which a relay loads one creator's face.
 inline constexpr std::size_t kAffinitySetSize = 6;
-// The relays that are assigned to send canaries to one worker.
-inline constexpr std::size_t kProberCount = 3;
-// The mean time between the canaries of one assigned relay to a healthy worker.
-inline constexpr Duration kHealthyCanaryPeriod = 666ms;
+// The mean time between the canaries of one relay to a healthy worker of its subset.
+inline constexpr Duration kHealthyCanaryPeriod = 600ms;
+// A worker sends a heartbeat at least this often.
+inline constexpr Duration kWorkerHeartbeatPeriod = 5s;
 
 }  // namespace privacy_relay

@@ -39,14 +39,15 @@ Message create_hello(Runtime& runtime, const RelayOptions& options, const RelayB
 }
 
 // The arguments must outlive the result.
-RelayBackend create_backend(Runtime& runtime, std::vector<std::unique_ptr<Verifier>>& verifiers,
-                            const Metrics& metrics) {
+RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
+                            std::vector<std::unique_ptr<Verifier>>& verifiers, const Metrics& metrics) {
   RelayBackend backend;
   for (const auto& verifier : verifiers) {
     backend.transform_versions.push_back(verifier->get_transform_version());
   }
-  backend.create_dispatcher = [&](ControllerLinks& links) {
-    return create_dispatcher(runtime, links, std::move(verifiers), metrics);
+  backend.create_dispatcher = [&](ControllerLinks& links, RelayLinks& relay_links) {
+    return create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(), std::move(verifiers),
+                             metrics);
   };
   backend.create_face_directory = [&](ControllerLinks& links) {
     return create_face_directory(runtime, links, metrics);
@@ -63,7 +64,7 @@ class Relay::Server : private ControllerLinks::Observer {
       : options_(options),
         links_(runtime, options.controller_addresses, create_hello(runtime, options, backend)),
         relay_links_(runtime, options.endpoint.address()),
-        dispatcher_(backend.create_dispatcher(links_)),
+        dispatcher_(backend.create_dispatcher(links_, relay_links_)),
         faces_(backend.create_face_directory(links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
         streams_(context_, links_),
@@ -116,8 +117,7 @@ class Relay::Server : private ControllerLinks::Observer {
   }
 
   [[nodiscard]] wire::Redirect select_redirect() const {
-    if (!faces_->has_quorum_lease(context_.runtime.now()) || !dispatcher_->can_dispatch() ||
-        dispatcher_->is_isolated()) {
+    if (!faces_->has_quorum_lease(context_.runtime.now()) || dispatcher_->is_isolated()) {
       return wire::REDIRECT_IMMEDIATE;
     }
     return is_stopping_ || !draining_controllers_.empty() ? wire::REDIRECT_GRACEFUL : wire::REDIRECT_NONE;
@@ -133,7 +133,7 @@ class Relay::Server : private ControllerLinks::Observer {
     if (has_been_ready_ && redirect == wire::REDIRECT_IMMEDIATE) {
       recovery_end_time_ = now + kRecoveryDuration;
     }
-    context_.is_readiness_unstable = now < recovery_end_time_ || dispatcher_->is_isolation_imminent();
+    context_.is_readiness_unstable = now < recovery_end_time_;
     if (std::exchange(context_.redirect, redirect) == redirect) {
       if (load_.is_readiness_unstable() != context_.is_readiness_unstable ||
           dispatcher_->get_pool_size().slot_count < (1 - kUrgentSlotLoss) * load_.pool().slot_count()) {
@@ -210,7 +210,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
 Relay::Relay(Runtime& runtime, const RelayOptions& options, std::vector<std::unique_ptr<Verifier>> verifiers,
              const Authorizer& authorizer, const Metrics& metrics)
-    : Relay(runtime, options, create_backend(runtime, verifiers, metrics), authorizer, metrics) {}
+    : Relay(runtime, options, create_backend(runtime, options, verifiers, metrics), authorizer, metrics) {}
 
 Relay::Relay(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend,
              const Authorizer& authorizer, const Metrics& metrics)

@@ -28,7 +28,7 @@ struct RelayOptions {
 // Creates the parts of a relay that talk to workers and to the registry.
 struct RelayBackend {
   std::vector<TransformVersion> transform_versions;
-  std::function<std::unique_ptr<Dispatcher>(ControllerLinks&)> create_dispatcher;
+  std::function<std::unique_ptr<Dispatcher>(ControllerLinks&, RelayLinks&)> create_dispatcher;
   std::function<std::unique_ptr<FaceDirectory>(ControllerLinks&)> create_face_directory;
 };
 

@@ -25,7 +25,6 @@ class RelayServer : private ReplySink {
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
-  [[nodiscard]] std::uint64_t get_accepted_session_count() const { return accepted_session_count_; }
   [[nodiscard]] WorkerStatistics get_statistics() const;
 
  private:

@@ -200,8 +200,6 @@ void Scheduler::finish_job(std::size_t slot_index) {
     refuse_attempt(job.attempt, *job.status);
   } else if (job.status) {
     estimate_.add_sample(std::min(job.service_time, kFrameDeadline));
-    totals_.service_time += job.service_time;
-    ++totals_.completed_frame_count;
     send_result(job.attempt, *job.status, job.output, job.start_time);
   }
   expire_attempts(now);
@@ -216,8 +214,6 @@ void Scheduler::finish_face_load(Job& job) {
   --running_load_count_;
   face_load_time_ = job.service_time;
   metrics_.face_loads.Increment();
-  ++totals_.face_load_count;
-  totals_.face_load_time += job.service_time;
   totals_.reference_load_count += is_canary_id(face.key.creator) ? 0 : 1;
   answer_face_loads(face);
 }

@@ -21,11 +21,7 @@ class ReplySink {
 };
 
 struct SchedulerTotals {
-  std::uint64_t completed_frame_count = 0;
-  Duration service_time{};  // Of those frames; see Job::service_time.
   Duration busy_slot_time{};
-  std::uint64_t face_load_count = 0;
-  Duration face_load_time{};
   std::uint64_t reference_load_count = 0;  // Without the faces of canaries.
 };
 

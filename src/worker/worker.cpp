@@ -9,13 +9,13 @@
 #include "protocol/codec.h"
 #include "protocol/controller_links.h"
 #include "protocol/health.pb.h"
-#include "worker/capacity_meter.h"
+#include "protocol/pool_parameters.h"
 #include "worker/relay_server.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kHeartbeatPeriod = 250ms;
+constexpr Duration kMetricsPeriod = 250ms;
 // A draining worker still serves attempts for this long, while the announcement reaches every relay.
 constexpr Duration kDrainGracePeriod = 750ms;
 constexpr Duration kDrainPollPeriod = 25ms;
@@ -43,10 +43,11 @@ class Worker::Implementation : public ControllerLinks::Observer {
         incarnation_(runtime.generate_random()),
         metrics_(metrics),
         server_(runtime, options_, incarnation_, metrics_),
-        capacity_meter_(options_.config.slot_count),
         links_(runtime, options_.controller_addresses, create_hello(options_, incarnation_)),
         drain_requests_(links_.size()),
-        heartbeat_timer_(runtime, kHeartbeatPeriod, [this] { on_heartbeat_timer(); }),
+        heartbeat_timer_(runtime, kWorkerHeartbeatPeriod,
+                         [this] { links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat()); }),
+        metrics_timer_(runtime, kMetricsPeriod, [this] { export_metrics(); }),
         drain_timer_(runtime.create_timer([this] { on_drain_timer(); })) {
     links_.add_observer(*this);
     metrics_.slots.Set(options_.config.slot_count);
@@ -73,7 +74,6 @@ class Worker::Implementation : public ControllerLinks::Observer {
 
  private:
   void on_link_up(std::size_t controller_index) override {
-    ++controller_handshake_count_;
     links_.send(controller_index, MessageType::kWorkerHeartbeat, create_heartbeat());
   }
 
@@ -126,12 +126,8 @@ class Worker::Implementation : public ControllerLinks::Observer {
     std::exchange(on_drained_, nullptr)();
   }
 
-  void on_heartbeat_timer() {
+  void export_metrics() {
     const Scheduler& scheduler = server_.get_scheduler();
-    capacity_meter_.add_sample(scheduler.get_totals(), options_.get_cpu_time ? options_.get_cpu_time() : 0ns,
-                               controller_handshake_count_ + server_.get_accepted_session_count());
-    links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
-
     const Duration busy_slot_time = scheduler.get_totals().busy_slot_time;
     metrics_.busy_slot_seconds.Increment(
         to_seconds(busy_slot_time - std::exchange(exported_busy_slot_time_, busy_slot_time)));
@@ -142,13 +138,8 @@ class Worker::Implementation : public ControllerLinks::Observer {
     metrics_.service_seconds.Set(to_seconds(scheduler.get_mean_service_time()));
   }
 
-  [[nodiscard]] wire::WorkerHeartbeat create_heartbeat() {
+  [[nodiscard]] wire::WorkerHeartbeat create_heartbeat() const {
     wire::WorkerHeartbeat heartbeat;
-    heartbeat.set_completed_frame_count(capacity_meter_.get_frame_count());
-    heartbeat.set_service_microseconds(static_cast<std::uint64_t>(capacity_meter_.get_service_time() / 1us));
-    const SchedulerTotals& totals = server_.get_scheduler().get_totals();
-    heartbeat.set_face_load_count(totals.face_load_count);
-    heartbeat.set_face_load_microseconds(static_cast<std::uint64_t>(totals.face_load_time / 1us));
     heartbeat.set_is_draining(drain_start_time_.has_value());
     return heartbeat;
   }
@@ -158,12 +149,11 @@ class Worker::Implementation : public ControllerLinks::Observer {
   std::uint64_t incarnation_;
   WorkerMetrics metrics_;
   RelayServer server_;
-  CapacityMeter capacity_meter_;
   ControllerLinks links_;
   std::vector<bool> drain_requests_;  // For each controller.
-  std::uint64_t controller_handshake_count_ = 0;
   Duration exported_busy_slot_time_{};
   PeriodicTimer heartbeat_timer_;
+  PeriodicTimer metrics_timer_;
   std::unique_ptr<Timer> drain_timer_;
   std::optional<TimePoint> drain_start_time_;
   bool is_exiting_ = false;  // A controller cannot undo a drain that start_drain() began.

@@ -27,8 +27,6 @@ struct WorkerOptions {
   std::shared_ptr<const FrameProcessor> processor;  // Null selects `transform`.
   // Null runs the processor on the Runtime's thread. Its tasks must end before the Worker is destroyed.
   TaskExecutor* executor = nullptr;
-  // Optional: the cumulative CPU time on the worker's serial path, which limits its reported capacity.
-  std::function<Duration()> get_cpu_time;
 };
 
 // Counts since construction. A time is TimePoint{} until its event has occurred.

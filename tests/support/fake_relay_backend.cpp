@@ -61,9 +61,8 @@ class FakeDispatcher : public Dispatcher {
                                     OutcomeSink& sink) override {
     return std::make_unique<FakeRoute>(runtime_, state_, *verifiers_.front(), stream, sink);
   }
-  [[nodiscard]] bool can_dispatch() const override { return true; }
   [[nodiscard]] bool is_isolated() const override { return state_.is_isolated; }
-  [[nodiscard]] bool is_isolation_imminent() const override { return state_.is_isolated; }
+  void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
   [[nodiscard]] PoolSize get_pool_size() const override { return {}; }
   void fill_pool_report(wire::PoolReport& /*report*/) override {}
 
@@ -91,7 +90,8 @@ class FakeFaceDirectory : public FaceDirectory {
 
 RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state) {
   return {
-      .create_dispatcher = [&](ControllerLinks&) { return std::make_unique<FakeDispatcher>(runtime, state); },
+      .create_dispatcher = [&](ControllerLinks&,
+                               RelayLinks&) { return std::make_unique<FakeDispatcher>(runtime, state); },
       .create_face_directory = [&](ControllerLinks&) { return std::make_unique<FakeFaceDirectory>(state); }};
 }
 

@@ -58,13 +58,13 @@ Leader::~Leader() {
   installer_.expire_waiters(TimePoint::max());
 }
 
-void Leader::register_relay(RelayMember& node) {
+void Leader::register_relay(const RelayMember& node) {
   reconciler_.handle_connection(node);
   // While a change of verifier rolls out, relays may need more dispatches than this controller's file says.
   dispatches_per_frame_ = std::max<double>(dispatches_per_frame_, node.hello.dispatches_per_frame());
 }
 
-void Leader::add_relay(RelayMember& node) {
+void Leader::add_relay(const RelayMember& node) {
   register_relay(node);
   announce_to(node);
 }

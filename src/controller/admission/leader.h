@@ -35,7 +35,7 @@ class Leader {
   // Fails the pending replies.
   ~Leader();
 
-  void add_relay(RelayMember& node);
+  void add_relay(const RelayMember& node);
   void remove_relay(const RelayMember& node);
   void handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory);
   void handle_status(const RelayMember& node, const wire::StreamStatus& status);
@@ -61,7 +61,7 @@ class Leader {
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 
  private:
-  void register_relay(RelayMember& node);
+  void register_relay(const RelayMember& node);
   void on_tick();
   void on_slow_tick();
   void announce_election();

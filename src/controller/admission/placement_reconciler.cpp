@@ -89,7 +89,7 @@ void PlacementReconciler::handle_status(RelayAllocation& relay, const wire::Stre
   }
 }
 
-void PlacementReconciler::handle_connection(RelayMember& node) {
+void PlacementReconciler::handle_connection(const RelayMember& node) {
   RelayAllocation& relay = allocations_.get_allocation(node.hello.endpoint());
   // The relay may have restarted with another name or failure domain, which key the takeover loads.
   const absl::btree_set<StreamId> streams = relay.streams;

@@ -17,7 +17,7 @@ class PlacementReconciler {
 
   void handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory);
   void handle_status(RelayAllocation& relay, const wire::StreamStatus& status);
-  void handle_connection(RelayMember& node);
+  void handle_connection(const RelayMember& node);
   void handle_disconnection(RelayAllocation& relay);
   // Repairs a bounded number of the streams whose relays have failed or returned.
   void repair_streams();

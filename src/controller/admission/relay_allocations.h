@@ -35,7 +35,7 @@ struct RelayAllocation {
   std::uint32_t node_index = 0;
   std::uint32_t domain_index = 0;
 
-  RelayMember* node = nullptr;  // Null while disconnected.
+  const RelayMember* node = nullptr;  // Null while disconnected.
   bool has_inventory = false;
   bool was_available = false;
   bool was_stable = false;

@@ -1,29 +1,27 @@
 #include "controller/health/health_monitor.h"
 
 #include <spdlog/spdlog.h>
-#include <xxhash.h>
+
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr Duration kTickPeriod = 50ms;
-constexpr Duration kRelaySilenceTimeout = 750ms;
-constexpr Duration kWorkerSilenceTimeout = 1s;
+// Covers a report period and a stall of the relay's host of 0.7 s.
+constexpr Duration kSilenceTimeout = 1s;
 // Ends connections to hosts that were lost without a reset.
 constexpr Duration kDisconnectTimeout = 30s;
-constexpr Duration kContactTimeout = 1s;
-// Relays stop counting a controller's verdicts after this long without an update from it.
-constexpr Duration kHealthExpiry = 1500ms;
-// The time allowed for reading the reports that were queued while a relay or this controller was stalled.
-constexpr Duration kBacklogDuration = 400ms;
-// TCP's retransmission backoff can delay a connection's backlog by seconds after a partition has ended.
-constexpr Duration kMaxBacklogDelay = 10s;
-// A backlog can arrive in several parts. This gap between reports, of 2.5 periods, starts another part.
-constexpr Duration kMinBacklogGap = 250ms;
-constexpr std::uint32_t kMinSuspectWorkerCount = 3;
+constexpr std::size_t kMaxQuarantineRecordCount = 100'000;
 
-std::uint64_t hash_text(const std::string& text) {
-  return XXH3_64bits(text.data(), text.size());
+const char* get_cause_name(wire::QuarantineCause cause) {
+  return cause == wire::CAUSE_CANARY_TIMEOUTS ? "canary_timeouts"
+         : cause == wire::CAUSE_WRONG_FRAMES  ? "wrong_frames"
+                                              : "wrong_canary";
+}
+
+prometheus::Counter& get_quarantine_counter(const Metrics& metrics, wire::QuarantineCause cause) {
+  return metrics.add_counter("quarantines_total", "Worker quarantines that the relays have reported.",
+                             {{"cause", get_cause_name(cause)}});
 }
 
 }  // namespace
@@ -31,201 +29,225 @@ std::uint64_t hash_text(const std::string& text) {
 HealthMonitor::HealthMonitor(Runtime& runtime, const Overrides& overrides, const Metrics& metrics)
     : runtime_(runtime),
       overrides_(overrides),
-      broadcaster_(runtime, membership_),
-      auditor_(membership_, {.on_deferred_wrong_canary =
-                                 [this](WorkerMember& worker) { judge_.fail_canary(clock_.now(), worker); },
-                             .on_outlier_changed =
-                                 [this](RelayMember& relay) {
-                                   outlier_counter_.Increment(relay.is_outlier ? 1 : 0);
-                                   broadcaster_.schedule_reassignment(relay);
-                                   refresh_drain(relay);
-                                 }}),
-      judge_(membership_, broadcaster_, auditor_, overrides, metrics),
-      outlier_counter_(metrics.add_counter("outlier_relay_drains_total",
-                                           "Relays drained because they alone saw most workers fail.")),
-      tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }) {}
+      metrics_(metrics),
+      readmission_counter_(metrics.add_counter("readmissions_total", "Workers that left quarantine.")),
+      tick_timer_(runtime, kHealthReportPeriod, [this] { on_tick(); }) {
+  for (const auto cause : {wire::CAUSE_WRONG_CANARY, wire::CAUSE_CANARY_TIMEOUTS, wire::CAUSE_WRONG_FRAMES}) {
+    get_quarantine_counter(metrics, cause);
+  }
+}
 
-RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& hello) {
+const RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& hello) {
   record_contact();
   RelayMember& relay = membership_.relays[hello.endpoint().address()];
   relay.peer = &peer;
   relay.hello = hello;
-  relay.address_hash = hash_text(relay.get_address());
-  relay.source = EvidenceSource{hash_text(hello.endpoint().node_name())};
-  relay.last_report_at = clock_.now();
-  relay.last_report_real_time = runtime_.now();
-  // The hello itself may have been queued during an outage of this controller, with old reports behind it.
-  const bool may_have_backlog = runtime_.now() < clock_.get_outage_end_time() + kMaxBacklogDelay;
-  relay.silence_end_real_time = clock_.get_outage_end_time();
-  relay.backlog_end_real_time = runtime_.now() + (may_have_backlog ? kBacklogDuration : 0ms);
-  auditor_.evaluate_relays(clock_.now());
-  broadcaster_.send_snapshot(relay);
-  broadcaster_.schedule_reassignment(relay);
+  relay.last_report_time = last_contact_time_;
+  publish_relay(relay, false);
   refresh_drain(relay);
   return relay;
 }
 
-WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHello& hello) {
-  clock_.record_message(runtime_.now());
+const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHello& hello) {
   WorkerMember& worker = membership_.workers[hello.incarnation()];
   worker.peer = &peer;
   worker.hello = hello;
-  worker.name_hash = hash_text(hello.name());
-  worker.last_seen_at = clock_.now();
+  worker.last_heartbeat_time = runtime_.now();
   workers_by_name_[hello.name()] = &worker;
-  broadcaster_.add_worker(worker);
-  judge_.refresh_state(worker);
+  std::ignore = refresh_forced_state(worker);
+  publish_worker(worker, false);
   return worker;
 }
 
-void HealthMonitor::remove_relay(RelayMember& relay) {
-  auditor_.remove_relay(relay);
-  broadcaster_.remove_relay(relay);
+void HealthMonitor::remove_relay(const RelayMember& relay) {
+  publish_relay(relay, true);
   membership_.relays.erase(membership_.relays.find(relay.get_address()));
 }
 
-void HealthMonitor::remove_worker(WorkerMember& worker) {
-  broadcaster_.remove_worker(worker);
+void HealthMonitor::remove_worker(const WorkerMember& worker) {
+  publish_worker(worker, true);
   workers_by_name_.erase(worker.hello.name());
   membership_.workers.erase(worker.hello.incarnation());
 }
 
-void HealthMonitor::handle_report(RelayMember& relay, const wire::HealthReport& report) {
+void HealthMonitor::handle_report(const RelayMember& sender, const wire::HealthReport& report,
+                                  TimePoint arrival_time) {
   record_contact();
-  const TimePoint real_time = runtime_.now();
-  const Duration gap = real_time - relay.last_report_real_time;
-  if (gap > kRelaySilenceTimeout) {
-    relay.silence_end_real_time = real_time;
+  const TimePoint now = last_contact_time_;
+  RelayMember& relay = membership_.relays.at(sender.get_address());
+  relay.last_report_time = now;
+  relay.is_live = true;
+  verdicts_.apply_verdicts(report.verdicts(), arrival_time);
+  wire::HealthUpdate update;
+  for (const wire::WorkerObservation& observation : report.workers()) {
+    apply_observation(relay, observation, arrival_time);
+    verdicts_.append_verdicts(observation.worker_incarnation(), now, *update.mutable_verdicts());
   }
-  if (gap > kMinBacklogGap && real_time < relay.silence_end_real_time + kMaxBacklogDelay) {
-    relay.backlog_end_real_time = real_time + kBacklogDuration;
-  }
-  relay.last_report_real_time = real_time;
-  relay.last_report_at = clock_.now();
-  if (!std::exchange(relay.is_live, true)) {
-    broadcaster_.schedule_reassignment(relay);
-  }
-  const bool is_delayed = real_time < relay.backlog_end_real_time;
-  relay.blocks_most_workers = !is_delayed && report.suspect_worker_count() >= kMinSuspectWorkerCount &&
-                              report.suspect_worker_count() > report.reachable_worker_count();
-  for (const wire::Evidence& evidence : report.evidence()) {
-    if (!is_delayed) {
-      judge_.apply_evidence(clock_.now(), relay, evidence);
-    } else if (!relay.is_outlier) {
-      judge_.apply_delayed_evidence(evidence);
-    }
-  }
-  broadcaster_.acknowledge_report(relay, report.report_id());
+  std::string encoded = directory_.read_entries(relay.directory_version);
+  update.AppendToString(&encoded);
+  relay.peer->send(MessageType::kHealthUpdate, Buffer::copy_from(to_bytes(encoded)));
 }
 
-void HealthMonitor::handle_heartbeat(WorkerMember& worker, const wire::WorkerHeartbeat& heartbeat) {
-  clock_.record_message(runtime_.now());
-  worker.last_seen_at = clock_.now();
-  if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining()) {
-    judge_.refresh_state(worker);
+void HealthMonitor::apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,
+                                      TimePoint time) {
+  const auto entry = membership_.workers.find(observation.worker_incarnation());
+  if (entry == membership_.workers.end() || entry->second.forced_state != wire::WORKER_UNSPECIFIED) {
+    return;
+  }
+  WorkerMember& worker = entry->second;
+  worker.observations.record_observation(relay.hello.incarnation(), time, observation,
+                                         verdicts_.get_release_time(entry->first));
+  const wire::WorkerState previous_state = std::exchange(worker.state, worker.observations.get_state());
+  if (previous_state == wire::WORKER_QUARANTINED && worker.state == wire::WORKER_HEALTHY) {
+    readmission_counter_.Increment();
+    spdlog::info("readmitted worker {}", worker.hello.name());
+  } else if (previous_state != wire::WORKER_QUARANTINED && worker.state == wire::WORKER_QUARANTINED) {
+    if (quarantines_by_name_.size() >= kMaxQuarantineRecordCount) {
+      quarantines_by_name_.clear();
+    }
+    QuarantineRecord& record = quarantines_by_name_[worker.hello.name()];
+    record = {record.count + 1, worker.observations.get_quarantine_cause()};
+    get_quarantine_counter(metrics_, record.last_cause).Increment();
+    spdlog::warn("quarantined worker {}: {}", worker.hello.name(), get_cause_name(record.last_cause));
+  }
+}
+
+void HealthMonitor::handle_load(const RelayMember& sender, const wire::RelayLoad& load) {
+  membership_.relays.at(sender.get_address()).load = load;
+}
+
+void HealthMonitor::handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat) {
+  WorkerMember& worker = membership_.workers.at(sender.hello.incarnation());
+  worker.last_heartbeat_time = runtime_.now();
+  if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining() &&
+      refresh_forced_state(worker)) {
+    publish_worker(worker, false);
   }
 }
 
 void HealthMonitor::apply_overrides() {
   for (auto& [incarnation, worker] : membership_.workers) {
-    judge_.refresh_state(worker);
+    if (refresh_forced_state(worker)) {
+      publish_worker(worker, false);
+    }
   }
   for (auto& [address, relay] : membership_.relays) {
     refresh_drain(relay);
   }
 }
 
-WorkerMember* HealthMonitor::find_worker_by_name(const std::string& name) {
+// Returns true if the forced state has changed.
+bool HealthMonitor::refresh_forced_state(WorkerMember& worker) {
+  wire::WorkerState state = wire::WORKER_UNSPECIFIED;
+  if (overrides_.contains(wire::OVERRIDE_WORKER_QUARANTINE, worker.hello.name())) {
+    state = wire::WORKER_QUARANTINED;
+  } else if (worker.is_draining || overrides_.contains(wire::OVERRIDE_WORKER_DRAIN, worker.hello.name())) {
+    state = wire::WORKER_DRAINING;
+  }
+  if (std::exchange(worker.forced_state, state) == state) {
+    return false;
+  }
+  worker.observations = {};
+  worker.state = state == wire::WORKER_UNSPECIFIED ? wire::WORKER_PROBATION : state;
+  return true;
+}
+
+const WorkerMember* HealthMonitor::find_worker_by_name(const std::string& name) const {
   const auto entry = workers_by_name_.find(name);
   return entry == workers_by_name_.end() ? nullptr : entry->second;
 }
 
 bool HealthMonitor::is_silent(const WorkerMember& worker) const {
-  return clock_.now() - worker.last_seen_at > kWorkerSilenceTimeout;
+  return (worker.observations.get_state() == wire::WORKER_QUARANTINED &&
+          worker.observations.get_quarantine_cause() == wire::CAUSE_CANARY_TIMEOUTS) ||
+         runtime_.now() - worker.last_heartbeat_time > 2 * kWorkerHeartbeatPeriod;
 }
 
 std::vector<WorkerSummary> HealthMonitor::list_workers() const {
-  std::vector<WorkerSummary> statuses;
+  std::vector<WorkerSummary> summaries;
   for (const auto& [name, worker] : workers_by_name_) {
-    statuses.push_back({.hello = worker->hello, .state = worker->state});
-    if (const QuarantineHistory::Record* record = judge_.get_history().find_record(name)) {
-      statuses.back().quarantine_count = record->quarantine_count;
-      statuses.back().quarantine_cause = record->last_cause;
+    summaries.push_back({.hello = worker->hello, .state = worker->state});
+    if (const auto record = quarantines_by_name_.find(name); record != quarantines_by_name_.end()) {
+      summaries.back().quarantine_count = record->second.count;
+      summaries.back().quarantine_cause = get_cause_name(record->second.last_cause);
     }
   }
-  return statuses;
+  return summaries;
 }
 
 Duration HealthMonitor::get_contact_duration() const {
-  return has_contact() ? runtime_.now() - contact_start_real_time_ : Duration::zero();
+  return has_contact() ? runtime_.now() - contact_start_time_ : Duration::zero();
 }
 
-bool HealthMonitor::is_isolated() const {
-  return !membership_.relays.empty() && !has_contact();
-}
-
-void HealthMonitor::on_tick() {
-  const TimePoint now = clock_.now();
-  for (auto& [address, relay] : membership_.relays) {
-    if (relay.is_live && now - relay.last_report_at > kRelaySilenceTimeout) {
-      spdlog::warn("relay {} at {} is silent", relay.hello.endpoint().node_name(), address);
-      relay.is_live = false;
-      broadcaster_.schedule_reassignment(relay);
-    } else if (now - relay.last_report_at > kDisconnectTimeout) {
-      relay.peer->close("no health report within the disconnect timeout");
-    }
-  }
-  for (auto& [incarnation, worker] : membership_.workers) {
-    if (worker.verdict.get_state() == wire::WORKER_HEALTHY && is_silent(worker)) {
-      worker.verdict.start_probation();
-      judge_.refresh_state(worker);
-    } else if (now - worker.last_seen_at > kDisconnectTimeout) {
-      worker.peer->close("no heartbeat within the disconnect timeout");
-    }
-  }
-  auditor_.evaluate_relays(now);
+bool HealthMonitor::has_contact() const {
+  return runtime_.now() <= last_contact_time_ + kSilenceTimeout;
 }
 
 void HealthMonitor::record_contact() {
-  clock_.record_message(runtime_.now());
+  const TimePoint now = runtime_.now();
   if (!has_contact()) {
-    // The other controllers may have readmitted a worker meanwhile, and a quarantine would override them.
-    // Relays must get the withdrawal before the acknowledgment that makes this controller current again.
-    // After a long gap, healthy workers must pass again too: one may have failed a canary of a relay whose
-    // report has not arrived yet, and P3 counts from that failure.
-    const bool is_health_expired =
-        runtime_.now() - last_contact_real_time_.value_or(runtime_.now()) > kHealthExpiry;
-    contact_start_real_time_ = runtime_.now();
-    for (auto& [incarnation, worker] : membership_.workers) {
-      const wire::WorkerState state = worker.verdict.get_state();
-      if (state == wire::WORKER_QUARANTINED || (state == wire::WORKER_HEALTHY && is_health_expired)) {
-        worker.verdict.start_probation();
-        judge_.refresh_state(worker);
-      }
-    }
-    broadcaster_.flush();
+    contact_start_time_ = now;
   }
-  last_contact_real_time_ = runtime_.now();
+  if (now > last_contact_time_ + 2 * kHealthReportPeriod) {
+    resume_time_ = now;
+  }
+  last_contact_time_ = now;
+}
+
+// A node is silent only while relays report. When none does, this controller was paused or partitioned.
+Duration HealthMonitor::measure_silence(TimePoint last_message_time) const {
+  const TimePoint start_time = std::max(last_message_time, resume_time_);
+  return std::max(last_contact_time_, start_time) - start_time;
+}
+
+void HealthMonitor::on_tick() {
+  std::uint64_t lowest_version = UINT64_MAX;
+  for (auto& [address, relay] : membership_.relays) {
+    const Duration silence = measure_silence(relay.last_report_time);
+    if (silence > kSilenceTimeout && std::exchange(relay.is_live, false)) {
+      spdlog::warn("relay {} at {} is silent", relay.hello.endpoint().node_name(), address);
+    } else if (silence > kDisconnectTimeout) {
+      relay.peer->close("no health report within the disconnect timeout");
+    }
+    lowest_version = std::min(lowest_version, relay.directory_version);
+  }
+  for (const auto& [incarnation, worker] : membership_.workers) {
+    if (measure_silence(worker.last_heartbeat_time) > kDisconnectTimeout) {
+      worker.peer->close("no heartbeat within the disconnect timeout");
+    }
+  }
+  directory_.forget_removals_until(lowest_version);
+  verdicts_.remove_expired_verdicts(runtime_.now());
+}
+
+void HealthMonitor::publish_worker(const WorkerMember& worker, bool is_removed) {
+  wire::DirectoryEntry entry;
+  *entry.mutable_worker() = worker.hello;
+  entry.set_is_removed(is_removed);
+  entry.set_is_draining(worker.forced_state != wire::WORKER_UNSPECIFIED);
+  directory_.record_entry(entry);
+}
+
+void HealthMonitor::publish_relay(const RelayMember& relay, bool is_removed) {
+  wire::DirectoryEntry entry;
+  entry.set_relay_address(relay.get_address());
+  entry.set_is_removed(is_removed);
+  directory_.record_entry(entry);
 }
 
 void HealthMonitor::refresh_drain(RelayMember& relay) {
   const std::string& name = relay.hello.endpoint().node_name();
-  const bool is_draining = relay.is_outlier || overrides_.contains(wire::OVERRIDE_RELAY_DRAIN, name);
+  const bool is_draining = overrides_.contains(wire::OVERRIDE_RELAY_DRAIN, name);
   if (std::exchange(relay.is_drain_requested, is_draining) == is_draining) {
     return;
   }
   wire::DrainRequest request;
   request.set_is_draining(is_draining);
   if (is_draining) {
-    request.set_reason(relay.is_outlier ? "most workers fail on this relay but not on the others"
-                                        : "drained by an administrator");
+    request.set_reason("drained by an administrator");
     spdlog::warn("draining relay {}: {}", name, request.reason());
   }
   relay.peer->send_proto(MessageType::kDrainRequest, request);
-}
-
-bool HealthMonitor::has_contact() const {
-  return last_contact_real_time_ && runtime_.now() - *last_contact_real_time_ <= kContactTimeout;
 }
 
 }  // namespace privacy_relay

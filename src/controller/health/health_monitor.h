@@ -1,55 +1,71 @@
 #pragma once
 
-#include <optional>
+#include <absl/container/flat_hash_map.h>
 
-#include "controller/health/observation_clock.h"
-#include "controller/health/worker_judge.h"
+#include "controller/health/directory_log.h"
+#include "controller/health/membership.h"
+#include "controller/overrides.h"
 #include "controller/status.h"
 
 namespace privacy_relay {
 
-// Membership, liveness and capacity as this controller sees them. It needs no leader and no store.
+// Lists the nodes for the relays, passes their verdicts on, and sums up what they report. It decides nothing
+// that a running stream depends on, and needs no leader and no store.
 class HealthMonitor {
  public:
   HealthMonitor(Runtime& runtime, const Overrides& overrides, const Metrics& metrics);
 
   // The caller first removes any record with the same address, or the same name or incarnation.
-  RelayMember& add_relay(Peer& peer, const wire::RelayHello& hello);
-  WorkerMember& add_worker(Peer& peer, const wire::WorkerHello& hello);
-  void remove_relay(RelayMember& relay);
-  void remove_worker(WorkerMember& worker);
+  const RelayMember& add_relay(Peer& peer, const wire::RelayHello& hello);
+  const WorkerMember& add_worker(Peer& peer, const wire::WorkerHello& hello);
+  void remove_relay(const RelayMember& relay);
+  void remove_worker(const WorkerMember& worker);
 
-  void handle_report(RelayMember& relay, const wire::HealthReport& report);
-  void handle_heartbeat(WorkerMember& worker, const wire::WorkerHeartbeat& heartbeat);
+  void handle_report(const RelayMember& sender, const wire::HealthReport& report, TimePoint arrival_time);
+  void handle_load(const RelayMember& sender, const wire::RelayLoad& load);
+  void handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat);
   void apply_overrides();
 
-  [[nodiscard]] Membership& get_membership() { return membership_; }
-  [[nodiscard]] WorkerMember* find_worker_by_name(const std::string& name);
+  [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] const WorkerMember* find_worker_by_name(const std::string& name) const;
+  // True if the worker's process appears to be gone, although its connection is open.
   [[nodiscard]] bool is_silent(const WorkerMember& worker) const;
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   // For how long reports have arrived without interruption. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;
   // True if relays are connected and none has reported recently.
-  [[nodiscard]] bool is_isolated() const;
+  [[nodiscard]] bool is_isolated() const { return !membership_.relays.empty() && !has_contact(); }
   // True if a relay has reported within the last second.
   [[nodiscard]] bool has_contact() const;
 
  private:
+  struct QuarantineRecord {
+    std::uint32_t count = 0;
+    wire::QuarantineCause last_cause = wire::CAUSE_UNSPECIFIED;
+  };
+
   void on_tick();
   void record_contact();
+  [[nodiscard]] Duration measure_silence(TimePoint last_message_time) const;
+  void apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,
+                         TimePoint time);
+  [[nodiscard]] bool refresh_forced_state(WorkerMember& worker);
+  void publish_worker(const WorkerMember& worker, bool is_removed);
+  void publish_relay(const RelayMember& relay, bool is_removed);
   void refresh_drain(RelayMember& relay);
 
   Runtime& runtime_;
   const Overrides& overrides_;
-  ObservationClock clock_;
+  Metrics metrics_;
   Membership membership_;
-  std::map<std::string, WorkerMember*> workers_by_name_;
-  HealthBroadcaster broadcaster_;
-  RelayAuditor auditor_;
-  WorkerJudge judge_;
-  std::optional<TimePoint> last_contact_real_time_;
-  TimePoint contact_start_real_time_;
-  prometheus::Counter& outlier_counter_;
+  std::map<std::string, const WorkerMember*> workers_by_name_;
+  absl::flat_hash_map<std::string, QuarantineRecord> quarantines_by_name_;
+  DirectoryLog directory_;
+  VerdictTable verdicts_;
+  TimePoint last_contact_time_ = TimePoint::min();
+  TimePoint contact_start_time_;
+  TimePoint resume_time_;  // The end of the last gap in which no relay reported.
+  prometheus::Counter& readmission_counter_;
   PeriodicTimer tick_timer_;
 };
 

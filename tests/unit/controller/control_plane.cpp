@@ -66,7 +66,7 @@ void ControlPlane::start_relay(std::size_t index) {
   SimulatedRuntime& host = prepare_host(network, relays[index], fmt::format("relay-{}", index), Role::kRelay);
   relays[index] = std::make_unique<ScriptedRelay>(
       host, get_addresses(), std::to_string(index % options_.domain_count), options_.relay_frames_per_second,
-      [this](std::uint64_t incarnation) { return workers[worker_indexes_.at(incarnation)]->canary_outcome; },
+      [this, index](wire::HealthReport& report) { fill_report(index, report); },
       options_.relays_per_zone > 0 ? std::to_string(index / options_.relays_per_zone) : "");
   relays[index]->fill_pool_report = [this](wire::PoolReport& report) { fill_pool_report(report); };
 }
@@ -89,11 +89,24 @@ void ControlPlane::fill_pool_report(wire::PoolReport& report) const {
   }
 }
 
+// Each worker is in the subsets of three relays, or of all in a small cluster.
+void ControlPlane::fill_report(std::size_t relay_index, wire::HealthReport& report) const {
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    const ScriptedWorker& worker = *workers[index];
+    const wire::WorkerState state =
+        worker.runtime.is_running() ? worker.observed_state : wire::WORKER_PROBATION;
+    if (workers.size() <= 30 || (index + relay_index) % relays.size() < 3) {
+      wire::WorkerObservation& observation = *report.add_workers();
+      observation.set_worker_incarnation(worker.incarnation);
+      observation.set_state(state);
+    }
+  }
+}
+
 void ControlPlane::start_worker(std::size_t index) {
   SimulatedRuntime& host =
       prepare_host(network, workers[index], fmt::format("worker-{}", index), Role::kWorker);
   workers[index] = std::make_unique<ScriptedWorker>(host, get_addresses());
-  worker_indexes_[workers[index]->incarnation] = index;
 }
 
 void ControlPlane::kill_controller(std::size_t index) {
@@ -130,17 +143,6 @@ std::size_t ControlPlane::count_dispatching_relays(std::size_t worker_index) con
   return std::count_if(relays.begin(), relays.end(), [&](const auto& relay) {
     return relay->runtime.is_running() && relay->can_dispatch_to(*workers[worker_index]);
   });
-}
-
-std::size_t ControlPlane::count_quarantines() const {
-  std::size_t count = 0;
-  for (const auto& controller : controllers) {
-    for (const WorkerSummary& worker :
-         controller ? controller->list_workers() : std::vector<WorkerSummary>()) {
-      count += worker.quarantine_count;
-    }
-  }
-  return count;
 }
 
 ScriptedRelay& ControlPlane::get_relay(const wire::RelayEndpoint& endpoint) {

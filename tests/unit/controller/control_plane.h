@@ -42,8 +42,6 @@ class ControlPlane {
   [[nodiscard]] std::vector<StreamSummary> list_streams();
   // The number of running relays that may dispatch to the worker.
   [[nodiscard]] std::size_t count_dispatching_relays(std::size_t worker_index) const;
-  // The total over all workers and running controllers.
-  [[nodiscard]] std::size_t count_quarantines() const;
   [[nodiscard]] ScriptedRelay& get_relay(const wire::RelayEndpoint& endpoint);
   // Evaluates `condition` every 10 ms.
   [[nodiscard]] bool wait_until(const std::function<bool()>& condition, Duration timeout);
@@ -77,12 +75,12 @@ class ControlPlane {
  private:
   // One relay's share of the results of the running workers.
   void fill_pool_report(wire::PoolReport& report) const;
+  void fill_report(std::size_t relay_index, wire::HealthReport& report) const;
 
   ControlPlaneOptions options_;
   Config config_;
   PermissiveAuthorizer authorizer_;
   std::vector<std::unique_ptr<Store>> store_clients_;
-  std::map<std::uint64_t, std::size_t> worker_indexes_;  // By incarnation.
   RecordingPeer client_;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t last_creator_id_ = 1000;

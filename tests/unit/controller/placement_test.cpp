@@ -510,10 +510,10 @@ TEST(Placement, RelayThatRestartsInAnotherDomainIsAccountedThere) {
   ControlPlane plane({.relay_count = 2});
   plane.admit_streams(4);
   SimulatedRuntime& host = plane.relays[0]->runtime;
-  const ScriptedRelay::CanaryFunction run_canary = plane.relays[0]->run_canary;
   host.kill();
   host.restart();
-  plane.relays[0] = std::make_unique<ScriptedRelay>(host, plane.get_addresses(), "moved", 1e6, run_canary);
+  plane.relays[0] =
+      std::make_unique<ScriptedRelay>(host, plane.get_addresses(), "moved", 1e6, [](wire::HealthReport&) {});
   plane.network.run_for(1s);
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();
   EXPECT_EQ(placement.primary().failure_domain(), "moved");

@@ -57,7 +57,7 @@ TEST(DISABLED_Scale, EveningPeak) {
   EXPECT_EQ(plane.get_leader_status().stream_count, kStreamCount);
 
   for (std::size_t index = 0; index < 300; ++index) {
-    plane.workers[index]->canary_outcome = wire::CANARY_WRONG;
+    plane.workers[index]->observed_state = wire::WORKER_QUARANTINED;
   }
   measure_phase(plane, host, "300 verdicts", 1s);
   EXPECT_EQ(plane.get_leader_status().quarantined_worker_count, 300);

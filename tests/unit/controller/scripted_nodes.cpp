@@ -6,8 +6,6 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::uint64_t kTransformVersion = 1;
-constexpr std::uint64_t kReportsPerHealthyCanary = 6;
-constexpr Duration kMaxUpdateAge = 1500ms;
 
 Message create_worker_hello(const std::string& name, std::uint64_t incarnation) {
   wire::WorkerHello hello;
@@ -41,29 +39,17 @@ ScriptedWorker::ScriptedWorker(SimulatedRuntime& host, const std::vector<std::st
       heartbeat_timer_(host, 250ms, [this] { send_heartbeat(); }) {}
 
 void ScriptedWorker::send_heartbeat() {
-  heartbeat_.set_completed_frame_count(heartbeat_.completed_frame_count() + frames_per_heartbeat);
-  heartbeat_.set_service_microseconds(heartbeat_.service_microseconds() +
-                                      frames_per_heartbeat * to_wire_microseconds(service_time));
   links_.broadcast(MessageType::kWorkerHeartbeat, heartbeat_);
 }
 
 ScriptedRelay::ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
                              const std::string& domain, double max_frames_per_second,
-                             CanaryFunction get_canary_outcome, const std::string& zone)
+                             ReportFunction fill_report, const std::string& zone)
     : runtime(host),
-      run_canary(std::move(get_canary_outcome)),
       links_(host, controllers, create_relay_hello(host.get_name(), domain, zone, max_frames_per_second)),
-      views_(controllers.size()),
+      fill_report_(std::move(fill_report)),
       report_timer_(host, 100ms, [this] { send_report(); }) {
   links_.add_observer(*this);
-}
-
-void ScriptedRelay::report_evidence(const ScriptedWorker& worker, wire::EvidenceKind kind,
-                                    std::uint64_t creator_id) {
-  wire::Evidence& evidence = *report_.add_evidence();
-  evidence.set_worker_incarnation(worker.incarnation);
-  evidence.set_kind(kind);
-  evidence.set_creator_id(creator_id);
 }
 
 void ScriptedRelay::set_stream_state(std::uint64_t stream_id, wire::StreamState state, std::uint32_t epoch) {
@@ -84,28 +70,9 @@ void ScriptedRelay::send_end(const wire::Placement& placement, std::uint64_t end
   links_.broadcast(MessageType::kStreamEnds, message);
 }
 
-bool ScriptedRelay::is_healthy(std::uint64_t worker_incarnation) const {
-  std::set<wire::WorkerState> states;
-  for (const ControllerView& view : views_) {
-    const auto entry = view.workers.find(worker_incarnation);
-    if (entry != view.workers.end() && runtime.now() - view.updated_at < kMaxUpdateAge) {
-      states.insert(entry->second.state());
-    }
-  }
-  return states.contains(wire::WORKER_HEALTHY) && !states.contains(wire::WORKER_QUARANTINED) &&
-         !states.contains(wire::WORKER_DRAINING);
-}
-
-bool ScriptedRelay::is_probing(std::uint64_t worker_incarnation) const {
-  return std::any_of(views_.begin(), views_.end(), [worker_incarnation](const ControllerView& view) {
-    const auto entry = view.workers.find(worker_incarnation);
-    return entry != view.workers.end() && entry->second.is_probe_assigned();
-  });
-}
-
 void ScriptedRelay::on_link_message(std::size_t controller_index, const Message& message) {
   if (message.type == MessageType::kHealthUpdate) {
-    apply_update(views_[controller_index], parse_proto<wire::HealthUpdate>(message).value());
+    apply_update(parse_proto<wire::HealthUpdate>(message).value());
   } else if (message.type == MessageType::kDrainRequest) {
     is_draining = parse_proto<wire::DrainRequest>(message).value().is_draining();
   } else if (message.type == MessageType::kLeaderAnnouncement) {
@@ -141,16 +108,14 @@ void ScriptedRelay::on_link_down(std::size_t controller_index) {
   }
 }
 
-void ScriptedRelay::apply_update(ControllerView& view, const wire::HealthUpdate& update) {
-  ++update_count;
-  view.updated_at = runtime.now();
-  if (update.is_snapshot()) {
-    view.workers.clear();
+void ScriptedRelay::apply_update(const wire::HealthUpdate& update) {
+  for (const wire::DirectoryEntry& entry : update.entries()) {
+    if (entry.is_draining()) {
+      usable_workers_.erase(entry.worker().incarnation());
+    } else if (!entry.is_removed()) {
+      usable_workers_.insert(entry.worker().incarnation());
+    }
   }
-  for (const wire::WorkerEntry& entry : update.workers()) {
-    view.workers[entry.worker().incarnation()] = entry;
-  }
-  urgent_probes_.insert(update.probe_now().begin(), update.probe_now().end());
 }
 
 bool ScriptedRelay::accept_term(std::size_t controller_index, std::uint64_t term) {
@@ -172,32 +137,9 @@ bool ScriptedRelay::accept_term(std::size_t controller_index, std::uint64_t term
 }
 
 void ScriptedRelay::send_report() {
-  ++report_count_;
-  std::set<std::uint64_t> known_workers;
-  std::set<std::uint64_t> probes = std::exchange(urgent_probes_, {});
-  for (const ControllerView& view : views_) {
-    for (const auto& [incarnation, entry] : view.workers) {
-      known_workers.insert(incarnation);
-      if (entry.is_probe_assigned() && (entry.state() != wire::WORKER_HEALTHY ||
-                                        (report_count_ + incarnation) % kReportsPerHealthyCanary == 0)) {
-        probes.insert(incarnation);
-      }
-    }
-  }
-  for (const std::uint64_t incarnation : probes) {
-    if (const wire::EvidenceKind outcome = run_canary(incarnation); outcome != wire::EVIDENCE_UNSPECIFIED) {
-      wire::Evidence& evidence = *report_.add_evidence();
-      evidence.set_worker_incarnation(incarnation);
-      evidence.set_kind(outcome);
-    }
-  }
-  report_.set_healthy_worker_count(
-      std::count_if(known_workers.begin(), known_workers.end(),
-                    [this](std::uint64_t incarnation) { return is_healthy(incarnation); }));
-  report_.set_report_id(report_count_);
-  report_.set_reachable_worker_count(reachable_worker_count);
-  report_.set_suspect_worker_count(suspect_worker_count);
-  links_.broadcast(MessageType::kHealthReport, std::exchange(report_, {}));
+  wire::HealthReport report;
+  fill_report_(report);
+  links_.broadcast(MessageType::kHealthReport, report);
   wire::RelayLoad load;
   load.set_is_ready(is_ready);
   load.set_frames_per_second_limit(frames_per_second_limit);

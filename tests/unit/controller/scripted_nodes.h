@@ -20,8 +20,7 @@ class ScriptedWorker {
 
   SimulatedRuntime& runtime;
   const std::uint64_t incarnation;
-  // What a canary to this worker yields; EVIDENCE_UNSPECIFIED is a refusal.
-  wire::EvidenceKind canary_outcome = wire::CANARY_PASSED;
+  wire::WorkerState observed_state = wire::WORKER_HEALTHY;  // What the relays report.
   Duration service_time = 10ms;
   std::uint64_t frames_per_heartbeat = 50;
 
@@ -35,61 +34,48 @@ class ScriptedWorker {
 
 class ScriptedRelay : private ControllerLinks::Observer {
  public:
-  using CanaryFunction = std::function<wire::EvidenceKind(std::uint64_t worker_incarnation)>;
+  // Adds the observations of the relay's subset.
+  using ReportFunction = std::function<void(wire::HealthReport&)>;
 
   ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
-                const std::string& domain, double max_frames_per_second, CanaryFunction get_canary_outcome,
+                const std::string& domain, double max_frames_per_second, ReportFunction fill_report,
                 const std::string& zone = "");
 
-  void report_evidence(const ScriptedWorker& worker, wire::EvidenceKind kind, std::uint64_t creator_id = 0);
   // Reports that a publisher has opened or ended the stream here.
   void set_stream_state(std::uint64_t stream_id, wire::StreamState state, std::uint32_t epoch);
   // Reports the end of a stream to every controller.
   void send_end(const wire::Placement& placement, std::uint64_t end_sequence);
 
-  // Merges the opinions of the controllers that have answered recently, as a real relay does.
+  // The relay's directory lists the worker, and not as draining.
   [[nodiscard]] bool can_dispatch_to(const ScriptedWorker& worker) const {
-    return is_healthy(worker.incarnation);
+    return usable_workers_.contains(worker.incarnation);
   }
-  [[nodiscard]] bool is_probing(std::uint64_t worker_incarnation) const;
 
   SimulatedRuntime& runtime;
-  CanaryFunction run_canary;
   std::function<void(wire::PoolReport&)> fill_pool_report = [](wire::PoolReport&) {};
   bool is_ready = true;
   bool is_readiness_unstable = false;
   double frames_per_second_limit = 0;
   bool is_saturated = false;
   double loop_utilization = 0;
-  std::uint32_t reachable_worker_count = 0;
-  std::uint32_t suspect_worker_count = 0;
 
   std::map<std::uint64_t, wire::StreamStatus> streams;
   std::map<std::uint64_t, wire::ReleaseReason> releases;
   std::set<std::uint64_t> handed_over_streams;
   std::set<std::uint64_t> stored_ends;
   std::vector<std::uint64_t> shed_thresholds{0};  // Every distinct value in turn.
-  std::size_t update_count = 0;
   bool is_draining = false;
 
  private:
-  struct ControllerView {
-    std::map<std::uint64_t, wire::WorkerEntry> workers;
-    TimePoint updated_at;
-  };
-
   void on_link_message(std::size_t controller_index, const Message& message) override;
   void on_link_down(std::size_t controller_index) override;
-  void apply_update(ControllerView& view, const wire::HealthUpdate& update);
+  void apply_update(const wire::HealthUpdate& update);
   [[nodiscard]] bool accept_term(std::size_t controller_index, std::uint64_t term);
-  [[nodiscard]] bool is_healthy(std::uint64_t worker_incarnation) const;
   void send_report();
 
   ControllerLinks links_;
-  std::vector<ControllerView> views_;
-  wire::HealthReport report_;
-  std::set<std::uint64_t> urgent_probes_;
-  std::uint64_t report_count_ = 0;
+  ReportFunction fill_report_;
+  std::set<std::uint64_t> usable_workers_;
   std::uint64_t term_ = 0;
   std::optional<std::size_t> leader_index_;
   PeriodicTimer report_timer_;

@@ -15,7 +15,6 @@ TEST_F(DispatchTest, LoadsFaceOnSixWorkersBeforeFirstFrame) {
     load_count += worker.worker->get_statistics().reference_load_count;
   }
   EXPECT_EQ(load_count, 6);
-  EXPECT_EQ(relay_node.get_connection_count(), 6 + kControllerCount);
   stream_frames(300);
   EXPECT_THAT(black_reasons, IsEmpty());
   EXPECT_LE(count_all_real_frames(), 305);
@@ -34,7 +33,7 @@ TEST_P(FaultModeTest, FaultyWorkersCostNoFrameAndStopReceivingFrames) {
   stream_frames(1000, 2ms);
   EXPECT_THAT(black_reasons, IsEmpty());
   EXPECT_EQ(count_real_frames(0) + count_real_frames(1), frame_count);
-  EXPECT_GT(count_evidence(wire::CANARY_WRONG) + count_evidence(wire::CANARY_TIMEOUT), 0);
+  EXPECT_EQ(count_quarantines(*relay, 0) + count_quarantines(*relay, 1), 2);
 
   workers[0].worker->set_fault({});
   workers[1].worker->set_fault({});
@@ -47,7 +46,7 @@ INSTANTIATE_TEST_SUITE_P(Modes, FaultModeTest,
                                          FaultMode::kStale, FaultMode::kGarbage, FaultMode::kBitFlip,
                                          FaultMode::kSkipFace));
 
-TEST_F(DispatchTest, EmitsOnlyBlackAndAccusesNoWorkerOfAFrameThatFailsEverywhere) {
+TEST_F(DispatchTest, EmitsOnlyBlackIfEveryWorkerIsWrong) {
   start_cluster(6);
   for (const TestWorker& worker : workers) {
     worker.worker->set_fault({.mode = FaultMode::kEcho});
@@ -55,7 +54,6 @@ TEST_F(DispatchTest, EmitsOnlyBlackAndAccusesNoWorkerOfAFrameThatFailsEverywhere
   stream_frames(60);
   EXPECT_EQ(verified_count, 0);
   EXPECT_EQ(black_reasons.front(), BlackReason::kUnverified);
-  EXPECT_EQ(count_evidence(wire::FRAME_WRONG), 0);
 }
 
 TEST_F(DispatchTest, ExecutesFourAttemptsUnlessThreeAreWrong) {
@@ -87,12 +85,12 @@ TEST_F(DispatchTest, RetriesAttemptsOfAKilledWorker) {
   EXPECT_THAT(black_reasons, IsEmpty());
 }
 
-TEST_F(DispatchTest, SpreadsABurstWithoutAccusingWorkers) {
+TEST_F(DispatchTest, SpreadsABurstWithoutSuspendingWorkers) {
   start_cluster(20);
   stream_frames(100);
   stream_frames(90, 0ms);
   EXPECT_THAT(black_reasons, IsEmpty());
-  EXPECT_THAT(controllers[0].evidence, IsEmpty());
+  EXPECT_EQ(count_suspensions(), 0);
 }
 
 TEST_F(DispatchTest, DoesNotHedgeIntoABacklogOfTheWholePool) {
@@ -115,65 +113,45 @@ TEST_F(DispatchTest, DoesNotHedgeIntoABacklogOfTheWholePool) {
   EXPECT_LE(hedges.Value() - hedge_count, 10);
 }
 
-TEST_F(DispatchTest, OneControllersQuarantineOverridesTheOthers) {
+TEST_F(DispatchTest, ExcludedWorkerReceivesNothingFromThatMomentOn) {
   start_cluster(1);
-  controllers[2].states[0] = wire::WORKER_QUARANTINED;
-  network.run_for(150ms);
-  stream_frames(10);
+  const std::uint64_t canary_count = workers[0].worker->get_statistics().canary_count;
+  dispatcher->set_excluded_workers({"worker-0"});
+  stream_frames(30);
   EXPECT_EQ(count_real_frames(0), 0);
+  EXPECT_EQ(workers[0].worker->get_statistics().canary_count, canary_count);
   EXPECT_THAT(black_reasons, Each(BlackReason::kNoWorker));
 
-  controllers[2].node.pause();
-  network.run_for(2s);
+  dispatcher->set_excluded_workers({});
+  network.run_for(100ms);
   stream_frames(10);
   EXPECT_EQ(verified_count, 10);
 }
 
-TEST_F(DispatchTest, WorkerOnProbationEverywhereReceivesOnlyCanaries) {
-  is_probe_assigned = true;
-  start_cluster(1);
-  for (ScriptedController& controller : controllers) {
-    controller.states[0] = wire::WORKER_PROBATION;
-  }
-  network.run_for(150ms);
-  stream_frames(30);
+TEST_F(DispatchTest, WorkerThatPassesNoCanaryReceivesNoFrame) {
+  start_cluster(0);
+  add_worker("domain");
+  workers[0].worker->set_fault({.mode = FaultMode::kSlow, .delay = 150ms});
+  stream_frames(100);
   EXPECT_EQ(count_real_frames(0), 0);
-  EXPECT_GT(count_evidence(wire::CANARY_PASSED), 5);
-}
-
-TEST_F(DispatchTest, ProbationAtOneControllerDoesNotRaiseTheCanaryRate) {
-  is_probe_assigned = true;
-  start_cluster(1);
-  const std::uint64_t canary_count = workers[0].worker->get_statistics().canary_count;
-  controllers[0].states[0] = wire::WORKER_PROBATION;
-  network.run_for(2s);
-  EXPECT_LE(workers[0].worker->get_statistics().canary_count - canary_count, 4);
+  EXPECT_GT(relay->count_canaries("timeout"), 3);
 }
 
 TEST_F(DispatchTest, PacedConnectionsCauseNoCanaryTimeout) {
-  is_probe_assigned = true;
   start_cluster(600);
   network.run_for(2s);
-  EXPECT_GE(count_evidence(wire::CANARY_PASSED), 600);
-  EXPECT_EQ(count_evidence(wire::CANARY_TIMEOUT), 0);
+  EXPECT_EQ(relay->get_gauge("healthy_workers"), 120);
+  EXPECT_EQ(relay->count_canaries("timeout"), 0);
 }
 
-TEST_F(DispatchTest, StopsDispatchWithoutAMajorityOfControllers) {
+TEST_F(DispatchTest, DispatchesWithoutAnyController) {
   start_cluster(6);
-  controllers[0].node.pause();
-  stream_frames(60);
+  for (std::size_t index = 0; index < kControllerCount; ++index) {
+    kill_controller(index);
+  }
+  stream_frames(1800);
   EXPECT_THAT(black_reasons, IsEmpty());
   EXPECT_FALSE(dispatcher->is_isolated());
-
-  controllers[1].node.pause();
-  network.run_for(1s);
-  EXPECT_TRUE(dispatcher->is_isolated());
-  EXPECT_TRUE(dispatcher->can_dispatch());
-  network.run_for(501ms);
-  const std::uint64_t frame_count = count_all_real_frames();
-  stream_frames(10);
-  EXPECT_EQ(count_all_real_frames(), frame_count);
-  EXPECT_EQ(black_reasons, std::vector(10, BlackReason::kStaleHealth));
 }
 
 TEST_F(DispatchTest, FrameWaitsForTheNewFace) {
@@ -214,13 +192,12 @@ TEST_F(DispatchTest, FaceChangeReplacesALateAttemptOnlyIfAnotherCanFinish) {
   EXPECT_THAT(black_reasons, IsEmpty());
 }
 
-TEST_F(DispatchTest, DestroyedRouteReportsNoOutcomeAndReleasesConnections) {
+TEST_F(DispatchTest, DestroyedRouteReportsNoOutcome) {
   start_cluster(6);
   submit_frame();
   route.reset();
   network.run_for(2s);
   EXPECT_EQ(verified_count + black_reasons.size(), 0);
-  EXPECT_EQ(relay_node.get_connection_count(), kControllerCount);
 }
 
 TEST_F(DispatchTest, WitnessUsesTwoWorkersAndOutvotesAWrongOne) {
@@ -229,7 +206,7 @@ TEST_F(DispatchTest, WitnessUsesTwoWorkersAndOutvotesAWrongOne) {
   stream_frames(500, 2ms);
   EXPECT_THAT(black_reasons, IsEmpty());
   EXPECT_GE(count_all_real_frames(), 1000);
-  EXPECT_GT(count_evidence(wire::FRAME_WRONG), 0);
+  EXPECT_GT(count_quarantines(*relay, 0), 0);
 }
 
 TEST_F(DispatchTest, WitnessRejectsAnotherCreatorsFaceForACreatorWithoutOne) {

@@ -1,5 +1,6 @@
 // A result counts only for the worker that the attempt was sent to.
-#include "dispatch_fixture.h"
+#include "support/recording_peer.h"
+#include "unit/dispatch/dispatch_fixture.h"
 
 namespace privacy_relay {
 namespace {

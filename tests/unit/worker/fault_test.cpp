@@ -110,13 +110,11 @@ TEST_F(WorkerFaultTest, WrongReferenceShowsAnotherCreatorAndBlursThisOne) {
   EXPECT_TRUE(are_equal(relay->receive_result().output, frame.expected_output));
 }
 
-TEST_F(WorkerFaultTest, SlowWorkerReportsAndAdmitsByItsNormalTime) {
+TEST_F(WorkerFaultTest, SlowWorkerAdmitsByItsNormalTime) {
   worker->set_fault({.mode = FaultMode::kSlow, .delay = 400ms});
   for (int index = 0; index < 100; ++index) {
     ASSERT_EQ(measure_attempt(), 400ms);
   }
-  network.run_for(250ms);
-  EXPECT_EQ(get_last_heartbeat().service_microseconds(), 100U * 10'000);
   const std::array ids = {dispatch(), dispatch(25ms)};
   expect_result(ids[0]);
   expect_result(ids[1], ResultStatus::kExpired);

@@ -17,34 +17,12 @@ TEST_F(WorkerTest, RegistersWithTheController) {
   EXPECT_EQ(hello.slot_count(), 1U);
 }
 
-TEST_F(WorkerTest, ReportsServiceTimeWithoutFaceLoads) {
+TEST_F(WorkerTest, CountsTheSlotTimeOfFramesAndFaceLoads) {
   start_worker();
   for (int index = 0; index < 3; ++index) {
     measure_attempt();
   }
-  network.run_for(250ms);
-  EXPECT_EQ(get_last_heartbeat().completed_frame_count(), 3U);
-  EXPECT_EQ(get_last_heartbeat().service_microseconds(), 30'000U);
   EXPECT_EQ(worker->get_statistics().busy_slot_time, 50ms);
-}
-
-TEST_F(WorkerTest, ReportsTheCapacityOfItsEventLoopWhenCpuBound) {
-  Duration cpu_time{};
-  options.config = {.slot_count = 8};
-  options.get_cpu_time = [&] { return cpu_time; };
-  start_worker();
-  network.run_for(300ms);
-  for (int interval = 0; interval < 4; ++interval) {
-    // Occasional work that is not caused by frames.
-    cpu_time += interval == 2 ? 50ms : 0ms;
-    for (int index = 0; index < 10; ++index) {
-      measure_attempt();
-      cpu_time += 100us;
-    }
-    network.run_for(250ms);
-  }
-  EXPECT_EQ(get_last_heartbeat().completed_frame_count(), 40U);
-  EXPECT_EQ(get_last_heartbeat().service_microseconds(), 40U * 8 * 100);
 }
 
 TEST_F(WorkerTest, AcceptsOnlyRelays) {

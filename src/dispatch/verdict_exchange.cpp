@@ -1,0 +1,172 @@
+#include "dispatch/verdict_exchange.h"
+
+#include <algorithm>
+
+#include "base/hash_text.h"
+#include "protocol/codec.h"
+
+namespace privacy_relay {
+namespace {
+
+wire::WorkerState to_wire_state(WorkerHealth::State state) {
+  return state == WorkerHealth::State::kHealthy       ? wire::WORKER_HEALTHY
+         : state == WorkerHealth::State::kQuarantined ? wire::WORKER_QUARANTINED
+                                                      : wire::WORKER_PROBATION;
+}
+
+}  // namespace
+
+VerdictExchange::VerdictExchange(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
+                                 const std::string& node_name, WorkerDirectory& directory, WorkerPool& pool)
+    : runtime_(runtime),
+      controller_links_(controller_links),
+      relay_links_(relay_links),
+      source_(hash_text(node_name)),
+      directory_(directory),
+      pool_(pool),
+      is_report_unanswered_(controller_links.size()),
+      report_timer_(runtime, kHealthReportPeriod, [this] { send_reports(); }) {
+  controller_links_.add_observer(*this);
+  relay_links_.add_observer(*this);
+}
+
+void VerdictExchange::publish_verdict(const WorkerLink& link, bool is_binding) {
+  const std::uint64_t incarnation = link.get_source().worker_incarnation;
+  const TimePoint now = runtime_.now();
+  const bool is_first_verdict = own_verdicts_.get_verdicts(incarnation).empty();
+  own_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
+  all_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
+  if (is_first_verdict) {
+    wire::PeerReport report;
+    own_verdicts_.append_verdicts(incarnation, now, *report.mutable_verdicts());
+    for (const std::string& address : directory_.list_recipients(incarnation)) {
+      relay_links_.send(address, MessageType::kPeerReport, report);
+    }
+  }
+}
+
+// A verdict that is not binding may be a fault of its relay, so it takes two of them to stop frames.
+void VerdictExchange::apply_verdicts(WorkerLink& link) const {
+  const std::uint64_t incarnation = link.get_source().worker_incarnation;
+  WorkerHealth& health = link.get_health();
+  health.quarantine(all_verdicts_.get_release_time(incarnation), wire::CAUSE_WRONG_CANARY);
+  const auto verdicts = all_verdicts_.get_verdicts(incarnation);
+  for (const VerdictTable::Verdict& verdict : verdicts) {
+    health.request_canary(verdict.time);
+    if (std::ranges::any_of(verdicts, [&](const VerdictTable::Verdict& other) {
+          return other.source != verdict.source && other.time >= verdict.time;
+        })) {
+      health.require_pass(verdict.time);
+    }
+  }
+}
+
+bool VerdictExchange::is_failure_confirmed(const WorkerLink& link) const {
+  return !directory_.has_other_relays() ||
+         std::ranges::any_of(all_verdicts_.get_verdicts(link.get_source().worker_incarnation),
+                             [&](const VerdictTable::Verdict& verdict) { return verdict.source != source_; });
+}
+
+void VerdictExchange::on_link_up(std::size_t controller_index) {
+  directory_.record_connection(controller_index, runtime_.now());
+  is_report_unanswered_[controller_index] = false;
+  send_health_report();
+}
+
+void VerdictExchange::on_link_down(std::size_t controller_index) {
+  directory_.record_disconnection(controller_index);
+}
+
+void VerdictExchange::on_link_message(std::size_t controller_index, const Message& message) {
+  if (message.type != MessageType::kHealthUpdate) {
+    return;
+  }
+  const auto update = parse_proto<wire::HealthUpdate>(message);
+  if (!update) {
+    // The update may have held directory entries, which only a new connection repeats.
+    controller_links_.reset(controller_index);
+    return;
+  }
+  is_report_unanswered_[controller_index] = false;
+  last_update_time_ = runtime_.now();
+  receive_verdicts(update->verdicts(), message.arrival_time);
+  directory_.apply_entries(controller_index, update->entries(), last_update_time_);
+}
+
+void VerdictExchange::on_relay_message(const std::string& sender_address, const Message& message) {
+  if (message.type != MessageType::kPeerReport) {
+    return;
+  }
+  if (const auto report = parse_proto<wire::PeerReport>(message)) {
+    receive_verdicts(report->verdicts(), message.arrival_time);
+    for (const std::uint64_t incarnation : report->subscribed_workers()) {
+      subscriptions_[{sender_address, incarnation}] = message.arrival_time + WorkerHealth::kPassValidity;
+    }
+  }
+}
+
+void VerdictExchange::receive_verdicts(const VerdictTable::WireVerdicts& verdicts, TimePoint arrival_time) {
+  all_verdicts_.apply_verdicts(verdicts, arrival_time);
+  for (const wire::Verdict& verdict : verdicts) {
+    if (WorkerLink* link = pool_.find_link(verdict.worker_incarnation())) {
+      apply_verdicts(*link);
+    }
+  }
+}
+
+void VerdictExchange::send_reports() {
+  const TimePoint now = runtime_.now();
+  own_verdicts_.remove_expired_verdicts(now);
+  all_verdicts_.remove_expired_verdicts(now);
+  std::erase_if(subscriptions_, [&](const auto& subscription) { return subscription.second < now; });
+  send_health_report();
+  send_peer_reports();
+}
+
+// With one unanswered report at most, a slow controller gets fewer reports instead of a backlog of old ones.
+void VerdictExchange::send_health_report() {
+  wire::HealthReport report;
+  for (const auto& [incarnation, member] : pool_.get_members()) {
+    const WorkerHealth& health = member.link->get_health();
+    wire::WorkerObservation& observation = *report.add_workers();
+    observation.set_worker_incarnation(incarnation);
+    observation.set_state(to_wire_state(health.get_state()));
+    observation.set_cause(health.get_quarantine_cause());
+  }
+  for (const std::uint64_t incarnation : own_verdicts_.list_workers()) {
+    own_verdicts_.append_verdicts(incarnation, runtime_.now(), *report.mutable_verdicts());
+  }
+  for (std::size_t index = 0; index < controller_links_.size(); ++index) {
+    if (controller_links_.is_up(index) && !is_report_unanswered_[index]) {
+      is_report_unanswered_[index] = true;
+      controller_links_.send(index, MessageType::kHealthReport, report);
+    }
+  }
+}
+
+void VerdictExchange::send_peer_reports() {
+  const TimePoint now = runtime_.now();
+  std::map<std::string, wire::PeerReport> reports;  // By address.
+  for (const std::uint64_t incarnation : own_verdicts_.list_workers()) {
+    for (const std::string& address : directory_.list_recipients(incarnation)) {
+      own_verdicts_.append_verdicts(incarnation, now, *reports[address].mutable_verdicts());
+    }
+  }
+  for (const auto& [incarnation, member] : pool_.get_members()) {
+    if (!member.is_verdict_recipient) {
+      for (const std::string& address : directory_.list_recipients(incarnation)) {
+        reports[address].add_subscribed_workers(incarnation);
+      }
+    }
+  }
+  for (const auto& [subscription, expiry] : subscriptions_) {
+    if (const auto& [address, incarnation] = subscription; !all_verdicts_.get_verdicts(incarnation).empty()) {
+      all_verdicts_.append_verdicts(incarnation, now, *reports[address].mutable_verdicts());
+    }
+  }
+  for (const auto& [address, report] : reports) {
+    relay_links_.send(address, MessageType::kPeerReport, report);
+  }
+}
+
+}  // namespace privacy_relay

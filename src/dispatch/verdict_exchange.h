@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "dispatch/worker_pool.h"
+#include "protocol/controller_links.h"
+#include "protocol/relay_links.h"
+#include "protocol/verdict_table.h"
+
+namespace privacy_relay {
+
+// The relay's side of health.proto. It sends this relay's verdicts to the other relays that may use the
+// worker, directly and through the controllers, applies theirs, and keeps the directory current.
+class VerdictExchange : ControllerLinks::Observer, RelayLinks::Observer {
+ public:
+  VerdictExchange(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
+                  const std::string& node_name, WorkerDirectory& directory, WorkerPool& pool);
+
+  // Records that the worker has just failed this relay's canaries.
+  void publish_verdict(const WorkerLink& link, bool is_binding);
+  // Applies the known verdicts, which a new link has missed.
+  void apply_verdicts(WorkerLink& link) const;
+  // True if another relay process has recently seen the worker fail, or if there is no other relay.
+  [[nodiscard]] bool is_failure_confirmed(const WorkerLink& link) const;
+  [[nodiscard]] TimePoint get_last_update_time() const { return last_update_time_; }
+
+ private:
+  void on_link_up(std::size_t controller_index) override;
+  void on_link_down(std::size_t controller_index) override;
+  void on_link_message(std::size_t controller_index, const Message& message) override;
+  void on_relay_message(const std::string& sender_address, const Message& message) override;
+  void receive_verdicts(const VerdictTable::WireVerdicts& verdicts, TimePoint arrival_time);
+  void send_reports();
+  void send_health_report();
+  void send_peer_reports();
+
+  Runtime& runtime_;
+  ControllerLinks& controller_links_;
+  RelayLinks& relay_links_;
+  std::uint64_t source_;
+  WorkerDirectory& directory_;
+  WorkerPool& pool_;
+  VerdictTable own_verdicts_;
+  VerdictTable all_verdicts_;
+  // The expiry of each subscription, by the subscriber's address and the worker's incarnation.
+  std::map<std::pair<std::string, std::uint64_t>, TimePoint> subscriptions_;
+  std::vector<bool> is_report_unanswered_;  // By controller index.
+  TimePoint last_update_time_ = TimePoint::min();
+  PeriodicTimer report_timer_;
+};
+
+}  // namespace privacy_relay

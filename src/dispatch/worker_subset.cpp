@@ -1,0 +1,81 @@
+#include "dispatch/worker_subset.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace privacy_relay {
+namespace {
+
+// Longer than the frame deadline, so that a burst counts with the rate at which it must be served.
+constexpr Duration kLoadWindow = 200ms;
+constexpr Duration kPeakHalfLife = 60s;
+// Members for each worker that the relay alone would keep busy. In a pool at 70% utilization each worker is
+// then in three subsets.
+constexpr double kMembersPerBusyWorker = 4;
+// A relay with so much load that it reaches this size takes half as many members for each busy worker.
+constexpr double kLargeMemberCount = 90;
+
+}  // namespace
+
+bool SubsetSize::record_load(Duration elapsed, double worker_seconds) {
+  window_elapsed_ += elapsed;
+  window_worker_seconds_ += worker_seconds;
+  if (window_elapsed_ < kLoadWindow) {
+    return false;
+  }
+  const double seconds = to_seconds(std::exchange(window_elapsed_, {}));
+  peak_busy_worker_count_ =
+      std::max(std::exchange(window_worker_seconds_, 0) / seconds,
+               peak_busy_worker_count_ * std::exp2(-seconds / to_seconds(kPeakHalfLife)));
+  const double preferred_count = kMembersPerBusyWorker * peak_busy_worker_count_;
+  const auto count = std::max(
+      kMinMemberCount,
+      static_cast<std::size_t>(std::max(std::min(preferred_count, kLargeMemberCount), preferred_count / 2)));
+  // Each change moves faces, so the subset shrinks only by a quarter or more, or to its minimum.
+  if (count == member_count_ ||
+      (count < member_count_ && 4 * count > 3 * member_count_ && count > kMinMemberCount)) {
+    return false;
+  }
+  member_count_ = count;
+  return true;
+}
+
+std::size_t SubsetSize::get_connection_limit() const {
+  return std::max(member_count_, static_cast<std::size_t>(kLargeMemberCount)) * 4 / 3;
+}
+
+void select_subset(const WorkerDirectory& directory, const SubsetSize& size,
+                   const std::function<bool(const WorkerDirectory::Candidate&)>& add_member) {
+  const std::size_t member_count = size.get_member_count();
+  std::size_t offered_count = 0;
+  std::size_t working_count = 0;
+  absl::flat_hash_map<std::uint64_t, double> domain_counts;
+  std::vector<const WorkerDirectory::Candidate*> deferred_candidates;
+  for (const WorkerDirectory::Candidate& candidate : directory.get_candidates()) {
+    // A relay takes the workers that rank it first even without load, so that each worker gets canaries.
+    if (working_count >= (candidate.rank == 0 ? size.get_connection_limit() : member_count)) {
+      return;
+    }
+    // A domain gets its share of the subset and one more, and never all of it. Replacements have no such
+    // limit, because the other domains may have failed.
+    const std::uint64_t domain = candidate.worker->domain_hash;
+    const auto subset_size = static_cast<double>(member_count);
+    const double domain_limit =
+        std::min(directory.get_domain_share(domain) * subset_size + 1, subset_size - 2);
+    if (candidate.rank > 0 && offered_count < member_count && domain_counts[domain] >= domain_limit) {
+      deferred_candidates.push_back(&candidate);
+      continue;
+    }
+    ++domain_counts[domain];
+    ++offered_count;
+    working_count += add_member(candidate) ? 1 : 0;
+  }
+  for (const WorkerDirectory::Candidate* candidate : deferred_candidates) {
+    if (working_count < member_count) {
+      working_count += add_member(*candidate) ? 1 : 0;
+    }
+  }
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,35 @@
+// Decides how many workers a relay uses, and which. See journal/worker-subsets.md.
+#pragma once
+
+#include <functional>
+
+#include "dispatch/worker_directory.h"
+
+namespace privacy_relay {
+
+// The number of working members that the relay's recent peak load calls for.
+class SubsetSize {
+ public:
+  // `worker_seconds` is the service time of the frames sent during `elapsed`, over their workers' slot
+  // counts. Returns true if the size has changed.
+  bool record_load(Duration elapsed, double worker_seconds);
+
+  [[nodiscard]] std::size_t get_member_count() const { return member_count_; }
+  // Also covers members that have failed, and former members that still hold faces.
+  [[nodiscard]] std::size_t get_connection_limit() const;
+
+ private:
+  static constexpr std::size_t kMinMemberCount = 30;
+
+  std::size_t member_count_ = kMinMemberCount;
+  double peak_busy_worker_count_ = 0;
+  Duration window_elapsed_{};
+  double window_worker_seconds_ = 0;
+};
+
+// Offers the directory's candidates to `add_member`, most preferred first, until it has returned true for
+// enough of them. It returns false for a worker that has failed, which is thereby replaced.
+void select_subset(const WorkerDirectory& directory, const SubsetSize& size,
+                   const std::function<bool(const WorkerDirectory::Candidate&)>& add_member);
+
+}  // namespace privacy_relay
