@@ -59,14 +59,21 @@ class Checker:
                               enumerate(zip(stream.input_times[1:], stream.outputs[1:]), 1)),
                              key=lambda frame: frame.time)
         self.unforced_frames = override_checks.exclude_forced_frames(history, self.frames)
-        self.acknowledgments = shared_registry_checks.Acknowledgments(history)
-        for stream in history.admitted_streams:
+        self.run_checks()
+
+    def run_checks(self):
+        self.acknowledgments = shared_registry_checks.Acknowledgments(self.history)
+        for stream in self.history.admitted_streams:
             self.check_outputs(stream)
             self.check_frame_count(stream)
+        self.counts["inputs that the recorder sent over 40 ms late"] = sum(
+            later - earlier > 1 / FRAME_RATE + 0.04 for stream in self.history.admitted_streams
+            for earlier, later in itertools.pairwise(stream.input_times[1:]) if not stream.disruption)
         self.check_delay()
         self.check_registry()
         self.check_admitted_load()
         self.check_unaffected_frames()
+        self.check_processes()
         self.check_liveness()
         for module in (admission_checks, audit_checks, failure_checks, override_checks, quarantine_checks,
                        shared_registry_checks):
@@ -75,15 +82,18 @@ class Checker:
     def report_violation(self, check, time, message):
         self.violations[check].append(f"at {self.history.format_time(time)}: {message}")
 
-    def list_permitted_identities(self, creator, input_time, output_time):
-        """Those of the last write acknowledged before the input, and of writes started before the output."""
-        if creator in self.history.shared_writes:
-            return self.acknowledgments.list_shared_identities(creator, input_time, output_time)
+    def list_permitted_writes(self, creator, input_time, output_time):
+        """The last one acknowledged before the input, or None, and those started before the output."""
         writes = self.history.writes[creator]
         acknowledged_count = bisect.bisect(writes, input_time, key=lambda write: write["end_time"])
         started_count = bisect.bisect(writes, output_time, key=lambda write: write["time"])
-        return [get_written_identity(write) for write in writes[max(acknowledged_count - 1, 0):started_count]
-                ] + [None] * (acknowledged_count == 0)
+        return writes[max(acknowledged_count - 1, 0):started_count] + [None] * (acknowledged_count == 0)
+
+    def list_permitted_identities(self, creator, input_time, output_time):
+        if creator in self.history.shared_writes:
+            return self.acknowledgments.list_shared_identities(creator, input_time, output_time)
+        return [write and get_written_identity(write)
+                for write in self.list_permitted_writes(creator, input_time, output_time)]
 
     def check_outputs(self, stream):
         """Inputs are unique, so a reordered or repeated output also differs from the expected one."""
@@ -109,9 +119,6 @@ class Checker:
 
     def check_frame_count(self, stream):
         self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
-        self.counts["inputs that the recorder sent over 40 ms late"] += sum(
-            later - earlier > 1 / FRAME_RATE + 0.04
-            for earlier, later in itertools.pairwise(stream.input_times[1:]) if not stream.disruption)
         is_cut_short = stream.disruption == "kill_publisher"
         for client, event in stream.exits.items():
             if is_expected_exit(stream.disruption, client, event):
@@ -203,7 +210,7 @@ class Checker:
         if frames and (delay := get_p99_delay(frames)) >= MAX_P99_DELAY_SECONDS:
             self.report_violation("P5 existing streams", frames[0].time, f"p99 delay is {delay:.3f} s")
 
-    def check_liveness(self):
+    def check_processes(self):
         history = self.history
         for event in history.events["error"]:
             self.report_violation("liveness", event["time"], event["traceback"])
@@ -213,6 +220,9 @@ class Checker:
         for fault in itertools.chain(*history.faults.values()):
             if fault["exited_nodes"]:
                 self.report_violation("liveness", fault["time"], f"{fault['exited_nodes']} exited by itself")
+
+    def check_liveness(self):
+        history = self.history
         for end in history.events["end"]:
             for path in end["files_with_faces"]:
                 self.report_violation("files", end["time"], f"{path} contains a face")
@@ -233,10 +243,10 @@ class Checker:
                 self.report_violation("liveness", time, f"after the faults ended: {message}")
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_command_line(checker_class):
+    parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     parser.add_argument("record", type=Path)
-    checker = Checker(read_events(parser.parse_args().record))
+    checker = checker_class(read_events(parser.parse_args().record))
     fault_counts = Counter(f"{role} {fault['fault']}" for role, faults in checker.history.faults.items()
                            for fault in faults)
     print(json.dumps({"is_complete": bool(checker.history.events["end"]), "counts": checker.counts,
@@ -244,3 +254,7 @@ if __name__ == "__main__":
     for check, messages in checker.violations.items():
         print(f"{check}: {len(messages)} violations", *messages[:20], sep="\n  ")
     sys.exit(1 if checker.violations else 0)
+
+
+if __name__ == "__main__":
+    run_command_line(Checker)

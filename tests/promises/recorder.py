@@ -18,12 +18,15 @@ import faults
 import misbehaving_clients
 import observers
 import partitions
+import picture_content
+from picture_registry_workload import run_photograph_writer
 from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
                            get_service_ms)
 from registry_workload import read_face, run_shared_writer, run_writer
 from stream_workload import run_creator, run_disrupted_creator, run_stream, run_surges
+from synthetic_content import SyntheticContent
 
-from cluster import BINARY, Cluster, start_child  # record_format extends sys.path.
+from cluster import BINARY, SOURCE_DIRECTORY, Cluster, start_child  # record_format extends sys.path.
 
 WORKER_COUNT = 12
 NODE_COMMANDS = ("up", "relay", "worker", "controller", "store")
@@ -59,7 +62,9 @@ class Run:
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
-        self.is_opaque = options.transform == "opaque"
+        self.has_pictures = options.verifier == "regions"
+        self.content = (picture_content if self.has_pictures else
+                        SyntheticContent(options.is_extended, options.transform == "opaque"))
         self.has_partitions = options.has_partitions
         self.audit_directory = options.audit_directory
         self.shortage_core = options.shortage_core
@@ -94,25 +99,37 @@ class Run:
         return thread
 
 
+def start_picture_clients(run, create_generator, creators):
+    """Return the threads that end with the load, those that end with the faults, and the creators to read."""
+    threads = [run.start_thread(function, create_generator(f"{function.__name__} {creator}"), creator)
+               for creator in creators for function in (run_creator, run_photograph_writer)]
+    return threads, [], []
+
+
+def start_synthetic_clients(run, create_generator, creators):
+    surge_creators = [100 + creator for creator in creators]
+    all_creators = creators + surge_creators
+    exclusive_creators = all_creators[len(SHARED_CREATORS) * run.is_extended:]
+    disrupted_creators = (SHARED_CREATORS[-1], creators[-1]) if run.is_extended else ()
+    threads = [run.start_thread(run_disrupted_creator if creator in disrupted_creators else run_creator,
+                                create_generator(creator), creator) for creator in creators]
+    threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
+                                 exclusive_creators[index::8]) for index in range(8)]
+    threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
+                for index in range(3 * run.is_extended)]
+    return threads, [run.start_thread(run_surges, create_generator("surges"), surge_creators)], all_creators
+
+
 def record_clients_and_faults(run, seed, duration, stream_count):
     def create_generator(name):
         return random.Random(f"{seed} {name}")
 
     creators = list(range(1, stream_count + 1))
-    surge_creators = list(range(101, 101 + stream_count))
-    all_creators = creators + surge_creators
-    exclusive_creators = all_creators[len(SHARED_CREATORS) * run.is_extended:]
-    disrupted_creators = SHARED_CREATORS[-1:] + (stream_count,) if run.is_extended else ()
-    threads = [run.start_thread(run_disrupted_creator if creator in disrupted_creators else run_creator,
-                                create_generator(creator), creator) for creator in creators]
-    threads += [run.start_thread(run_writer, create_generator(f"writer {index}"),
-                                 exclusive_creators[index::8]) for index in range(8)]
+    start_clients = start_picture_clients if run.has_pictures else start_synthetic_clients
+    threads, fault_threads, all_creators = start_clients(run, create_generator, creators)
     threads += [run.start_thread(observers.run_controller_monitor, node) for node in run.cluster.controllers]
     threads += [run.start_thread(observers.run_relay_monitor, node) for node in run.cluster.relays]
-    fault_threads = [run.start_thread(run_surges, create_generator("surges"), surge_creators)]
     if run.is_extended:
-        threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
-                    for index in range(3)]
         fault_threads.append(run.start_thread(faults.run_forced_black, create_generator("forced"), creators))
         fault_threads.append(run.start_thread(misbehaving_clients.run_misbehaving_clients,
                                               create_generator("clients")))
@@ -156,19 +173,24 @@ def record_final_state(run, creators):
     run.write_event("end", exited_nodes=exited_nodes, files_with_faces=files_with_faces)
 
 
-def create_cluster(options, node_cores):
+def format_worker_settings(options):
     """`witness` dispatches each frame twice, so it gets twice the slots for the same number of streams."""
+    if options.verifier == "regions":
+        return f"worker.slot_count = 1\nvideo.model_directory = '{options.model_directory.resolve()}'"
     service_ms = get_service_ms(options.stream_count)
+    return f"""
+        transforms = ['{TRANSFORMS[options.transform]}']
+        worker.slot_count = {WORKER_SLOT_COUNT * (2 if options.verifier == "witness" else 1)}
+        worker.service_median_ms = {service_ms}
+        worker.service_p99_ms = {service_ms + 10}"""
+
+
+def create_cluster(options, node_cores):
     settings = f"""
         verifier = "{options.verifier}"
-        transforms = ['{TRANSFORMS[options.transform]}']
-        [worker]
-        slot_count = {WORKER_SLOT_COUNT * (2 if options.verifier == "witness" else 1)}
-        service_median_ms = {service_ms}
-        service_p99_ms = {service_ms + 10}
-        [relay]
-        thread_count = {2 if options.is_extended else 1}
-        audit_directory = '{options.audit_directory}'"""
+        {format_worker_settings(options)}
+        relay.thread_count = {2 if options.is_extended else 1}
+        relay.audit_directory = '{options.audit_directory}'"""
     return PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
                          failure_domains=4, settings=settings)
 
@@ -216,7 +238,10 @@ def parse_arguments(arguments):
     parser.add_argument("--extended", dest="is_extended", action="store_true", help="see README.md")
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
-    parser.add_argument("--verifier", choices=("checker", "witness"), default="checker")
+    parser.add_argument("--verifier", choices=("checker", "witness", "regions"), default="checker",
+                        help="regions carries pictures; use about 3 streams, and picture_checker.py")
+    parser.add_argument("--model-directory", type=Path, help="for regions",
+                        default=SOURCE_DIRECTORY / "build/video/face_recognition_models/models")
     parser.add_argument("--transform", choices=TRANSFORMS, default="stand-in",
                         help="opaque has no checker, and requires --verifier witness")
     parser.add_argument("--partitions", dest="has_partitions", action="store_true",

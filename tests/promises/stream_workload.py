@@ -1,19 +1,14 @@
 """Publishers and subscribers that record what they send and receive."""
 import asyncio
-import contextlib
 import itertools
 import json
 import signal
-import struct
 import subprocess
 import threading
 import time
 from collections import Counter
 
-from history import BLACK_HASHES
-from opaque_encoding import decode_opaque_frame
-from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, create_input_frame,
-                           get_dimensions, get_time, hash_frame, list_visible_identities, stand_in)
+from record_format import DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, get_dimensions, get_time
 
 import privacy_relay  # record_format extends sys.path.
 
@@ -35,20 +30,13 @@ def record_exit(run, stream, client, process):
 
 
 def record_output(run, stream, frame):
-    emitted_hash = hash_frame(frame)
-    if run.is_opaque and emitted_hash not in BLACK_HASHES:
-        with contextlib.suppress(ValueError):  # An invalid frame then matches no expected output.
-            frame = decode_opaque_frame(frame)
-    run.write_event("output", stream=stream, hash=hash_frame(frame), visible=list_visible_identities(frame),
-                    **({"emitted_hash": emitted_hash} if run.is_opaque else {}))
+    run.write_event("output", stream=stream, **run.content.describe_output(frame))
 
 
 def record_outputs(run, stream, subscriber):
     with subscriber.stdout:
-        while header := subscriber.stdout.read(stand_in.HEADER_BYTES):
-            column_count, row_count = struct.unpack("<8xHH", header)
-            tiles = subscriber.stdout.read(column_count * row_count * stand_in.TILE_BYTES)
-            record_output(run, stream, header + tiles)
+        while frame := run.content.read_output(subscriber.stdout):
+            record_output(run, stream, frame)
 
 
 def read_subscription_line(subscriber):
@@ -73,10 +61,12 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
     run.write_event("request", stream=stream, creator=creator, is_surge=is_surge, disruption=disruption)
     publisher = run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
-                                          DECLARED_FRAME_RATE, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+                                          run.content.DECLARED_FRAME_RATE, stdin=subprocess.PIPE,
+                                          stderr=subprocess.PIPE)
+    frame_rate = run.content.FRAME_RATE
 
     def send_frame(sequence):
-        frame = create_input_frame(creator, stream, sequence, run.is_extended)
+        frame = run.content.create_input(creator, stream, sequence)
         run.write_event("input", stream=stream)
         publisher.stdin.raw.write(frame)
 
@@ -99,15 +89,15 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     start_time = get_time()
     try:
         for sequence in itertools.count(1):
-            time.sleep(max(0, start_time + sequence / FRAME_RATE - get_time()))
+            time.sleep(max(0, start_time + sequence / frame_rate - get_time()))
             if subscribed_line and line_reader:
                 run.write_event("subscription", stream=stream, log=subscribed_line[0].decode())
                 line_reader = None
-            if disruption and not disruption_thread and not line_reader and sequence > FRAME_RATE:
+            if disruption and not disruption_thread and not line_reader and sequence > frame_rate:
                 disruption_thread = run.start_thread(disrupt_stream, creator, disruption, duration / 2,
                                                      publisher, subscriber)
             # A stream that ends before its subscription is accepted could not be checked.
-            if not line_reader and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
+            if not line_reader and (sequence > duration * frame_rate or run.is_finished.is_set()):
                 break
             send_frame(sequence)
     except BrokenPipeError:
@@ -153,7 +143,7 @@ async def record_python_clients(run, stream, creator, duration, is_surge):
                 await asyncio.sleep(start_time + sequence / FRAME_RATE - get_time())
                 if is_subscribed.is_set() and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
                     break
-                frame = create_input_frame(creator, stream, sequence, run.is_extended)
+                frame = run.content.create_input(creator, stream, sequence)
                 run.write_event("input", stream=stream)
                 publisher.publish_frame(frame)
             run.write_event("input_end", stream=stream)
@@ -172,7 +162,7 @@ def record_python_stream(run, *arguments):
 
 def run_stream(run, creator, duration, is_surge=False):
     stream = next(run.stream_indexes)
-    uses_python = run.is_extended and stream % PYTHON_STREAM_PERIOD == 0
+    uses_python = run.is_extended and not run.has_pictures and stream % PYTHON_STREAM_PERIOD == 0
     function = record_python_stream if uses_python else record_stream
     run.call_in_process(function, stream, creator, duration, is_surge)
 

@@ -1,10 +1,11 @@
 """Builds records for the tests of the checker."""
 from checker import Checker
-from record_format import (BASE_DIMENSIONS, create_black_frame, create_input_frame, hash_frame,
-                           list_visible_identities, stand_in)
+from record_format import BASE_DIMENSIONS, create_black_frame, create_input_frame, hash_frame, stand_in
+from synthetic_content import SyntheticContent
 
 BLACK_HASH = hash_frame(create_black_frame(*BASE_DIMENSIONS))
 FRAME_COUNT = 20
+describe_output = SyntheticContent(is_extended=False, is_opaque=False).describe_output
 
 
 def create_event(kind, time, **fields):
@@ -13,10 +14,6 @@ def create_event(kind, time, **fields):
 
 def create_start_event():
     return create_event("start", 0, worker_count=12, is_extended=False)
-
-
-def describe_output(frame):
-    return {"hash": hash_frame(frame), "visible": list_visible_identities(frame)}
 
 
 def create_stream_events(stream, creator, time, reference_face=None, is_surge=False, face_version=0,

@@ -1,0 +1,53 @@
+"""Check a record of `recorder.py --verifier regions`. Exits with 1 on a violation."""
+import override_checks
+import quarantine_checks
+from checker import Checker, run_command_line
+from history import BLACK_HASHES, exclude_intervals
+from picture_content import PEOPLE
+
+# The model may miss the creator, but a cluster that never shows them would pass every other check.
+MIN_CREATOR_RATIO = 0.9
+
+
+class PictureChecker(Checker):
+    def run_checks(self):
+        for stream in self.history.admitted_streams:
+            self.check_outputs(stream)
+            self.check_frame_count(stream)
+        self.check_delay()
+        self.check_creator_ratio()
+        self.check_black_ratio("tolerated faults", exclude_intervals(
+            self.unforced_frames, self.history.list_outage_intervals("relay", "worker")))
+        self.check_processes()
+        override_checks.check_forced_black(self)
+        quarantine_checks.check_constant_faults(self)
+
+    def check_outputs(self, stream):
+        for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
+            name = f"frame {sequence} of stream {stream.index} (creator {stream.creator})"
+            if output.hash in BLACK_HASHES:
+                self.counts["black frames"] += 1
+                continue
+            self.counts["processed frames"] += 1
+            permitted = {write and write["person"]
+                         for write in self.list_permitted_writes(stream.creator, input_time, output.time)}
+            if output.hash != sequence:
+                self.report_violation("P2 order", output.time, f"{name} has the timestamp of {output.hash}")
+            elif len(output.visible) > 1 or not set(output.visible) <= set(PEOPLE):
+                self.report_violation("P1", output.time, f"{name} shows {output.visible}")
+            elif not set(output.visible) <= permitted:
+                self.report_violation("P4 frames", input_time, f"{name} shows {output.visible}, {permitted=}")
+            elif None not in permitted:
+                self.counts["frames with a registered face"] += 1
+                self.counts["frames that show the creator"] += len(output.visible)
+
+    def check_creator_ratio(self):
+        shown_count, count = (self.counts[f"frames {name}"]
+                              for name in ("that show the creator", "with a registered face"))
+        if shown_count <= MIN_CREATOR_RATIO * count:
+            self.report_violation("creator visible", self.history.start_time,
+                                  f"in {shown_count} of {count} frames")
+
+
+if __name__ == "__main__":
+    run_command_line(PictureChecker)

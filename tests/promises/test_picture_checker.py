@@ -1,0 +1,32 @@
+"""The picture check accepts only the registered person on an obscured scene."""
+import pytest
+
+from picture_checker import PictureChecker
+from picture_content import HEADER, PORTRAIT_SIZE, WIDTH, create_input, describe_output, get_portrait_position
+from synthetic_record import create_event, create_start_event
+
+
+def create_output(sequence, people):
+    """Return a gray picture with the input's samples in the portraits of `people`."""
+    picture = create_input(1, 1, sequence)
+    output = bytearray(picture[:HEADER.size].ljust(len(picture), b"\x80"))
+    for left, top in (get_portrait_position(person, sequence) for person in people):
+        for row in range(top, top + PORTRAIT_SIZE):
+            offset = HEADER.size + row * WIDTH + left
+            output[offset:offset + PORTRAIT_SIZE] = picture[offset:offset + PORTRAIT_SIZE]
+    return bytes(output)
+
+
+@pytest.mark.parametrize("output, expected_checks", [
+    (create_output(1, ["collins"]), set()), (create_output(1, []), {"creator visible"}),
+    (create_output(1, ["hopper"]), {"P4 frames"}), (create_output(1, ["collins", "hopper"]), {"P1"}),
+    (create_input(1, 1, 1), {"P1"}), (create_output(0, ["collins"]), {"P2 order"})], ids=range(6))
+def test_output_may_show_only_the_registered_person(output, expected_checks):
+    events = [create_start_event(), create_event("write_start", 1, creator=1, index=1, person="collins"),
+              create_event("write_end", 2, creator=1, status=200, body={}),
+              create_event("request", 3, stream=1, creator=1, is_surge=False),
+              create_event("admission", 3, stream=1, is_admitted=True, log="stream 1")]
+    for time, picture in ((4, create_output(0, ["collins"])), (5, output)):
+        events += [create_event("input", time, stream=1),
+                   create_event("output", time + 0.1, stream=1, **describe_output(picture))]
+    assert set(PictureChecker(events).violations) == expected_checks
