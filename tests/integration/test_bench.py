@@ -165,7 +165,7 @@ duty = 0.3
 at_s = 2
 target = "worker"
 count = 2
-select = "busiest"
+select = "same_relay"
 action = "fault"
 mode = "echo"
 """)
