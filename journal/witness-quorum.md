@@ -1,0 +1,58 @@
+# Witness under correlated faults
+
+Follows [witness.md](witness.md), which ended with "no count of decoys gives zero".
+
+## The problem
+
+With every worker skipping a face for 0.2 s, 5 to 18 of 12,800 frames leaked on a real cluster. The verifier accepted any
+two equal votes, also against a dissent, and went on trusting pairs while most results were visibly wrong.
+
+A quorum of q workers that each miss a random stranger at rate p agrees on a real one with probability s (p / (s + 7))^q.
+Averaged over 0 to 6 strangers that is 0.025 p², 0.0023 p³ and 0.00022 p⁴. The target has 4.3 billion frames an hour, so a
+pair leaks once an hour at p = 0.01%, and a hundred times at 0.1%. Three things follow: the rate must be measured down to
+about 0.005%, the quorum must follow it, and the frames between an onset and its measurement need their own protection.
+
+The opposite constraint: `witness.toml` makes three workers wrong at one instant, at 68% utilization, and allows 2.03
+dispatches per frame and 25 blanks per million. A third dispatch for more than a few hundred milliseconds fails it.
+
+## Measuring the rate
+
+| Option | Outcome |
+| --- | --- |
+| A moving average of wrong results | Not built. One time constant cannot both see p = 0.01% (one fault in 2 s on a busy relay) and recover from a 0.2 s episode. |
+| The latest k faults over the results since, for every k | On paper, two simultaneous gray workers then look like p > 0.02% for 0.8 s, which overloads the pool |
+| The same windows, but acting only once the window's *expected leaks* exceed 10⁻⁴; the longest window (32 faults) also has a limit for each frame (chosen) | Two simultaneous faults raise the quorum for about 200 results, and a real rate still wins after 1 / (100 p) faults |
+
+Two filters keep ordinary gray workers out of the count. Faults that the decoys always expose (echo, garbage, another reference
+face, anything that a checker rejects) cannot leak at any rate. A run of faults in one failure domain is one event, since a quorum
+spans two. With only two domains this halves the measured rate, so the bound for each frame is up to 16 times looser there.
+
+Without a rule for the end of an episode, 32 faults at p = 1 would hold the quorum above 2 for 600,000 results. An episode
+now ends after 64 times its median gap. The mean fails here, because one old fault in the window inflates it.
+
+**Hash-only results are gone.** A hash cannot be checked against the decoys, so an echo and a missed face look alike, and
+"a dissent that passed the decoys" is undefined. Whole results cost an opaque transform a second 14 KB reply. With patches the
+stand-in pays about 2.6 KB.
+
+## The hold
+
+| Option | Outcome |
+| --- | --- |
+| Later results of the same two workers | Not built. A relay hears from one worker every 8 to 25 ms, which breaks a p99 of 50 ms, and two results show p = 0.2 with a probability of only 36%. |
+| 32 later frames on any worker (chosen) | 11 ms at 3,000 frames/s. They started after the held frame, so the slowest frames do not wait at all: in the simulator `witness.toml` has a median of 29 ms and a p99 of 33 ms. |
+| On a quiet relay, a third vote | Only 10 times fewer leaks at p = 1, for half more load |
+| On a quiet relay, 64 decoys | 40 times fewer, and doubles the tiles |
+| On a quiet relay, a canary behind the frame, on one of its workers (chosen) | Certain at p = 1, also if every worker misses the *same* face. At most 50 a second. |
+
+The canary is a frame without an outcome inside the scheduler, so it is hedged and retried like one.
+
+## Results
+
+RESULTS
+
+## Plugins that look across tiles
+
+Known tiles are 16 x 16 samples, so no conformance check ever made a real model act. The new check processes portraits, noise,
+squares and known tiles as one frame and then tile by tile. A plugin that adds dlib's HOG detector to the opaque example passed 7
+of 7 checks in 0.2.0 and now fails on the portraits. The check is a sample: a plugin that reacts only to other content passes it.
+It runs when a worker starts, and not on relays, because the ABI promises that only workers call `process_frame`.
