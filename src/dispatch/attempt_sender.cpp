@@ -109,7 +109,7 @@ void AttemptSender::send_attempt(PendingFrame& frame, const WorkerChoice& select
       .is_cold = selection.member->hold->get_state(face) != FaceHold::State::kLoaded};
   link.load_face(*selection.member->hold, face);
   link.send_attempt(frame.get_attempt_id(frame.attempts.size()), frame.verification, remaining,
-                    frame.is_burst ? kDispatchBurst : 0);
+                    kDispatchAllowPatch | (frame.is_burst ? kDispatchBurst : 0));
   frame.add_attempt(attempt);
 }
 

@@ -21,6 +21,10 @@ FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
                                   TimePoint deadline) {
   const TimePoint now = context_.runtime.now();
+  if (shedder_.should_shed_frame(stream.id, now)) {
+    stream.sink.on_frame_failed(sequence, BlackReason::kShed);
+    return;
+  }
   if (frames_.empty()) {
     schedule_tick(now);
   }
@@ -31,6 +35,7 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
 }
 
 void FrameScheduler::cancel_frames(const StreamContext& stream) {
+  shedder_.remove_stream(stream.id);
   frames_.visit_frames([&](PendingFrame& frame) {
     if (frame.stream == &stream) {
       frame.finish();
@@ -69,6 +74,7 @@ void FrameScheduler::on_link_failed(const WorkerLink& link) {
 
 void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count) {
   sender_.run_maintenance(elapsed, stream_count);
+  shedder_.update_selection(context_.runtime.now(), elapsed, context_.pool_wait.get_wait());
 }
 
 void FrameScheduler::schedule_tick(TimePoint now) {
@@ -103,6 +109,9 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
     return;
   }
   Demand demand = frame.get_demand();
+  if (demand.quorum_size > context_.pool.get_quorum_size()) {
+    shedder_.record_raised_quorum(now);
+  }
   if (demand.result_count == 0) {
     advance_held_frame(frame, now);
     return;

@@ -2,6 +2,7 @@
 
 #include "dispatch/attempt_sender.h"
 #include "dispatch/frame_table.h"
+#include "dispatch/quorum_shedder.h"
 #include "dispatch/result_handler.h"
 
 namespace privacy_relay {
@@ -31,6 +32,7 @@ class FrameScheduler {
   FrameTable frames_;
   AttemptSender sender_{context_};
   ResultHandler result_handler_{context_};
+  QuorumShedder shedder_;
   TimePoint last_canary_time_ = TimePoint::min();
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -14,7 +14,7 @@ std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, S
   if (!attempt.is_unanswered() || !attempt.is_from(link)) {
     return std::nullopt;
   }
-  if (header.status == ResultStatus::kOk) {
+  if (header.status == ResultStatus::kOk || header.status == ResultStatus::kPatch) {
     frame.set_attempt_state(attempt, State::kVoted);
     return handle_output(frame, attempt, link, header, body, arrival_time);
   }
@@ -39,8 +39,10 @@ std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, S
     link.record_service_lower_bound(arrival_time, service);
     return std::nullopt;
   }
-  Verdict verdict = frame.verifier->verify_result(
-      frame.verification, {header.binding, body, attempt.source, attempt.send_time + wait});
+  AttemptResult result = assemble_result(header, body, frame.verification.payload);
+  result.source = attempt.source;
+  result.start_time = attempt.send_time + wait;
+  Verdict verdict = frame.verifier->verify_result(frame.verification, result);
   for (const std::uint64_t incarnation : verdict.wrong_worker_incarnations) {
     mark_wrong(frame, incarnation);
   }

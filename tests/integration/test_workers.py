@@ -113,15 +113,16 @@ def test_worker_refuses_to_start_with_a_plugin_that_looks_across_tiles(cluster, 
     subprocess.run(["cc", "-shared", "-fPIC", "-DREVISION=3", "-I", SOURCE_DIRECTORY / "src/transform",
                     "-x", "c", "-", "-o", tmp_path / "plugin.so"], input=source, text=True, check=True)
     worker = cluster.workers[0]
-    result = cluster.run_command("worker", "--name", "extra", "--failure-domain", "a", "--listen", worker.address,
-                                 "--http-listen", worker.http_address, "--transform", tmp_path / "plugin.so",
-                                 check=False)
+    result = cluster.run_command("worker", "--name", "extra", "--failure-domain", "a",
+                                 "--listen", worker.address, "--http-listen", worker.http_address,
+                                 "--transform", tmp_path / "plugin.so", check=False)
     assert result.returncode == 1 and "looks across tiles" in result.stderr
 
 
 def test_image_file_is_refused_as_a_reference_of_the_stand_in(cluster):
     jpeg = b"\xff\xd8\xff\xe0\x00\x10JFIF\x00\x01\x02\x00\x00\x01" + bytes(100)
-    result = cluster.run_command("face", "register", "--creator", 77, "-", input=jpeg, text=False, check=False)
+    result = cluster.run_command("face", "register", "--creator", 77, "-", input=jpeg, text=False,
+                                 check=False)
     assert result.returncode == 1 and b"has the format JPEG" in result.stderr
     assert cluster.run_command("face", "get", "--creator", 77, check=False).returncode == 3
 
