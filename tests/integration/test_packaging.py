@@ -24,6 +24,11 @@ def root(tmp_path_factory):
     return directory / "root"
 
 
+def test_packages_follow_debian_policy(root):
+    subprocess.run(["lintian", "--allow-root", "--fail-on", "error", *root.parent.glob("*.deb")], check=True)
+    assert "Niels Lohmann" in (root / "usr/share/doc/privacy-relay/copyright").read_text()
+
+
 def expand_unit_arguments(root, node):
     """Return ExecStart's arguments for the instance of `node`, with the node's addresses and directory."""
     unit = (root / f"lib/systemd/system/privacy-relay-{node.role}@.service").read_text()
