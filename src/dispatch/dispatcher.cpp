@@ -25,8 +25,8 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
                                    : ""),
         directory_(relay_links.get_own_address(), controller_links.size(),
                    [this](std::uint64_t incarnation) {
-                     const WorkerLink* link = pool_.find_link(incarnation);
-                     return link != nullptr && link->is_healthy();
+                     WorkerLink* link = pool_.find_link(incarnation);
+                     return link != nullptr ? link->get_health().get_state() : WorkerHealth::State::kNew;
                    }),
         pool_(runtime, directory_, std::move(verifiers), *this, metrics),
         exchange_(runtime, controller_links, relay_links, node_name, directory_, pool_),

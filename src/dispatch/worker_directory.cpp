@@ -25,9 +25,9 @@ std::uint64_t compute_score(std::uint64_t worker_hash, std::uint64_t relay_hash)
 }  // namespace
 
 WorkerDirectory::WorkerDirectory(const std::string& own_address, std::size_t controller_count,
-                                 std::function<bool(std::uint64_t)> is_in_use)
+                                 StateFunction get_worker_state)
     : own_hash_(hash_text(own_address)),
-      is_in_use_(std::move(is_in_use)),
+      get_worker_state_(std::move(get_worker_state)),
       connection_times_(controller_count, TimePoint::max()) {}
 
 void WorkerDirectory::record_connection(std::size_t controller_index, TimePoint now) {
@@ -37,10 +37,9 @@ void WorkerDirectory::record_connection(std::size_t controller_index, TimePoint 
 // The next connection to this controller carries its whole list again.
 void WorkerDirectory::record_disconnection(std::size_t controller_index) {
   connection_times_[controller_index] = TimePoint::max();
-  unlisted_workers_.clear();
   for (auto& [incarnation, worker] : workers_) {
     if (worker.listing_controllers.reset(controller_index).none()) {
-      unlisted_workers_.push_back(incarnation);
+      unlisted_workers_.insert(incarnation);
     }
   }
   for (auto& [address, relay] : relays_) {
@@ -58,7 +57,11 @@ void WorkerDirectory::apply_entries(std::size_t controller_index,
   const auto settled_count = std::ranges::count_if(
       connection_times_, [&](TimePoint connection_time) { return connection_time <= now - kListSettleTime; });
   if (settled_count > std::ssize(connection_times_) / 2) {
-    has_changed |= remove_unlisted_nodes(now);
+    has_changed |= remove_unlisted_workers();
+    if (std::exchange(has_unlisted_relays_, false)) {
+      remove_unlisted_relays(now);
+      has_changed = true;
+    }
   }
   if (has_changed) {
     rank_workers();
@@ -70,7 +73,7 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
   if (entry.has_worker() && entry.is_removed()) {
     const auto worker = workers_.find(entry.worker().incarnation());
     if (worker != workers_.end() && worker->second.listing_controllers.reset(controller_index).none()) {
-      unlisted_workers_.push_back(worker->first);
+      unlisted_workers_.insert(worker->first);
     }
     return false;
   }
@@ -81,6 +84,7 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
       worker->second = {hello, hash_text(hello.name()), hash_text(hello.failure_domain())};
     }
     worker->second.listing_controllers.set(controller_index);
+    unlisted_workers_.erase(worker->first);
     return std::exchange(worker->second.is_draining, entry.is_draining()) != entry.is_draining() || is_new;
   }
   const std::uint64_t address_hash = hash_text(entry.relay_address());
@@ -92,18 +96,19 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
   return is_new || (!entry.is_removed() && std::exchange(relay->second.removal_time, std::nullopt));
 }
 
-bool WorkerDirectory::remove_unlisted_nodes(TimePoint now) {
-  const std::size_t worker_count = workers_.size();
-  std::erase_if(unlisted_workers_, [&](std::uint64_t incarnation) {
-    const auto worker = workers_.find(incarnation);
-    if (worker == workers_.end() || worker->second.listing_controllers.any()) {
-      return true;
-    }
-    return !is_in_use_(incarnation) && workers_.erase(incarnation) > 0;
-  });
-  if (!std::exchange(has_unlisted_relays_, false)) {
-    return workers_.size() != worker_count;
-  }
+// Controllers that list less than half of the pool may be cut off from it, so this relay then removes only
+// the workers that it cannot reach either.
+bool WorkerDirectory::remove_unlisted_workers() {
+  const bool is_list_credible = 2 * unlisted_workers_.size() <= workers_.size();
+  return std::erase_if(unlisted_workers_, [&](std::uint64_t incarnation) {
+           const WorkerHealth::State state = get_worker_state_(incarnation);
+           const bool is_gone =
+               state == WorkerHealth::State::kNew ? is_list_credible : state != WorkerHealth::State::kHealthy;
+           return is_gone && workers_.erase(incarnation) > 0;
+         }) > 0;
+}
+
+void WorkerDirectory::remove_unlisted_relays(TimePoint now) {
   for (auto& [address, relay] : relays_) {
     if (relay.listing_controllers.none()) {
       relay.removal_time = relay.removal_time.value_or(now);
@@ -112,7 +117,6 @@ bool WorkerDirectory::remove_unlisted_nodes(TimePoint now) {
   std::erase_if(relays_, [&](const auto& relay) {
     return now - relay.second.removal_time.value_or(now) > kRemovedRelayRetention;
   });
-  return true;
 }
 
 void WorkerDirectory::rank_workers() {

@@ -6,11 +6,11 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "base/types.h"
-#include "protocol/health.pb.h"
+#include "dispatch/worker_health.h"
 
 namespace privacy_relay {
 
@@ -36,10 +36,11 @@ class WorkerDirectory {
     const Worker* worker;
   };
 
-  // `is_in_use` tells whether this relay sends frames to a worker incarnation; such a worker is never
-  // removed.
+  // Returns the state of a worker incarnation at this relay, and kNew for one outside its subset.
+  using StateFunction = std::function<WorkerHealth::State(std::uint64_t)>;
+
   WorkerDirectory(const std::string& own_address, std::size_t controller_count,
-                  std::function<bool(std::uint64_t)> is_in_use);
+                  StateFunction get_worker_state);
 
   void record_connection(std::size_t controller_index, TimePoint now);
   void record_disconnection(std::size_t controller_index);
@@ -72,15 +73,16 @@ class WorkerDirectory {
   };
 
   [[nodiscard]] bool apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry);
-  [[nodiscard]] bool remove_unlisted_nodes(TimePoint now);
+  [[nodiscard]] bool remove_unlisted_workers();
+  void remove_unlisted_relays(TimePoint now);
   void rank_workers();
 
   std::uint64_t own_hash_;
-  std::function<bool(std::uint64_t)> is_in_use_;
-  std::vector<TimePoint> connection_times_;      // By controller index; TimePoint::max() while disconnected.
-  std::map<std::uint64_t, Worker> workers_;      // By incarnation.
-  std::map<std::string, Relay> relays_;          // By address, without this relay.
-  std::vector<std::uint64_t> unlisted_workers_;  // May hold duplicates, and workers that are listed again.
+  StateFunction get_worker_state_;
+  std::vector<TimePoint> connection_times_;  // By controller index; TimePoint::max() while disconnected.
+  std::map<std::uint64_t, Worker> workers_;  // By incarnation.
+  std::map<std::string, Relay> relays_;      // By address, without this relay.
+  std::set<std::uint64_t> unlisted_workers_;
   bool has_unlisted_relays_ = false;
 
   // Derived by rank_workers().

@@ -12,7 +12,7 @@ WORKER_COUNT = 6
 
 
 def count_healthy_workers(cluster):
-    """Return the set of the relays' counts of workers that are healthy pool-wide."""
+    """Return the set of the relays' counts of healthy workers."""
     return {relay.get_metric("healthy_workers") for relay in cluster.relays}
 
 
@@ -30,7 +30,6 @@ def measure_quarantine(cluster, workers, mode, **parameters):
 
 @pytest.fixture
 def idle_cluster(start_cluster):
-    # With five relays, two of them do not probe a given worker and depend on the controllers' verdict.
     return start_cluster(relays=5, workers=WORKER_COUNT)
 
 
@@ -41,7 +40,7 @@ def test_every_fault_mode_is_quarantined_and_readmitted(idle_cluster):
         worker = idle_cluster.workers[index % WORKER_COUNT]
         assert measure_quarantine(idle_cluster, [worker], mode, **parameters) < QUARANTINE_LIMIT_SECONDS
         assert worker.send_request("GET", "/healthz").status == 200
-        assert get_worker_states(idle_cluster.controllers[0])[worker.name] == "quarantined"
+        wait_until(lambda: get_worker_states(idle_cluster.controllers[0])[worker.name] == "quarantined")
         assert worker.get_json("/debug/stats")["real_frame_count"] == 0
         worker.set_fault("none")
 
@@ -58,8 +57,17 @@ def test_quarantine_needs_no_leader(idle_cluster, failure):
     assert not any(controller.get_json("/v1/status")["is_leader"] for controller in followers)
 
 
+def test_quarantine_needs_no_controller(idle_cluster):
+    for controller in idle_cluster.controllers:
+        controller.kill()
+    for mode, worker in zip(["echo", "stall"], idle_cluster.workers):
+        assert measure_quarantine(idle_cluster, [worker], mode) < QUARANTINE_LIMIT_SECONDS
+        worker.set_fault("none")
+
+
 def test_every_worker_can_be_quarantined(idle_cluster):
     assert measure_quarantine(idle_cluster, idle_cluster.workers, "skip_face") < QUARANTINE_LIMIT_SECONDS
+    wait_until(lambda: set(get_worker_states(idle_cluster.find_leader()).values()) == {"quarantined"})
     status = idle_cluster.find_leader().get_json("/v1/status")
     assert (status["ready_relay_count"], status["is_admitting"]) == (5, False)
     for worker in idle_cluster.workers:
