@@ -153,6 +153,7 @@ void CheckedStream::finish_stream() {
 
 void CheckedStream::abandon_stream() {
   spdlog::debug("{}: abandoned", format_state());
+  is_abandoned_ = true;
   is_complete_output_required_ = false;
   frame_timer_->cancel();
   publisher_.reset();

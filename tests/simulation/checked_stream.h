@@ -61,6 +61,7 @@ class CheckedStream : private PublisherHandler {
   // True while the stream is admitted, has not been ended in any way, and has had recent output.
   [[nodiscard]] bool is_live() const;
   [[nodiscard]] bool is_replacement_expected() const { return !is_complete_output_required_; }
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
   // True once the publisher and every subscriber have finished.
   [[nodiscard]] bool is_finished() const;
   [[nodiscard]] std::string format_state() const;
@@ -83,6 +84,7 @@ class CheckedStream : private PublisherHandler {
   TimePoint request_time_;
   TimePoint last_activity_time_;
   TimePoint next_capture_time_;  // On the publisher's clock.
+  bool is_abandoned_ = false;
   bool is_finish_requested_ = false;
   bool is_complete_output_required_ = true;
   ControllerSession controllers_;

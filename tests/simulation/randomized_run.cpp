@@ -14,6 +14,8 @@ constexpr Duration kFaultPhaseDuration = 25s;
 constexpr Duration kRecoveryTimeout = 90s;
 // Longer than a relay waits for an absent publisher.
 constexpr Duration kClientTimeout = 30s;
+// A subscriber waits 70 s for a crashed publisher, which may resume for 60 s.
+constexpr Duration kAbandonedSubscriberTimeout = 75s;
 constexpr Duration kSettlingTime = 5s;
 constexpr Duration kLivenessWindow = 2s;
 constexpr Duration kPollInterval = 100ms;
@@ -259,6 +261,11 @@ void RandomizedRun::check_shutdown() {
         return cluster_.find_leader() != nullptr && cluster_.find_leader()->get_status().stream_count == 0;
       },
       kClientTimeout, [this] { return "capacity is still reserved: " + cluster_.format_state(); });
+  const auto find_subscribed = [this] {
+    return std::ranges::find_if(creators_, &SimulatedCreator::has_streams);
+  };
+  wait_until([&] { return find_subscribed() == creators_.end(); }, kAbandonedSubscriberTimeout,
+             [&] { return "a subscriber still waits: " + (*find_subscribed())->format_state(); });
 }
 
 }  // namespace privacy_relay::simulation

@@ -1,5 +1,7 @@
 #include "simulation/simulated_creator.h"
 
+#include <algorithm>
+
 namespace privacy_relay::simulation {
 namespace {
 
@@ -102,7 +104,7 @@ void SimulatedCreator::check_registration() {
 }
 
 bool SimulatedCreator::is_idle() const {
-  return streams_.empty() && !has_registry_call_;
+  return std::ranges::all_of(streams_, &CheckedStream::is_abandoned) && !has_registry_call_;
 }
 
 std::string SimulatedCreator::format_state() const {

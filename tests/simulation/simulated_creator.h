@@ -22,8 +22,9 @@ class SimulatedCreator {
   void check_registration();
 
   [[nodiscard]] bool is_live() const { return !streams_.empty() && streams_.back().is_live(); }
-  // True if no stream, write or read is in progress.
+  // True if no write or read is in progress, and no stream except those whose publisher crashed.
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] bool has_streams() const { return !streams_.empty(); }
   [[nodiscard]] std::string format_state() const;
   [[nodiscard]] CreatorEnvironment& get_environment() { return environment_; }
 
