@@ -62,6 +62,7 @@ paths:
               schema: {$ref: '#/components/schemas/OverrideList'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/streams:
     get:
       operationId: listStreams
@@ -106,6 +107,11 @@ paths:
     put:
       operationId: forceBlack
       summary: Force a creator's current and later streams to black
+      parameters:
+        - name: override_id
+          in: query
+          description: Random. A repetition with the same ID does not set the override again after its removal.
+          schema: {$ref: '#/components/schemas/Decimal'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
@@ -116,11 +122,14 @@ paths:
     delete:
       operationId: undoForceBlack
       summary: Let a creator's streams through again
+      parameters:
+        - {$ref: '#/components/parameters/expectedOverrideVersion'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '412': {$ref: '#/components/responses/OverridesChanged'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/workers/{name}/quarantine:
     parameters:
@@ -138,10 +147,14 @@ paths:
     delete:
       operationId: undoQuarantineWorker
       summary: Let canaries decide a worker's state again
+      parameters:
+        - {$ref: '#/components/parameters/expectedOverrideVersion'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '412': {$ref: '#/components/responses/OverridesChanged'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/workers/{name}/drain:
     parameters:
@@ -159,10 +172,14 @@ paths:
     delete:
       operationId: undoDrainWorker
       summary: Send a worker frames again
+      parameters:
+        - {$ref: '#/components/parameters/expectedOverrideVersion'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '412': {$ref: '#/components/responses/OverridesChanged'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/relays/{name}/drain:
     parameters:
@@ -180,10 +197,14 @@ paths:
     delete:
       operationId: undoDrainRelay
       summary: Assign streams to a relay again
+      parameters:
+        - {$ref: '#/components/parameters/expectedOverrideVersion'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '412': {$ref: '#/components/responses/OverridesChanged'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/faces/{creator}:
     parameters:
@@ -285,9 +306,19 @@ components:
       in: query
       description: A retry with the same value is not applied twice
       schema: {type: string, pattern: '^[A-Za-z0-9_-]+$'}
+    expectedOverrideVersion:
+      name: expected_version
+      in: query
+      description: The version in GET /v1/overrides. It keeps a delayed removal from undoing a later override.
+      schema: {$ref: '#/components/schemas/Decimal'}
   responses:
+    OverridesChanged:
+      description: expected_version is not the current version of the overrides; nothing was changed
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Error'}
     OverrideStored:
-      description: The change is durable and takes effect within a second
+      description: The change is durable, and in effect on every relay that can show a frame
       content:
         application/json:
           schema: {$ref: '#/components/schemas/OverrideChange'}
@@ -457,8 +488,9 @@ components:
     OverrideList:
       type: object
       additionalProperties: false
-      required: [overrides]
+      required: [overrides, version]
       properties:
+        version: {$ref: '#/components/schemas/Decimal'}
         overrides: {type: array, items: {$ref: '#/components/schemas/Override'}}
     Override:
       type: object

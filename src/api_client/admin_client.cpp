@@ -16,13 +16,13 @@ namespace {
 constexpr Duration kStatusTimeout = 2s;
 constexpr int kMisdirectedStatus = 421;
 
+}  // namespace
+
 std::string get_admin_token(const AdminFlags& flags, const Config& config) {
   return flags.token.empty() ? TokenAuthority(config.key_directory, {Action::kAdmin})
                                    .issue_token(Action::kAdmin, std::nullopt)
                              : flags.token;
 }
-
-}  // namespace
 
 void add_admin_flags(CLI::App& command, AdminFlags& flags) {
   add_config_flag(command, flags.config_path);

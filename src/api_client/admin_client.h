@@ -22,6 +22,8 @@ struct AdminFlags {
 // Adds --config, --token and --json. `flags` must outlive `command`.
 void add_admin_flags(CLI::App& command, AdminFlags& flags);
 
+[[nodiscard]] std::string get_admin_token(const AdminFlags& flags, const Config& config);
+
 // A blocking client of the administration API.
 class AdminClient {
  public:

@@ -6,8 +6,11 @@
 #include <nlohmann/json.hpp>
 
 #include "api_client/admin_client.h"
+#include "api_client/override_client.h"
 #include "cli/command.h"
 #include "controller/api/override_kinds.h"
+#include "directory/direct_override_file.h"
+#include "security/tokens.h"
 
 namespace privacy_relay {
 namespace {
@@ -76,7 +79,49 @@ void add_list_command(CLI::App& admin, const std::string& collection,
 struct OverrideFlags : AdminFlags {
   std::string target;
   bool is_undo = false;
+  double timeout_seconds = 15;
+  std::vector<std::string> relay_addresses;
 };
+
+void change_override(const OverrideFlags& flags, const OverrideResource& resource) {
+  std::string target = flags.target;
+  std::optional<CreatorId> creator;
+  if (resource.kind == wire::OVERRIDE_CREATOR_BLACK) {
+    creator = parse_creator_id(target);
+    if (!creator) {
+      throw std::invalid_argument("the creator ID must be a decimal integer below 2^63");
+    }
+    target = std::to_string(to_integer(*creator));
+  }
+  Config config = load_config(flags.config_path);
+  std::ranges::copy(flags.relay_addresses, std::back_inserter(config.relay_addresses));
+  std::ranges::copy(list_local_relay_addresses(config.state_directory),
+                    std::back_inserter(config.relay_addresses));
+  OverrideClient client(config, get_admin_token(flags, config),
+                        std::chrono::ceil<Duration>(std::chrono::duration<double>(flags.timeout_seconds)));
+  const std::string path =
+      fmt::format("/v1/{}/{}/{}", resource.collection, encode_path_segment(target), resource.action);
+  Json result{{"kind", resource.name}, {"target", target}};
+  std::string outcome = "set";
+  if (flags.is_undo) {
+    // Removal is idempotent, but that of a misspelled name must not look as if it had an effect.
+    const Json previous_overrides = Json::parse(client.remove_override(path)).at("overrides");
+    outcome = std::count(previous_overrides.begin(), previous_overrides.end(), result) > 0 ? "removed"
+                                                                                           : "was not set";
+  } else if (!creator) {
+    client.set_override(path);
+  } else if (const auto storage = client.force_black(path, *creator);
+             storage != OverrideClient::Storage::kStore) {
+    const bool is_durable = storage == OverrideClient::Storage::kRelayDisks;
+    result["kept_in"] = is_durable ? "relay_disks" : "relay_memory";
+    outcome = fmt::format("set on every relay, and kept {} until the controllers have stored it",
+                          is_durable ? "on their disks" : "only in their memory");
+  }
+  result["is_set"] = !flags.is_undo;
+  fmt::print("{}\n", flags.prints_json
+                         ? result.dump(-1, ' ', false, Json::error_handler_t::replace)
+                         : fmt::format("{} {}: {}", resource.name, format_cell(flags.target), outcome));
+}
 
 void add_override_command(CLI::App& admin, const OverrideResource& resource) {
   const auto flags = std::make_shared<OverrideFlags>();
@@ -86,22 +131,16 @@ void add_override_command(CLI::App& admin, const OverrideResource& resource) {
   command.add_option(is_creator ? "creator" : "name", flags->target, is_creator ? "Creator ID" : "Node name")
       ->required();
   command.add_flag("--undo", flags->is_undo, "Remove the override");
-  command.callback([flags, &resource] {
-    AdminClient client(*flags);
-    const Json previous_overrides = flags->is_undo ? fetch_collection(client, "overrides") : Json::array();
-    const std::string body = client.send_request(
-        flags->is_undo ? "DELETE" : "PUT", fmt::format("/v1/{}/{}/{}", resource.collection,
-                                                       encode_path_segment(flags->target), resource.action));
-    // Removal is idempotent, but that of a misspelled name must not look as if it had an effect.
-    const Json entry{{"kind", resource.name}, {"target", Json::parse(body).at("target")}};
-    const bool was_set =
-        std::find(previous_overrides.begin(), previous_overrides.end(), entry) != previous_overrides.end();
-    const char* const undo_outcome = was_set ? "removed" : "was not set";
-    fmt::print("{}", flags->prints_json
-                         ? body
-                         : fmt::format("{} {}: {}\n", resource.name, format_cell(flags->target),
-                                       flags->is_undo ? undo_outcome : "set"));
-  });
+  command.add_option("--timeout", flags->timeout_seconds, "Seconds to wait for the acknowledgment")
+      ->capture_default_str()
+      ->check(CLI::Range(0.5, 3600.0));
+  if (is_creator) {
+    command
+        .add_option("--relay", flags->relay_addresses,
+                    "HOST:PORT of any relay, for when no controller answers; adds to relay_addresses")
+        ->allow_extra_args(false);
+  }
+  command.callback([flags, &resource] { change_override(*flags, resource); });
 }
 
 void add_page_command(CLI::App& admin) {

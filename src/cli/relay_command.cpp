@@ -53,10 +53,11 @@ class RelayThread {
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
     options.endpoint.set_zone(flags.zone);
+    options.state_directory = config.state_directory;
+    options.file_name = fmt::format("{}.{}", flags.name, loop_index);
+    std::ranges::replace(options.file_name, '/', '_');
     if (!config.relay.audit_directory.empty()) {
-      std::string name = fmt::format("{}.{}", flags.name, loop_index);
-      std::replace(name.begin(), name.end(), '/', '_');
-      audit_log_ = std::make_unique<AuditLog>(config.relay.audit_directory / name,
+      audit_log_ = std::make_unique<AuditLog>(config.relay.audit_directory / options.file_name,
                                               config.relay.audit_max_bytes / loop_count, metrics);
       options.audit_sink = audit_log_.get();
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <random>
 #include <stdexcept>
 
 #include "base/address.h"
@@ -121,6 +122,8 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   ClusterPlan plan =
       PlanBuilder(options, reservation ? reservation->get_base_port() : options.base_port).get_plan();
   plan.port_reservation = reservation;
+  // The relays of an earlier run have exited, and their ports may differ from this run's.
+  plan.config.registry.deployment_id = std::to_string(std::random_device()());
   return plan;
 }
 

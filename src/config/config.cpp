@@ -20,6 +20,7 @@ void visit_config(auto& root, auto& config) {
   root.visit_path("state_directory", config.state_directory);
   root.visit_choice("verifier", config.verifier, kVerifierKindNames);
   root.visit_strings("transforms", config.transforms);
+  root.visit_strings("relay_addresses", config.relay_addresses);
   root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
     table.visit_address("address", controller.address);
     table.visit_address("http_address", controller.http_address);
@@ -50,6 +51,8 @@ void visit_config(auto& root, auto& config) {
   });
   root.visit_table("registry", [&registry = config.registry](auto& table) {
     table.visit_milliseconds("lease_ms", registry.lease, 500, 60'000);
+    table.visit_milliseconds("max_outage_ms", registry.max_outage, 0, 3'600'000);
+    table.visit_string("deployment_id", registry.deployment_id);
   });
   root.visit_table("video", [&video = config.video](auto& table) {
     table.visit_choice("policy", video.policy, kPolicyNames);

@@ -71,7 +71,9 @@ struct WorkerConfig {
 
 // [registry]
 struct RegistryConfig {
-  Duration lease = 5s;  // lease_ms
+  Duration lease = 4s;         // lease_ms
+  Duration max_outage = 180s;  // max_outage_ms
+  std::string deployment_id;
 };
 
 // [video], for VerifierKind::kRegions.
@@ -94,6 +96,8 @@ struct Config {
   std::vector<std::string> transforms = {"stand-in"};
   std::vector<ControllerAddresses> controllers;
   std::vector<StoreAddresses> stores;
+  // Any relays, for `admin force-black` while no controller answers.
+  std::vector<std::string> relay_addresses;
   RelayConfig relay;
   WorkerConfig worker;
   RegistryConfig registry;

@@ -99,9 +99,12 @@ class ConfigWriter {
   void visit_path(const std::string& key, const std::filesystem::path& value) { visit_string(key, value); }
   void visit_address(const std::string& key, const std::string& value) { visit_string(key, value); }
   void visit_strings(const std::string& key, const std::vector<std::string>& values) {
-    toml::array array;
-    array.insert(array.end(), values.begin(), values.end());
-    table.insert(key, std::move(array));
+    // The reader refuses an empty array.
+    if (!values.empty()) {
+      toml::array array;
+      array.insert(array.end(), values.begin(), values.end());
+      table.insert(key, std::move(array));
+    }
   }
   void visit_table(const std::string& key, const auto& visit_keys) {
     ConfigWriter writer;

@@ -19,14 +19,18 @@ class Controller::Implementation {
       : runtime_(runtime),
         metrics_(metrics),
         dispatches_per_frame_(config.verifier == VerifierKind::kChecker ? 1 : 2),
-        overrides_(runtime, store, [this](bool has_changed) { apply_overrides(has_changed); }),
-        health_(runtime, overrides_, metrics),
         registry_(runtime, store,
                   {.controller_addresses = config.get_controller_addresses(),
                    .controller_index = options.index,
                    .lease = config.registry.lease,
-                   .face_key = options.face_key},
+                   .max_outage = config.registry.max_outage,
+                   .deployment_id = config.registry.deployment_id,
+                   .face_key = options.face_key,
+                   .on_batch_applied = options.on_batch_applied,
+                   .recorded_revision = options.recorded_revision},
                   metrics),
+        overrides_(runtime, registry_, [this] { health_.apply_overrides(); }),
+        health_(runtime, overrides_, metrics),
         stream_ends_(runtime, store,
                      {.is_leader = [this] { return leader_ != nullptr; },
                       .on_new_end =
@@ -36,7 +40,7 @@ class Controller::Implementation {
                             }
                           }},
                      metrics),
-        leader_context_{runtime, health_, capacity_, stream_ends_, overrides_, options.ticket_key},
+        leader_context_{runtime, health_, capacity_, stream_ends_, options.ticket_key},
         placement_service_(runtime, leader_, registry_, stream_ends_, authorizer,
                            get_frame_format(config.verifier), options.ticket_key, metrics),
         election_(runtime, store, options.index, create_election_callbacks()),
@@ -96,15 +100,6 @@ class Controller::Implementation {
             .get_admitted_frames_per_second = [this] { return leader_->get_installed_frames_per_second(); }};
   }
 
-  void apply_overrides(bool has_changed) {
-    if (has_changed) {
-      health_.apply_overrides();
-    }
-    if (leader_) {
-      leader_->apply_overrides();
-    }
-  }
-
   void run_housekeeping() {
     for (const auto& [id, session] : sessions_) {
       session->run_housekeeping();
@@ -116,13 +111,13 @@ class Controller::Implementation {
   Runtime& runtime_;
   Metrics metrics_;
   double dispatches_per_frame_;
-  Overrides overrides_;
-  HealthMonitor health_;
-  PoolCapacity capacity_;
   // Declared before the registry, which refers to their connections until it is destroyed.
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   std::uint64_t next_session_id_ = 0;
   Registry registry_;
+  Overrides overrides_;
+  HealthMonitor health_;
+  PoolCapacity capacity_;
   std::unique_ptr<Leader> leader_;
   StreamEndLog stream_ends_;
   Leader::Context leader_context_;

@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "controller/status.h"
 #include "protocol/authorizer.h"
+#include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
 #include "store/store.h"
 
@@ -23,6 +24,8 @@ struct ControllerOptions {
   std::string listen_address;  // Empty selects the configured address.
   std::string ticket_key;      // Equal on all controllers.
   std::string face_key;        // Equal on all controllers; passed to the Registry.
+  std::function<void(const wire::LogBatch&)> on_batch_applied;  // See RegistryOptions.
+  std::uint64_t recorded_revision = 0;                          // See RegistryOptions.
 };
 
 class Controller {

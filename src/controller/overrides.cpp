@@ -2,113 +2,153 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "registry/registry.h"
+
 namespace privacy_relay {
 namespace {
 
-constexpr const char* kOverridesKey = "controller/overrides";
-constexpr Duration kPollPeriod = 500ms;
-constexpr std::size_t kMaxQueuedChangeCount = 256;
-constexpr int kMaxConflictCount = 16;
+constexpr Duration kRetryPeriod = 250ms;
+// A change that has not been passed to the registry by then is dropped.
+constexpr Duration kQueueTimeout = 3s;
+constexpr std::size_t kMaxWaitingChangeCount = 256;
+// A relay that reports an older direct override sets it again.
+constexpr std::size_t kMaxMergedIdCount = 1024;
 
 }  // namespace
 
-Overrides::Overrides(Runtime& runtime, Store& store, std::function<void(bool)> on_refresh)
-    : store_(store),
-      on_refresh_(std::move(on_refresh)),
-      poll_timer_(runtime, kPollPeriod, [this] { read_entries(); }) {
-  store_.watch(kOverridesKey, [this] { read_entries(); });
-  read_entries();
-}
-
-void Overrides::set_entry(Entry entry, bool is_present, std::function<void(Outcome)> on_done) {
-  if (changes_.size() >= kMaxQueuedChangeCount) {
-    on_done(Outcome::kUnavailable);
-    return;
-  }
-  changes_.push_back({std::move(entry), is_present, std::move(on_done)});
-  if (changes_.size() == 1) {
-    write_first_change();
-  }
-}
-
-void Overrides::read_entries() {
-  if (std::exchange(is_reading_, true)) {
-    return;
-  }
-  store_.execute({.reads = {{.begin_key = kOverridesKey}}}, [this](const StoreResult& result) {
-    is_reading_ = false;
-    if (result.error.empty()) {
-      adopt_entries(result);
-    }
+Overrides::Overrides(Runtime& runtime, Registry& registry, std::function<void()> on_change)
+    : runtime_(runtime),
+      registry_(registry),
+      on_change_(std::move(on_change)),
+      retry_timer_(runtime, kRetryPeriod, [this] { write_changes(); }) {
+  registry_.set_override_observer([this] {
+    read_record();
+    write_changes();
   });
 }
 
-void Overrides::write_first_change() {
-  std::set<Entry> entries = entries_;
-  if (changes_.front().is_present) {
-    entries.insert(changes_.front().entry);
-  } else {
-    entries.erase(changes_.front().entry);
-  }
-  if (entries.size() > kMaxEntryCount) {
-    finish_first_change(Outcome::kTooManyEntries);
+void Overrides::apply_change(Change change, std::function<void(Outcome)> on_done) {
+  if (!version_ || waiting_changes_.size() >= kMaxWaitingChangeCount) {
+    on_done(Outcome::kUnavailable);
     return;
   }
+  waiting_changes_.push_back({std::move(change), std::move(on_done), runtime_.now() + kQueueTimeout});
+  write_changes();
+}
+
+void Overrides::read_record() {
+  const wire::FaceRecord* record = registry_.find_override_record();
+  if (record != nullptr && version_ != FaceVersion{record->version()}) {
+    if (!stored_list_.ParseFromString(record->reference())) {
+      spdlog::error("the registry's override record does not hold an OverrideList");
+      version_.reset();
+      return;
+    }
+    version_ = FaceVersion{record->version()};
+  }
+  std::set<Entry> entries;
+  for (const wire::OverrideList::Entry& entry : stored_list_.entries()) {
+    entries.emplace(entry.kind(), entry.target());
+  }
+  for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
+    entries.emplace(wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator)));
+  }
+  if (entries != entries_) {
+    entries_ = std::move(entries);
+    on_change_();
+  }
+}
+
+void Overrides::write_changes() {
+  const bool has_direct_overrides = !registry_.get_direct_overrides().get_creators_by_id().empty();
+  if (waiting_changes_.empty() && !has_direct_overrides) {
+    return;
+  }
+  read_record();
+  const bool can_write = version_ && replaced_version_ != version_;
+  std::set<Entry> entries = entries_;
+  std::vector<PendingChange> written_changes;
+  std::vector<std::pair<PendingChange, Outcome>> refused_changes;
+  for (PendingChange& pending : std::exchange(waiting_changes_, {})) {
+    if (runtime_.now() >= pending.deadline) {
+      refused_changes.emplace_back(std::move(pending), Outcome::kUnavailable);
+    } else if (!can_write) {
+      waiting_changes_.push_back(std::move(pending));
+    } else if (const std::optional<Outcome> refusal =
+                   try_change(pending.change, has_direct_overrides || !written_changes.empty(), entries)) {
+      refused_changes.emplace_back(std::move(pending), *refusal);
+    } else {
+      written_changes.push_back(std::move(pending));
+    }
+  }
+  if (can_write && (has_direct_overrides || !written_changes.empty())) {
+    replaced_version_ = version_;
+    registry_.write_overrides(make_list(entries, written_changes), *version_,
+                              [this, written_changes, version = *version_](const FaceResult& result) {
+                                finish_write(written_changes, version, result.status);
+                              });
+  }
+  for (const auto& [pending, outcome] : refused_changes) {
+    pending.on_done(outcome);
+  }
+}
+
+void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVersion replaced_version,
+                             FaceStatus status) {
+  if (replaced_version_ == replaced_version) {
+    replaced_version_.reset();
+  }
+  if (status == FaceStatus::kConflict) {
+    waiting_changes_.insert(waiting_changes_.begin(), changes.begin(), changes.end());
+    write_changes();
+    return;
+  }
+  for (const PendingChange& pending : changes) {
+    pending.on_done(status == FaceStatus::kOk ? Outcome::kStored : Outcome::kUnavailable);
+  }
+}
+
+std::optional<Overrides::Outcome> Overrides::try_change(const Change& change, bool has_other_changes,
+                                                        std::set<Entry>& entries) const {
+  if (change.expected_version && (change.expected_version != version_ || has_other_changes)) {
+    return Outcome::kConflict;
+  }
+  // A repetition is written without an effect, so that it is acknowledged but cannot reverse a removal.
+  if (change.direct_id && std::ranges::count(stored_list_.merged_ids(), *change.direct_id) > 0) {
+    return std::nullopt;
+  }
+  if (!change.is_present) {
+    entries.erase(change.entry);
+  } else if (entries.size() >= kMaxEntryCount && !entries.contains(change.entry)) {
+    return Outcome::kTooManyEntries;
+  } else {
+    entries.insert(change.entry);
+  }
+  return std::nullopt;
+}
+
+wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
+                                        const std::vector<PendingChange>& changes) const {
   wire::OverrideList list;
   for (const auto& [kind, target] : entries) {
     wire::OverrideList::Entry& entry = *list.add_entries();
     entry.set_kind(kind);
     entry.set_target(target);
   }
-  StoreTransaction transaction{.conditions = {{kOverridesKey, modification_revision_}},
-                               .puts = {{kOverridesKey, list.SerializeAsString()}},
-                               .reads = {{.begin_key = kOverridesKey}}};
-  store_.execute(std::move(transaction), [this](const StoreResult& result) {
-    if (!result.error.empty()) {
-      finish_first_change(Outcome::kUnavailable);
-      return;
-    }
-    adopt_entries(result);
-    if (result.conditions_held) {
-      finish_first_change(Outcome::kStored);
-    } else if (++changes_.front().conflict_count > kMaxConflictCount) {
-      finish_first_change(Outcome::kUnavailable);
-    } else {
-      write_first_change();
-    }
-  });
-}
-
-void Overrides::finish_first_change(Outcome outcome) {
-  const std::function<void(Outcome)> on_done = std::move(changes_.front().on_done);
-  changes_.pop_front();
-  if (!changes_.empty()) {
-    write_first_change();
+  std::vector<std::uint64_t> ids(stored_list_.merged_ids().begin(), stored_list_.merged_ids().end());
+  for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
+    ids.push_back(id);
   }
-  on_done(outcome);
-}
-
-void Overrides::adopt_entries(const StoreResult& result) {
-  // A read without a write may come from a member that is behind.
-  if (result.revision < store_revision_) {
-    return;
-  }
-  const std::vector<StoreEntry>& range = result.ranges.at(0);
-  const bool has_changed = !range.empty() && range.front().modification_revision > modification_revision_;
-  if (has_changed) {
-    wire::OverrideList list;
-    if (!list.ParseFromString(range.front().value)) {
-      spdlog::error("the store key {} does not hold an OverrideList", kOverridesKey);
-      return;
-    }
-    modification_revision_ = range.front().modification_revision;
-    entries_.clear();
-    for (const wire::OverrideList::Entry& entry : list.entries()) {
-      entries_.emplace(entry.kind(), entry.target());
+  for (const PendingChange& pending : changes) {
+    if (pending.change.direct_id) {
+      ids.push_back(*pending.change.direct_id);
     }
   }
-  store_revision_ = result.revision;
-  on_refresh_(has_changed);
+  list.mutable_merged_ids()->Add(
+      ids.end() - static_cast<std::ptrdiff_t>(std::min(ids.size(), kMaxMergedIdCount)), ids.end());
+  return list;
 }
 
 }  // namespace privacy_relay

@@ -1,58 +1,77 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
-#include "controller/records.pb.h"
+#include "protocol/face_request.h"
+#include "protocol/overrides.pb.h"
 #include "protocol/runtime.h"
-#include "store/store.h"
 
 namespace privacy_relay {
 
-// Administrators' decisions. They are kept in the store, and every controller follows them.
+class Registry;
+
+// Administrators' decisions. They are one record of the registry, so a change is acknowledged like a face
+// write: once it is committed, and every relay has applied it or has lost its lease.
 class Overrides {
  public:
   using Entry = std::pair<wire::OverrideKind, std::string>;
-  enum class Outcome : std::uint8_t { kStored, kUnavailable, kTooManyEntries };
+  enum class Outcome : std::uint8_t { kStored, kUnavailable, kTooManyEntries, kConflict };
   static constexpr std::size_t kMaxEntryCount = 4096;
 
-  // `on_refresh` runs after every successful store access; its argument tells whether the entries changed.
-  Overrides(Runtime& runtime, Store& store, std::function<void(bool)> on_refresh);
+  struct Change {
+    Entry entry;
+    bool is_present = true;
+    std::optional<FaceVersion> expected_version;  // Of get_version(); any other is a conflict.
+    std::optional<std::uint64_t> direct_id;       // The DirectOverride that this change makes unnecessary.
+  };
 
-  // Adds or removes an entry. After kUnavailable the change may still take effect.
-  void set_entry(Entry entry, bool is_present, std::function<void(Outcome)> on_done);
+  // `on_change` runs after the entries have changed.
+  Overrides(Runtime& runtime, Registry& registry, std::function<void()> on_change);
+
+  // After kUnavailable the change may be in effect, or may take effect later.
+  void apply_change(Change change, std::function<void(Outcome)> on_done);
 
   [[nodiscard]] bool contains(wire::OverrideKind kind, const std::string& target) const {
     return !entries_.empty() && entries_.contains({kind, target});
   }
+  // Includes the direct overrides that relays have reported.
   [[nodiscard]] const std::set<Entry>& get_entries() const { return entries_; }
-  // The entries include every change up to this store revision.
-  [[nodiscard]] std::int64_t get_store_revision() const { return store_revision_; }
+  // Returns nullopt until the overrides have been read from the store.
+  [[nodiscard]] std::optional<FaceVersion> get_version() const { return version_; }
 
  private:
-  struct Change {
-    Entry entry;
-    bool is_present = false;
+  struct PendingChange {
+    Change change;
     std::function<void(Outcome)> on_done;
-    int conflict_count = 0;
+    TimePoint deadline;
   };
 
-  void read_entries();
-  void write_first_change();
-  void finish_first_change(Outcome outcome);
-  void adopt_entries(const StoreResult& result);
+  void read_record();
+  void write_changes();
+  void finish_write(const std::vector<PendingChange>& changes, FaceVersion replaced_version,
+                    FaceStatus status);
+  // Returns the outcome if `change` is refused. Otherwise it applies the change to `entries`.
+  [[nodiscard]] std::optional<Outcome> try_change(const Change& change, bool has_other_changes,
+                                                  std::set<Entry>& entries) const;
+  [[nodiscard]] wire::OverrideList make_list(const std::set<Entry>& entries,
+                                             const std::vector<PendingChange>& changes) const;
 
-  Store& store_;
-  std::function<void(bool)> on_refresh_;
+  Runtime& runtime_;
+  Registry& registry_;
+  std::function<void()> on_change_;
+  wire::OverrideList stored_list_;
+  std::optional<FaceVersion> version_;
   std::set<Entry> entries_;
-  std::int64_t modification_revision_ = 0;
-  std::int64_t store_revision_ = 0;
-  std::deque<Change> changes_;
-  bool is_reading_ = false;
-  PeriodicTimer poll_timer_;
+  std::vector<PendingChange> waiting_changes_;
+  // The version that this controller's newest unfinished write replaces. Once the record has another version,
+  // the next write need not wait for that acknowledgment.
+  std::optional<FaceVersion> replaced_version_;
+  PeriodicTimer retry_timer_;
 };
 
 }  // namespace privacy_relay

@@ -1,13 +1,16 @@
-// A relay's view of the face registry, kept current under quorum leases (P4).
+// A relay's view of the face registry and the overrides, kept current under quorum leases (P4).
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "base/face.h"
 #include "base/metrics.h"
+#include "protocol/common.pb.h"
 #include "protocol/controller_links.h"
 #include "protocol/override_set.h"
+#include "protocol/relay_links.h"
 
 namespace privacy_relay {
 
@@ -27,9 +30,11 @@ class FaceDirectory {
   // Every subscription must be destroyed before the directory.
   [[nodiscard]] virtual std::unique_ptr<FaceSubscription> subscribe(CreatorId creator,
                                                                     FaceCallback on_face) = 0;
-  // If true, every non-null face that is current now or delivered later includes all writes that were
-  // acknowledged before `now`. `now` must have been read after the frame in question was received.
+  // If true, get_overrides() and every non-null face that is current now or delivered later include all
+  // writes that were acknowledged before `now`. `now` must not precede the arrival of the frame in question.
   [[nodiscard]] virtual bool has_quorum_lease(TimePoint now) const = 0;
+  // Takes an accepted connection whose peer has Role::kAdmin.
+  virtual void add_admin_connection(std::unique_ptr<Connection> connection) = 0;
 
   [[nodiscard]] OverrideSet& get_overrides() { return overrides_; }
 
@@ -37,8 +42,16 @@ class FaceDirectory {
   OverrideSet overrides_;
 };
 
-// Registers itself with `links`.
+struct FaceDirectoryOptions {
+  wire::RelayEndpoint endpoint;
+  std::filesystem::path state_directory;  // Empty keeps direct overrides only in memory.
+  std::string file_name;  // Unique among the relays that share state_directory, and the same after a restart.
+};
+
+// Registers itself with `links` and `relay_links`.
 [[nodiscard]] std::unique_ptr<FaceDirectory> create_face_directory(Runtime& runtime, ControllerLinks& links,
+                                                                   RelayLinks& relay_links,
+                                                                   const FaceDirectoryOptions& options,
                                                                    const Metrics& metrics);
 
 }  // namespace privacy_relay

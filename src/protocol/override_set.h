@@ -26,8 +26,8 @@ class OverrideSet {
   [[nodiscard]] bool is_forced_black(CreatorId creator) const {
     return entries_.black_creators.contains(creator);
   }
-  [[nodiscard]] bool is_worker_excluded(const std::string& worker_name) const {
-    return entries_.excluded_workers.contains(worker_name);
+  [[nodiscard]] const absl::flat_hash_set<std::string>& get_excluded_workers() const {
+    return entries_.excluded_workers;
   }
   [[nodiscard]] bool is_relay_drained(const std::string& node_name) const {
     return entries_.drained_relays.contains(node_name);

@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "protocol/direct_overrides.h"
 #include "registry/guarded_store_call.h"
 
 namespace privacy_relay {
@@ -102,6 +103,9 @@ void ChangeLog::start_read() {
                                .limit = log_read_limit_});
   for (const CreatorId creator : read.creators) {
     transaction.reads.push_back({.begin_key = get_record_key(creator)});
+  }
+  if (std::ranges::count(read.creators, kOverridesRecordId) > 0) {
+    transaction.reads.push_back({.begin_key = get_initial_overrides_key()});
   }
   is_read_in_flight_ = true;
   is_catching_up_ = false;
@@ -206,6 +210,9 @@ void ChangeLog::fill_records(const Read& read, const StoreResult& result, std::u
     if (entries.empty()) {
       wire::FaceRecord unregistered;
       unregistered.set_creator_id(to_integer(read.creators[index]));
+      if (read.creators[index] == kOverridesRecordId && !result.ranges.back().empty()) {
+        unregistered.set_reference(result.ranges.back().front().value);
+      }
       cache_.fill_record(unregistered, read_revision);
     } else if (const auto record =
                    decode_value<wire::FaceRecord>(cipher_, entries[0].key, entries[0].value)) {
@@ -270,6 +277,9 @@ void ChangeLog::apply_batch(const wire::LogBatch& batch, std::int64_t store_revi
   head_store_revision_ = store_revision;
   for (const wire::FaceRecord& record : batch.records()) {
     cache_.apply_change(record);
+  }
+  if (callbacks_.on_batch_applied) {
+    callbacks_.on_batch_applied(batch);
   }
 }
 

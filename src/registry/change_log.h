@@ -24,6 +24,8 @@ class ChangeLog {
     std::function<void(std::uint64_t previous_revision)> on_gap;
     // A batch that this controller appended has committed.
     std::function<void(const wire::CommittedBatch&)> on_commit;
+    // Optional.
+    std::function<void(const wire::LogBatch&)> on_batch_applied;
   };
 
   ChangeLog(Runtime& runtime, Store& store, RecordCache& cache, std::size_t controller_index,

@@ -14,9 +14,11 @@ constexpr std::size_t kMaxErasedSubscriptionsPerCall = 2000;
 
 }  // namespace
 
-LeaseTable::LeaseTable(Runtime& runtime, RecordCache& cache, Duration lease, const Metrics& metrics)
+LeaseTable::LeaseTable(Runtime& runtime, RecordCache& cache, LeaseGroups& groups, Duration lease,
+                       const Metrics& metrics)
     : runtime_(runtime),
       cache_(cache),
+      groups_(groups),
       lease_(lease),
       push_counter_(
           metrics.add_counter("registry_pushes_total", "Face changes sent to relays with a lease.")),
@@ -69,12 +71,32 @@ void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& r
     return;
   }
   Session& session = sessions_.at(*session_id);
-  session.lease_expiry = runtime_.now() + lease_;
   wire::LeaseGrant grant;
   grant.set_request_time(request.request_time());
   grant.set_duration_ms(static_cast<std::uint32_t>(lease_ / 1ms));
   grant.set_revision(cache_.get_revision());
+  groups_.add_delegation(grant);
+  session.last_grant = {.expiry = runtime_.now() + lease_, .serial = grant.delegation().serial()};
   send_message(session, MessageType::kLeaseGrant, grant);
+}
+
+void LeaseTable::set_address(Connection& connection, const std::string& address) {
+  if (const std::optional<SessionId> session_id = open_session(connection)) {
+    for (auto& [id, session] : sessions_) {
+      session.is_replaced = session.is_replaced || (id != *session_id && session.address == address);
+    }
+    sessions_.at(*session_id).address = address;
+  }
+}
+
+void LeaseTable::broadcast_message(MessageType type, const google::protobuf::MessageLite& proto) {
+  for (auto& [id, session] : sessions_) {
+    send_message(session, type, proto);
+  }
+}
+
+bool LeaseTable::has_ended(const LastGrant& grant, TimePoint now) const {
+  return grant.expiry <= now && groups_.is_fenced(grant.serial);
 }
 
 void LeaseTable::add_subscription(Connection& connection, const wire::FaceSubscribe& request) {
@@ -147,12 +169,12 @@ void LeaseTable::send_record(SessionId session_id, Subscription& subscription,
   update.set_version(record.version());
   update.set_reference(record.reference());
   // The first update blocks nothing: until it arrives, the relay does not count this lease for the face.
-  if (subscription.sent_version && session.lease_expiry > runtime_.now()) {
+  if (subscription.sent_version && !has_ended(session.last_grant, runtime_.now())) {
     update.set_push_id(++last_push_id_);
     pending_pushes_[last_push_id_] = {.session_id = session_id,
                                       .creator = CreatorId{record.creator_id()},
                                       .previous_version = *subscription.sent_version,
-                                      .deadline = session.lease_expiry};
+                                      .last_grant = session.last_grant};
     push_counter_.Increment();
   }
   subscription.sent_version = record.version();
@@ -171,13 +193,20 @@ void LeaseTable::reload_faces(std::uint64_t previous_revision) {
 
 void LeaseTable::remove_expired_state() {
   const TimePoint now = runtime_.now();
-  expired_push_counter_.Increment(static_cast<double>(
-      std::erase_if(pending_pushes_, [now](const auto& push) { return push.second.deadline <= now; })));
+  expired_push_counter_.Increment(static_cast<double>(std::erase_if(
+      pending_pushes_, [&](const auto& push) { return has_ended(push.second.last_grant, now); })));
+  for (const auto& [push_id, push] : pending_pushes_) {
+    groups_.request_fence(push.last_grant.serial);
+  }
   std::size_t erased_count = 0;
   for (auto position = sessions_.begin();
        position != sessions_.end() && erased_count < kMaxErasedSubscriptionsPerCall;) {
     const Session& session = position->second;
-    if (session.connection != nullptr || session.lease_expiry > now) {
+    // A relay without a later session may be cut off, and keeps its group lease until a write needs it.
+    if (session.is_replaced) {
+      groups_.request_fence(session.last_grant.serial);
+    }
+    if (session.connection != nullptr || !has_ended(session.last_grant, now)) {
       ++position;
       continue;
     }
@@ -208,12 +237,13 @@ bool LeaseTable::has_lease(Connection& connection) const {
   const auto session_id = session_ids_.find(&connection);
   const auto session =
       session_id == session_ids_.end() ? sessions_.end() : sessions_.find(session_id->second);
-  return session != sessions_.end() && session->second.lease_expiry > runtime_.now();
+  return session != sessions_.end() && session->second.last_grant.expiry > runtime_.now();
 }
 
 std::size_t LeaseTable::count_leases() const {
-  return std::ranges::count_if(
-      sessions_, [now = runtime_.now()](const auto& session) { return session.second.lease_expiry > now; });
+  return std::ranges::count_if(sessions_, [now = runtime_.now()](const auto& session) {
+    return session.second.last_grant.expiry > now;
+  });
 }
 
 }  // namespace privacy_relay

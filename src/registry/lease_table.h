@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "protocol/runtime.h"
+#include "registry/lease_groups.h"
 #include "registry/record_cache.h"
 
 namespace privacy_relay {
@@ -16,15 +17,20 @@ namespace privacy_relay {
 // applied yet. A write costs one message to each relay that subscribes to its creator, and none to others.
 class LeaseTable {
  public:
-  LeaseTable(Runtime& runtime, RecordCache& cache, Duration lease, const Metrics& metrics);
+  LeaseTable(Runtime& runtime, RecordCache& cache, LeaseGroups& groups, Duration lease,
+             const Metrics& metrics);
 
   void grant_lease(Connection& connection, const wire::LeaseRequest& request);
+  // Must be called with the endpoint of a session's first request.
+  void set_address(Connection& connection, const std::string& address);
   void add_subscription(Connection& connection, const wire::FaceSubscribe& request);
   void remove_subscription(Connection& connection, CreatorId creator);
   void complete_push(Connection& connection, std::uint64_t push_id);
   // The relay may go on using its lease, so its subscriptions block confirmations until that expires.
   void close_session(Connection& connection);
+  // Also requests the fences that the remaining state waits for.
   void remove_expired_state();
+  void broadcast_message(MessageType type, const google::protobuf::MessageLite& proto);
 
   // Must be called with every record that the cache loads or changes.
   void publish_record(const wire::FaceRecord& record);
@@ -38,9 +44,16 @@ class LeaseTable {
 
  private:
   using SessionId = std::uint64_t;
+  // A lease has ended once the grant has expired and its serial is fenced.
+  struct LastGrant {
+    TimePoint expiry = TimePoint::min();
+    std::uint64_t serial = 0;
+  };
   struct Session {
     Connection* connection = nullptr;  // Null once closed.
-    TimePoint lease_expiry = TimePoint::min();
+    std::string address;
+    bool is_replaced = false;  // The relay has opened a later session.
+    LastGrant last_grant;
     std::set<CreatorId> creators;
   };
   struct Subscription {
@@ -51,13 +64,14 @@ class LeaseTable {
     SessionId session_id = 0;
     CreatorId creator{};
     std::uint64_t previous_version = 0;
-    // The expiry of the last lease granted before the push. A later grant reaches the relay after the
-    // push, so a relay that renews its lease but never answers cannot block a write for longer.
-    TimePoint deadline;
+    // The last grant before the push. A later grant reaches the relay after the push, so a relay that renews
+    // its lease but never answers cannot block a write for longer.
+    LastGrant last_grant;
   };
 
   // Returns nullopt if the connection's session has been reset.
   [[nodiscard]] std::optional<SessionId> open_session(Connection& connection);
+  [[nodiscard]] bool has_ended(const LastGrant& grant, TimePoint now) const;
   void send_record(SessionId session_id, Subscription& subscription, const wire::FaceRecord& record);
   void send_message(Session& session, MessageType type, const google::protobuf::MessageLite& proto);
   void reset_session(Session& session);
@@ -65,6 +79,7 @@ class LeaseTable {
 
   Runtime& runtime_;
   RecordCache& cache_;
+  LeaseGroups& groups_;
   Duration lease_;
   prometheus::Counter& push_counter_;
   prometheus::Counter& expired_push_counter_;

@@ -27,6 +27,7 @@ class RecordCache {
   const wire::FaceRecord* request_record(CreatorId creator);
 
   [[nodiscard]] bool has_load_requests() const { return !load_queue_.empty(); }
+  [[nodiscard]] std::size_t count_missing_records() const { return missing_creators_.size(); }
   // Dequeues up to `max_count` creators. Each must later be passed to finish_load().
   [[nodiscard]] std::vector<CreatorId> take_load_batch(std::size_t max_count);
   // Queues `creator` again if its record is still missing.

@@ -41,14 +41,16 @@ class Registry::Implementation : public ControllerLinks::Observer {
         cache_gauge_(metrics.add_gauge("registry_cached_faces", "Face records in memory.")),
         step_timer_(runtime.create_timer([this] { run_step(); })),
         cache_(options.max_idle_cache_bytes,
-               [this](const wire::FaceRecord& record) { leases_.publish_record(record); }),
-        leases_(runtime, cache_, options.lease, metrics),
+               [this](const wire::FaceRecord& record) { publish_record(record); }),
+        groups_(runtime, store, options, metrics),
+        leases_(runtime, cache_, groups_, options.lease, metrics),
         peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
                make_hello(options.controller_index)),
         log_(runtime, store, cache_, options.controller_index, options.face_key,
              {.on_progress = [this] { schedule_step(); },
               .on_gap = [this](std::uint64_t revision) { leases_.reload_faces(revision); },
-              .on_commit = [this](const auto& batch) { broadcast_batch(batch); }},
+              .on_commit = [this](const auto& batch) { broadcast_batch(batch); },
+              .on_batch_applied = options.on_batch_applied},
              metrics),
         restart_guard_(runtime, store, options.controller_index, options.lease),
         quorum_(controller_count_),
@@ -58,6 +60,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
                   metrics),
         tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }) {
     peers_.add_observer(*this);
+    log_.observe_revision(options.recorded_revision);
+    cache_.pin_creator(kOverridesRecordId);
+    cache_.request_record(kOverridesRecordId);
   }
 
   void on_message(Connection& connection, const Message& message) {
@@ -79,6 +84,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void on_closed(Connection& connection) {
     leases_.close_session(connection);
+    groups_.remove_connection(connection);
     peer_indices_.erase(&connection);
   }
 
@@ -92,6 +98,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   }
 
  private:
+  friend class Registry;
+
   bool handle_relay_message(Connection& connection, const Message& message) {
     switch (message.type) {
       case MessageType::kLeaseRequest:
@@ -107,6 +115,16 @@ class Registry::Implementation : public ControllerLinks::Observer {
       case MessageType::kFaceApplied:
         return handle_proto<wire::FaceApplied>(
             message, [&](const auto& applied) { leases_.complete_push(connection, applied.push_id()); });
+      case MessageType::kGroupFenceResponse:
+        return handle_proto<wire::GroupFenceResponse>(
+            message, [&](const auto& response) { groups_.apply_fence_response(connection, response); });
+      case MessageType::kDirectOverrideList:
+        return handle_proto<wire::DirectOverrideList>(message, [&](const auto& list) {
+          if (direct_overrides_.add_entries(list)) {
+            leases_.broadcast_message(MessageType::kDirectOverrideList, direct_overrides_.make_list());
+            have_overrides_changed_ = true;
+          }
+        });
       default:
         return false;
     }
@@ -114,6 +132,13 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void handle_lease_request(Connection& connection, const wire::LeaseRequest& request) {
     log_.observe_revision(request.highest_revision());
+    groups_.add_request(connection, request);
+    if (request.has_endpoint()) {
+      leases_.set_address(connection, request.endpoint().address());
+      if (!direct_overrides_.get_creators_by_id().empty()) {
+        send_proto(connection, MessageType::kDirectOverrideList, direct_overrides_.make_list());
+      }
+    }
     // A lagging controller may renew, because it confirms nothing that it lacks. It grants no first lease:
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
     const bool may_be_rolled_back =
@@ -162,6 +187,15 @@ class Registry::Implementation : public ControllerLinks::Observer {
             message, [&](const auto& request) { send_records(connection, request); });
       default:
         return false;
+    }
+  }
+
+  void publish_record(const wire::FaceRecord& record) {
+    leases_.publish_record(record);
+    wire::OverrideList list;
+    if (CreatorId{record.creator_id()} == kOverridesRecordId && list.ParseFromString(record.reference())) {
+      direct_overrides_.remove_merged_entries(list);
+      have_overrides_changed_ = true;
     }
   }
 
@@ -230,6 +264,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
     is_step_scheduled_ = false;
     publish_confirmation();
     quorum_.advance_revision(log_);
+    if (std::exchange(have_overrides_changed_, false) && on_override_change_) {
+      on_override_change_();
+    }
     requests_.process_requests();
     // Another controller usually has the face of a new stream, so a store outage does not delay it.
     if (cache_.take_new_miss_flag()) {
@@ -242,7 +279,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     wire::Confirmation confirmation;
     confirmation.set_revision(log_.get_revision());
     confirmation.set_batch_id(log_.get_batch_id());
-    if (restart_guard_.can_confirm() && log_.get_alarm().empty()) {
+    if (restart_guard_.can_confirm() && groups_.is_restart_complete() && log_.get_alarm().empty()) {
       confirmation.set_is_confirming(true);
       leases_.fill_confirmation(confirmation);
     }
@@ -265,7 +302,12 @@ class Registry::Implementation : public ControllerLinks::Observer {
   }
 
   void on_tick() {
+    // After a restart, relays depend on their earlier delegations until their faces are loaded again.
+    groups_.set_paused(!groups_.is_restart_complete() &&
+                       cache_.count_missing_records() > kMaxRecordsPerRequest);
+    groups_.update();
     leases_.remove_expired_state();
+    cache_.request_record(kOverridesRecordId);  // A gap in the log empties the cache.
     request_missing_records();
     schedule_step();
     revision_gauge_.Set(static_cast<double>(log_.get_revision()));
@@ -285,7 +327,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::unique_ptr<Timer> step_timer_;
   bool is_step_scheduled_ = false;
   RecordCache cache_;
+  LeaseGroups groups_;
   LeaseTable leases_;
+  DirectOverrides direct_overrides_;
+  bool have_overrides_changed_ = false;
+  std::function<void()> on_override_change_;
   ControllerLinks peers_;                                             // Outgoing connections.
   absl::flat_hash_map<const Connection*, std::size_t> peer_indices_;  // Incoming connections.
   ChangeLog log_;
@@ -331,6 +377,26 @@ void Registry::load_face(CreatorId creator, std::function<void(bool)> on_done) {
                                               [on_done = std::move(on_done)](const FaceResult& result) {
                                                 on_done(result.status == FaceStatus::kOk);
                                               });
+}
+
+const wire::FaceRecord* Registry::find_override_record() const {
+  return implementation_->cache_.find_record(kOverridesRecordId);
+}
+
+const DirectOverrides& Registry::get_direct_overrides() const {
+  return implementation_->direct_overrides_;
+}
+
+void Registry::set_override_observer(std::function<void()> on_change) {
+  implementation_->on_override_change_ = std::move(on_change);
+}
+
+void Registry::write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
+                               FaceResultCallback on_result) {
+  implementation_->get_requests().add_request(RequestQueue::Kind::kOverrideWrite,
+                                              {kOverridesRecordId, list.SerializeAsString(), expected_version,
+                                               std::to_string(implementation_->runtime_.generate_random())},
+                                              std::move(on_result));
 }
 
 RegistryStatus Registry::get_status() const {

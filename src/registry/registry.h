@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "protocol/direct_overrides.h"
 #include "protocol/face_request.h"
+#include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
 #include "store/store.h"
 
@@ -16,10 +18,16 @@ namespace privacy_relay {
 struct RegistryOptions {
   std::vector<std::string> controller_addresses;  // Wire protocol addresses of all controllers.
   std::size_t controller_index = 0;               // This controller's index in controller_addresses.
-  Duration lease = 5s;
-  std::string face_key;  // Secret bytes, equal on all controllers.
+  Duration lease = 4s;
+  Duration max_outage = 180s;  // How long a lease group may renew a lease without this controller.
+  std::string deployment_id;   // Lease groups that were stored under another ID are ignored.
+  std::string face_key;        // Secret bytes, equal on all controllers.
   // Bounds the cached faces of creators that no relay subscribes to.
   std::size_t max_idle_cache_bytes = std::size_t{64} << 20U;
+  // Optional. Runs for every batch of the change log that this controller applies.
+  std::function<void(const wire::LogBatch&)> on_batch_applied;
+  // A revision that is known to have been committed. An older store raises the alarm.
+  std::uint64_t recorded_revision = 0;
 };
 
 struct RegistryStatus {
@@ -50,6 +58,16 @@ class Registry {
   // waits for it and refuses the stream if `is_loaded` is false; otherwise the stream could start black.
   // It takes no store access if the face is cached, and gives up after one second.
   void load_face(CreatorId creator, std::function<void(bool is_loaded)> on_done);
+
+  // Null until the record is loaded. Its reference is a serialized OverrideList.
+  [[nodiscard]] const wire::FaceRecord* find_override_record() const;
+  // The direct overrides that relays have reported and that the record does not include.
+  [[nodiscard]] const DirectOverrides& get_direct_overrides() const;
+  // `on_change` runs after either of the above has changed.
+  void set_override_observer(std::function<void()> on_change);
+  // Like write_face(). Every relay subscribes to the record, so the acknowledgment covers all of them.
+  void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
+                       FaceResultCallback on_result);
 
   [[nodiscard]] RegistryStatus get_status() const;
 

@@ -9,6 +9,8 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kMaxRequestCount = 16'384;
+// Of each kind, so that one creator's token cannot fill the queue.
+constexpr std::size_t kMaxRequestsPerCreator = 64;
 // These limits bound the time that encoding one transaction blocks the event loop.
 constexpr std::size_t kMaxBatchRecords = 1000;
 constexpr std::size_t kMaxBatchBytes = std::size_t{192} << 10U;
@@ -62,7 +64,8 @@ RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
 }
 
 void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on_result) {
-  const std::optional<std::string> error = find_write_error(write);
+  const std::optional<std::string> error =
+      kind == Kind::kOverrideWrite ? std::nullopt : find_write_error(write);
   Request request{.kind = kind,
                   .fingerprint = compute_fingerprint(write),
                   .on_result = std::move(on_result),
@@ -74,7 +77,13 @@ void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on
   } else if (requests_.size() >= kMaxRequestCount) {
     complete_request(request, make_unavailable_result(
                                   fmt::format("{} registry requests are already waiting", kMaxRequestCount)));
+  } else if (std::size_t& count = request_counts_[{request.write.creator, kind}];
+             count >= kMaxRequestsPerCreator) {
+    complete_request(
+        request, make_unavailable_result(fmt::format("{} requests for creator {} are already waiting", count,
+                                                     to_integer(request.write.creator))));
   } else {
+    ++count;
     cache_.pin_creator(request.write.creator);
     requests_.push_back(std::move(request));
   }
@@ -87,6 +96,10 @@ void RequestQueue::process_requests() {
   for (auto position = requests_.begin(); position != requests_.end();) {
     if (std::optional<FaceResult> result = advance_request(*position, batch, now)) {
       cache_.unpin_creator(position->write.creator);
+      if (const auto count = request_counts_.find({position->write.creator, position->kind});
+          --count->second == 0) {
+        request_counts_.erase(count);
+      }
       complete_request(*position, std::move(*result));
       position = requests_.erase(position);
     } else {
@@ -113,7 +126,7 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     }
     return result;
   }
-  const bool is_write = request.kind == Kind::kWrite || request.kind == Kind::kForwardedWrite;
+  const bool is_write = request.kind != Kind::kRead && request.kind != Kind::kLoad;
   const bool is_blocked = is_write && log_.is_ready() && !quorum_.has_majority_reported();
   if (is_blocked) {
     request.restart_allowance = lease_;

@@ -17,7 +17,7 @@ namespace privacy_relay {
 // whichever controller or attempt committed it.
 class RequestQueue {
  public:
-  enum class Kind : std::uint8_t { kWrite, kForwardedWrite, kRead, kLoad };
+  enum class Kind : std::uint8_t { kWrite, kForwardedWrite, kOverrideWrite, kRead, kLoad };
 
   struct Callbacks {
     // Requests a call of process_requests().
@@ -79,6 +79,7 @@ class RequestQueue {
   std::vector<prometheus::Counter*> write_counters_;  // Indexed by FaceStatus.
   prometheus::Histogram& write_histogram_;
   std::list<Request> requests_;
+  absl::flat_hash_map<std::pair<CreatorId, Kind>, std::size_t> request_counts_;
   std::vector<Completion> completions_;
   bool is_append_in_flight_ = false;
   // After a failed append, the next one waits for a newer revision or for this barrier.

@@ -25,7 +25,10 @@ RestartGuard::RestartGuard(Runtime& runtime, Store& store, std::size_t controlle
 }
 
 void RestartGuard::record_lease() {
-  // The stored value never decreases: this process may exit before the earlier leases have expired.
+  // This process may exit before the earlier leases have expired, so the stored value decreases only then.
+  if (can_confirm()) {
+    previous_lease_ = {};
+  }
   execute_guarded(store_, lifetime_,
                   {.conditions = {{key_, key_revision_}},
                    .puts = {{key_, std::to_string(std::max(lease_, previous_lease_).count())}},
@@ -39,7 +42,10 @@ void RestartGuard::on_result(const StoreResult& result) {
     return;
   }
   if (result.conditions_held) {
-    confirmation_start_time_ = start_time_ + previous_lease_;
+    confirmation_start_time_ = confirmation_start_time_.value_or(start_time_ + previous_lease_);
+    if (previous_lease_ > lease_) {
+      retry_timer_->arm_at(*confirmation_start_time_);
+    }
     return;
   }
   key_revision_ = 0;

@@ -32,6 +32,14 @@ std::string get_lease_key(std::size_t controller_index) {
   return fmt::format("registry/lease/{}", controller_index);
 }
 
+std::string get_groups_key(std::size_t controller_index) {
+  return fmt::format("registry/groups/{}", controller_index);
+}
+
+std::string get_initial_overrides_key() {
+  return "controller/overrides";
+}
+
 wire::LogPosition get_end_position(const wire::LogBatch& batch) {
   wire::LogPosition position;
   position.set_revision(batch.previous().revision() + batch.records().size());

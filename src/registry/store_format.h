@@ -19,8 +19,12 @@ inline constexpr std::uint32_t kStoredFormatVersion = 1;
 [[nodiscard]] std::string get_record_key(CreatorId creator);
 // Written only to force a read through consensus.
 [[nodiscard]] std::string get_barrier_key(std::size_t controller_index);
-// The longest lease that the controller has ever been allowed to grant, in decimal milliseconds.
+// The longest unexpired lease that the controller may have granted, in decimal milliseconds.
 [[nodiscard]] std::string get_lease_key(std::size_t controller_index);
+// The controller's StoredLeaseGroups.
+[[nodiscard]] std::string get_groups_key(std::size_t controller_index);
+// The OverrideList that release 0.2.0 wrote, in plaintext. It is version 0 of the record kOverridesRecordId.
+[[nodiscard]] std::string get_initial_overrides_key();
 
 [[nodiscard]] wire::LogPosition get_end_position(const wire::LogBatch& batch);
 

@@ -122,9 +122,9 @@ void FramePipeline::skip_to(SequenceNumber sequence) {
   emit_resolved_slots(context_.runtime.now());
 }
 
-void FramePipeline::set_forced_black(bool is_forced_black) {
-  is_forced_black_ = is_forced_black;
-  if (is_forced_black) {
+void FramePipeline::apply_overrides() {
+  is_forced_black_ = context_.faces.get_overrides().is_forced_black(creator_);
+  if (is_forced_black_) {
     window_.discard_output(BlackReason::kForced);
     emit_resolved_slots(context_.runtime.now());
   }
@@ -152,6 +152,9 @@ void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& wo
   const TimePoint now = context_.runtime.now();
   if (now > slot->deadline) {
     slot->output = BlackFrame{slot->dimensions, BlackReason::kDeadline};
+  } else if (!context_.faces.has_quorum_lease(now)) {
+    // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
+    slot->output = BlackFrame{slot->dimensions, BlackReason::kNoLease};
   } else {
     slot->output = std::move(frame);
     if (context_.options.audit_sink != nullptr) {

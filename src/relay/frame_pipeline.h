@@ -34,7 +34,8 @@ class FramePipeline : private OutcomeSink {
   void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now);
   // Declares that no frame below `sequence` will arrive.
   void skip_to(SequenceNumber sequence);
-  void set_forced_black(bool is_forced_black);
+  // If the creator is forced to black, that includes the frames in flight and the retained output.
+  void apply_overrides();
   // Evicts the output below `sent_end` whose retention has ended.
   void evict_output(SequenceNumber sent_end, TimePoint now);
   void set_shed_for_cpu(bool is_shed) {

@@ -49,8 +49,9 @@ RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
     return create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(), std::move(verifiers),
                              metrics);
   };
-  backend.create_face_directory = [&](ControllerLinks& links) {
-    return create_face_directory(runtime, links, metrics);
+  backend.create_face_directory = [&](ControllerLinks& links, RelayLinks& relay_links) {
+    return create_face_directory(runtime, links, relay_links,
+                                 {options.endpoint, options.state_directory, options.file_name}, metrics);
   };
   return backend;
 }
@@ -65,7 +66,7 @@ class Relay::Server : private ControllerLinks::Observer {
         links_(runtime, options.controller_addresses, create_hello(runtime, options, backend)),
         relay_links_(runtime, options.endpoint.address()),
         dispatcher_(backend.create_dispatcher(links_, relay_links_)),
-        faces_(backend.create_face_directory(links_)),
+        faces_(backend.create_face_directory(links_, relay_links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
         streams_(context_, links_),
         overload_guard_(context_, streams_),
@@ -76,6 +77,10 @@ class Relay::Server : private ControllerLinks::Observer {
         sweep_timer_(runtime, kSweepPeriod, [this] { sweep(); }),
         load_timer_(runtime, kLoadReportPeriod, [this] { report_load(); }) {
     links_.add_observer(*this);
+    faces_->get_overrides().add_observer([this] {
+      const auto& names = faces_->get_overrides().get_excluded_workers();
+      dispatcher_->set_excluded_workers({names.begin(), names.end()});
+    });
   }
 
   [[nodiscard]] bool is_ready() const { return context_.redirect == wire::REDIRECT_NONE; }
@@ -91,9 +96,11 @@ class Relay::Server : private ControllerLinks::Observer {
   void accept_connection(std::unique_ptr<Connection> connection) {
     if (connection->get_peer_role() == Role::kRelay) {
       relay_links_.add_connection(std::move(connection));
-      return;
+    } else if (connection->get_peer_role() == Role::kAdmin) {
+      faces_->add_admin_connection(std::move(connection));
+    } else {
+      sessions_.push_back(std::make_unique<ClientSession>(context_, streams_, std::move(connection)));
     }
-    sessions_.push_back(std::make_unique<ClientSession>(context_, streams_, std::move(connection)));
   }
 
   void on_link_up(std::size_t controller_index) override {
@@ -120,7 +127,9 @@ class Relay::Server : private ControllerLinks::Observer {
     if (!faces_->has_quorum_lease(context_.runtime.now()) || dispatcher_->is_isolated()) {
       return wire::REDIRECT_IMMEDIATE;
     }
-    return is_stopping_ || !draining_controllers_.empty() ? wire::REDIRECT_GRACEFUL : wire::REDIRECT_NONE;
+    const bool is_drained = faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
+    return is_stopping_ || is_drained || !draining_controllers_.empty() ? wire::REDIRECT_GRACEFUL
+                                                                        : wire::REDIRECT_NONE;
   }
 
   // Relays notice the loss or return of a majority of controllers at different times. Streams that followed

@@ -22,6 +22,8 @@ struct RelayOptions {
   std::vector<std::string> controller_addresses;
   VerifierKind verifier = VerifierKind::kChecker;
   RelayConfig config;
+  std::filesystem::path state_directory;  // See FaceDirectoryOptions.
+  std::string file_name;
   AuditSink* audit_sink = nullptr;  // Optional; must outlive the relay.
 };
 
@@ -29,7 +31,7 @@ struct RelayOptions {
 struct RelayBackend {
   std::vector<TransformVersion> transform_versions;
   std::function<std::unique_ptr<Dispatcher>(ControllerLinks&, RelayLinks&)> create_dispatcher;
-  std::function<std::unique_ptr<FaceDirectory>(ControllerLinks&)> create_face_directory;
+  std::function<std::unique_ptr<FaceDirectory>(ControllerLinks&, RelayLinks&)> create_face_directory;
 };
 
 // One event loop's relay: accepts publishers and subscribers, and emits verified or black frames in order.

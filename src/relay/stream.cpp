@@ -30,6 +30,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
       delegate_(delegate),
       pipeline_(context, assignment, *this),
       fanout_(context.runtime, pipeline_.get_window()) {
+  apply_overrides();
   assign(assignment);
 }
 
@@ -45,7 +46,6 @@ void Stream::assign(const wire::Assignment& assignment) {
   }
   const bool is_new_placement = generation > assignment_.placement().generation();
   assignment_ = assignment;
-  pipeline_.set_forced_black(assignment.is_forced_black());
   is_released_ = false;
   if (has_publisher_end() || phase_ == Phase::kReplaced) {
     return;

@@ -55,6 +55,7 @@ class Stream : private FramePipeline::Delegate {
   void detach_publisher(bool has_moved);
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
   void update_publisher();
+  void apply_overrides() { pipeline_.apply_overrides(); }
   void set_shed_for_cpu(bool is_shed);
   // Numbers the publisher's standby connections. Only the newest few are kept open.
   [[nodiscard]] std::uint64_t add_standby_connection() { return ++standby_connection_count_; }

@@ -29,6 +29,11 @@ StreamTable::StreamTable(RelayContext& context, ControllerLinks& links)
         }
       }) {
   links_.add_observer(*this);
+  context_.faces.get_overrides().add_observer([this] {
+    for (auto& [id, stream] : streams_) {
+      stream.apply_overrides();
+    }
+  });
 }
 
 Stream* StreamTable::find_stream(StreamId stream) {

@@ -2,17 +2,14 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <system_error>
 
-#include "base/file_descriptor.h"
 #include "base/read_file.h"
+#include "base/write_file.h"
 #include "security/certificates.h"
 #include "security/trust_bundle.h"
 
@@ -56,21 +53,6 @@ std::vector<std::string> get_secret_files(Role role) {
     files.insert(files.end(), {kTicketKeyFile, kFaceKeyFile});
   }
   return files;
-}
-
-// Atomic and durable, with mode 0600: losing the face encryption key would lose every registered face.
-void write_private_file(const fs::path& path, const std::string& content) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  const FileDescriptor directory(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!file || write(file.get(), content.data(), content.size()) != std::ssize(content) ||
-      fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0 ||
-      fsync(directory.get()) != 0) {
-    const int error_number = errno;
-    unlink(temporary_path.c_str());
-    throw std::system_error(error_number, std::generic_category(),
-                            fmt::format("cannot write {}", path.string()));
-  }
 }
 
 void create_private_directory(const fs::path& path) {

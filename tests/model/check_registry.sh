@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks registry.pml with Spin: the protocol must pass an exhaustive search, and each mutant must fail.
+# Checks registry.pml and lease_group.pml with Spin: the protocol must pass an exhaustive search, and each mutant must fail.
 set -euo pipefail
 
-model=$(realpath "$(dirname "$0")/registry.pml")
+model_directory=$(realpath "$(dirname "$0")")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
@@ -30,6 +30,7 @@ check_model() {
   fi
 }
 
+model=$model_directory/registry.pml
 check_model pass "${single_controller[@]}"
 check_model pass "${three_controllers[@]}"
 for mutant in LAST_WRITE_IS_NEVER_USED NO_RESTART_WAIT RESTART_FROM_STALE_READ LEASE_STARTS_AT_GRANT \
@@ -38,4 +39,16 @@ for mutant in LAST_WRITE_IS_NEVER_USED NO_RESTART_WAIT RESTART_FROM_STALE_READ L
 done
 for mutant in LAST_WRITE_IS_NEVER_USED MINORITY_ACKNOWLEDGES COUNT_UNCOVERED_LEASE KEEP_PREVIOUS_LEASE; do
   check_model fail "${three_controllers[@]}" "-DMUTANT_$mutant"
+done
+
+model=$model_directory/lease_group.pml
+fixed_group=(-DOLD_GROUP=7 -DNEW_GROUP=7)
+changed_group=(-DOLD_GROUP=3 -DNEW_GROUP=6)
+check_model pass "${fixed_group[@]}"
+check_model pass "${changed_group[@]}"
+check_model pass -DOLD_GROUP=1 -DNEW_GROUP=3
+for mutant in GROUP_LEASE_IS_NEVER_USED WRITE_IGNORES_GROUP RESTART_IGNORES_GROUP SMALL_FENCE_QUORUM \
+  FENCE_ONLY_LAST_GROUP PROMISE_IGNORES_GRANTS NO_MEMBER_RESTART_WAIT RESTARTED_MEMBER_ACCEPTS_OLD_SERIALS \
+  GROUP_LEASE_STARTS_AT_GRANT NO_OUTER_BOUND; do
+  check_model fail "${changed_group[@]}" "-DMUTANT_$mutant"
 done

@@ -74,13 +74,14 @@ class FakeDispatcher : public Dispatcher {
 
 class FakeFaceDirectory : public FaceDirectory {
  public:
-  explicit FakeFaceDirectory(FakeBackendState& state) : state_(state) {}
+  explicit FakeFaceDirectory(FakeBackendState& state) : state_(state) { state.overrides = &get_overrides(); }
 
   std::unique_ptr<FaceSubscription> subscribe(CreatorId creator, FaceCallback on_face) override {
     on_face(std::make_shared<Face>(Face{.creator = creator, .version = FaceVersion{7}}));
     return std::make_unique<FaceSubscription>();
   }
   [[nodiscard]] bool has_quorum_lease(TimePoint /*now*/) const override { return state_.has_lease; }
+  void add_admin_connection(std::unique_ptr<Connection> /*connection*/) override {}
 
  private:
   FakeBackendState& state_;
@@ -89,10 +90,10 @@ class FakeFaceDirectory : public FaceDirectory {
 }  // namespace
 
 RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state) {
-  return {
-      .create_dispatcher = [&](ControllerLinks&,
-                               RelayLinks&) { return std::make_unique<FakeDispatcher>(runtime, state); },
-      .create_face_directory = [&](ControllerLinks&) { return std::make_unique<FakeFaceDirectory>(state); }};
+  return {.create_dispatcher = [&](ControllerLinks&,
+                                   RelayLinks&) { return std::make_unique<FakeDispatcher>(runtime, state); },
+          .create_face_directory = [&](ControllerLinks&,
+                                       RelayLinks&) { return std::make_unique<FakeFaceDirectory>(state); }};
 }
 
 Buffer create_test_input(std::uint64_t seed, Dimensions dimensions) {

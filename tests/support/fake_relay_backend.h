@@ -14,7 +14,8 @@ struct FakeBackendState {
   std::function<Duration(SequenceNumber)> get_service_time = [](SequenceNumber) { return 15ms; };
   bool has_lease = true;
   bool is_isolated = false;
-  bool reports_deadline = true;  // If false, a late frame is verified late instead of failing.
+  bool reports_deadline = true;      // If false, a late frame is verified late instead of failing.
+  OverrideSet* overrides = nullptr;  // Set when the relay is created.
   std::uint64_t submitted_count = 0;
   std::uint64_t open_route_count = 0;
 };

@@ -35,7 +35,6 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       health_(context.health),
       capacity_(context.capacity),
       ends_(context.ends),
-      overrides_(context.overrides),
       ticket_key_(context.ticket_key),
       announced_at_(runtime_.now()),
       last_stream_id_(term.number << kTermShift),
@@ -77,38 +76,11 @@ void Leader::handle_inventory(const RelayMember& node, const wire::RelayInventor
   if (inventory.term() != term_.number) {
     return;
   }
-  for (const wire::StreamStatus& status : inventory.streams()) {
-    if (status.assignment().is_forced_black()) {
-      forced_creators_.insert(CreatorId{status.assignment().placement().creator_id()});
-    }
-  }
   reconciler_.handle_inventory(allocations_.get_allocation(node.hello.endpoint()), inventory);
 }
 
 void Leader::handle_status(const RelayMember& node, const wire::StreamStatus& status) {
   reconciler_.handle_status(allocations_.get_allocation(node.hello.endpoint()), status);
-}
-
-void Leader::apply_overrides() {
-  // Overrides older than the election could undo a decision that the previous leader has applied.
-  if (!rebuilt_at_ || overrides_.get_store_revision() < term_.store_revision) {
-    return;
-  }
-  absl::btree_set<CreatorId> affected_creators = std::exchange(forced_creators_, {});
-  for (const auto& [kind, target] : overrides_.get_entries()) {
-    std::uint64_t creator_id = 0;
-    if (kind == wire::OVERRIDE_CREATOR_BLACK && absl::SimpleAtoi(target, &creator_id)) {
-      forced_creators_.insert(CreatorId{creator_id});
-      affected_creators.insert(CreatorId{creator_id});
-    }
-  }
-  for (const CreatorId creator : affected_creators) {
-    StreamRecord* stream = table_.find_creator_stream(creator);
-    if (stream != nullptr && stream->assignment.is_forced_black() != forced_creators_.contains(creator)) {
-      stream->assignment.set_is_forced_black(forced_creators_.contains(creator));
-      installer_.place_stream(*stream, stream->relays);
-    }
-  }
 }
 
 double Leader::get_admitted_frames_per_second() const {
@@ -169,7 +141,6 @@ void Leader::on_tick() {
     }
     rebuilt_at_ = runtime_.now();
     spdlog::info("rebuilt {} streams from the relays' inventories", table_.get_streams().size());
-    apply_overrides();
   }
   reconciler_.repair_streams();
   while (const std::optional<StreamId> id = pacer_.take_due_stream(runtime_.now())) {

@@ -26,7 +26,6 @@ class Leader {
     HealthMonitor& health;
     PoolCapacity& capacity;
     const StreamEndLog& ends;
-    const Overrides& overrides;
     std::string ticket_key;
   };
 
@@ -39,7 +38,6 @@ class Leader {
   void remove_relay(const RelayMember& node);
   void handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory);
   void handle_status(const RelayMember& node, const wire::StreamStatus& status);
-  void apply_overrides();
 
   // Returns the error with which admit_stream() would refuse the request now, if the pool is its cause.
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
@@ -90,13 +88,11 @@ class Leader {
   HealthMonitor& health_;
   PoolCapacity& capacity_;
   const StreamEndLog& ends_;
-  const Overrides& overrides_;
   std::string ticket_key_;
   std::vector<std::string> unannounced_relays_;  // Addresses of relays that do not know this term yet.
   TimePoint announced_at_;
   std::optional<TimePoint> rebuilt_at_;
   std::uint64_t last_stream_id_;
-  absl::btree_set<CreatorId> forced_creators_;  // Whose streams may have is_forced_black set.
 
   AdmittedStreams table_;
   RelayAllocations allocations_;

@@ -266,10 +266,6 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
   const StreamId id{assignment.placement().stream_id()};
   assignment.set_publish_token(derive_stream_token(Action::kPublish, id, creator, ticket_key_));
   assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
-  if (overrides_.contains(wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator)))) {
-    assignment.set_is_forced_black(true);
-    forced_creators_.insert(creator);
-  }
   StreamRecord& stream = table_.insert(assignment);
   stream.is_deferred = is_deferred;
   installer_.place_stream(stream, pair);

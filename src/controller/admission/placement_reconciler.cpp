@@ -172,7 +172,6 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
   const std::uint64_t generation = status.assignment().placement().generation();
   if (generation > stream.get_generation() && is_valid(status.assignment()) &&
       CreatorId{status.assignment().placement().creator_id()} == stream.get_creator()) {
-    stream.assignment.set_is_forced_black(status.assignment().is_forced_black());
     adopt_placement(stream, status.assignment().placement());
   }
   StreamRecord::Installation* installation = stream.find_installation(relay);

@@ -104,21 +104,27 @@ HttpResponse describe_streams(Controller& controller, const HttpRequest& request
   Json streams = Json::array();
   for (const StreamSummary& stream : controller.list_streams(StreamId{after}, limit)) {
     const wire::Placement& placement = stream.assignment.placement();
-    streams.push_back({{"stream_id", std::to_string(placement.stream_id())},
-                       {"creator_id", std::to_string(placement.creator_id())},
-                       {"primary", placement.primary().node_name()},
-                       {"standby", placement.has_standby() ? Json(placement.standby().node_name()) : Json()},
-                       {"frames_per_second", stream.assignment.frames_per_second()},
-                       {"bytes_per_second", stream.assignment.bytes_per_second()},
-                       {"is_active", stream.is_active},
-                       {"is_shed", stream.is_shed},
-                       {"is_forced_black", stream.assignment.is_forced_black()}});
+    streams.push_back(
+        {{"stream_id", std::to_string(placement.stream_id())},
+         {"creator_id", std::to_string(placement.creator_id())},
+         {"primary", placement.primary().node_name()},
+         {"standby", placement.has_standby() ? Json(placement.standby().node_name()) : Json()},
+         {"frames_per_second", stream.assignment.frames_per_second()},
+         {"bytes_per_second", stream.assignment.bytes_per_second()},
+         {"is_active", stream.is_active},
+         {"is_shed", stream.is_shed},
+         {"is_forced_black", controller.get_overrides().contains(wire::OVERRIDE_CREATOR_BLACK,
+                                                                 std::to_string(placement.creator_id()))}});
   }
   const Json next_after = streams.size() == limit ? streams.back()["stream_id"] : Json();
   return make_json_response({{"streams", std::move(streams)}, {"next_after", next_after}});
 }
 
 HttpResponse describe_overrides(Controller& controller, const HttpRequest& /*request*/) {
+  const std::optional<FaceVersion> version = controller.get_overrides().get_version();
+  if (!version) {
+    return make_error_response(503, "this controller has not read the overrides from the store yet");
+  }
   Json overrides = Json::array();
   for (const auto& [kind, target] : controller.get_overrides().get_entries()) {
     for (const OverrideResource& resource : kOverrideResources) {
@@ -127,7 +133,8 @@ HttpResponse describe_overrides(Controller& controller, const HttpRequest& /*req
       }
     }
   }
-  return make_json_response({{"overrides", std::move(overrides)}});
+  return make_json_response(
+      {{"overrides", std::move(overrides)}, {"version", std::to_string(to_integer(*version))}});
 }
 
 // An override of a misspelled name would otherwise appear to succeed.
@@ -159,7 +166,21 @@ void change_override(Controller& controller, const OverrideResource& resource, c
     return;
   }
   const Json body{{"kind", resource.name}, {"target", target}, {"is_set", is_present}};
-  controller.get_overrides().set_entry({resource.kind, target}, is_present, [body, reply](auto outcome) {
+  Overrides::Change change{.entry = {resource.kind, target}, .is_present = is_present};
+  std::uint64_t expected_version = 0;
+  std::uint64_t override_id = 0;
+  if (!parse_query_integer(request, "expected_version", expected_version) ||
+      !parse_query_integer(request, "override_id", override_id)) {
+    reply(make_error_response(400, "expected_version and override_id must be decimal integers below 2^64"));
+    return;
+  }
+  if (request.query_parameters.contains("expected_version")) {
+    change.expected_version = FaceVersion{expected_version};
+  }
+  if (override_id != 0 && is_present && resource.kind == wire::OVERRIDE_CREATOR_BLACK) {
+    change.direct_id = override_id;
+  }
+  controller.get_overrides().apply_change(std::move(change), [body, reply](auto outcome) {
     if (outcome == Overrides::Outcome::kStored) {
       const HttpResponse response = make_json_response(body);
       spdlog::info("changed an override: {}", response.body);
@@ -167,8 +188,11 @@ void change_override(Controller& controller, const OverrideResource& resource, c
     } else if (outcome == Overrides::Outcome::kTooManyEntries) {
       reply(make_error_response(409,
                                 fmt::format("at most {} overrides can be set", Overrides::kMaxEntryCount)));
+    } else if (outcome == Overrides::Outcome::kConflict) {
+      reply(make_error_response(412, "the overrides have changed since expected_version"));
     } else {
-      reply(make_error_response(503, "the store has not confirmed the change, which may still apply; retry"));
+      reply(make_error_response(
+          503, "the store or a relay has not confirmed the change, which may still apply; retry"));
     }
   });
 }

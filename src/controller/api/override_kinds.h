@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "controller/records.pb.h"
+#include "protocol/overrides.pb.h"
 
 namespace privacy_relay {
 

@@ -163,8 +163,8 @@ bool ControlPlane::wait_until(const std::function<bool()>& condition, Duration t
 Overrides::Outcome ControlPlane::set_override(std::size_t controller_index, Overrides::Entry entry,
                                               bool is_present) {
   std::optional<Overrides::Outcome> outcome;
-  controllers[controller_index]->get_overrides().set_entry(
-      std::move(entry), is_present, [&outcome](Overrides::Outcome result) { outcome = result; });
+  controllers[controller_index]->get_overrides().apply_change(
+      {std::move(entry), is_present}, [&outcome](Overrides::Outcome result) { outcome = result; });
   std::ignore = wait_until([&outcome] { return outcome.has_value(); }, 10s);
   return outcome.value();
 }

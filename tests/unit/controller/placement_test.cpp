@@ -535,11 +535,9 @@ TEST(Overrides, SurviveARestartOfEveryController) {
     plane.network.run_for(100ms);
   };
   const auto count_effects = [&] {
-    const wire::Placement placement = plane.list_streams().at(0).assignment.placement();
-    const std::array effects = {
-        plane.get_relay(placement.primary()).streams.at(placement.stream_id()).assignment().is_forced_black(),
-        plane.count_dispatching_relays(0) == 0, plane.count_dispatching_relays(1) == 0,
-        plane.relays[3]->is_draining};
+    const std::array effects = {plane.controllers[0]->get_overrides().get_entries().contains(entries[0]),
+                                plane.count_dispatching_relays(0) == 0,
+                                plane.count_dispatching_relays(1) == 0, plane.relays[3]->is_draining};
     return std::count(effects.begin(), effects.end(), true);
   };
   set_all(true);

@@ -13,9 +13,20 @@ class FaceDirectoryTest : public testing::Test {
       controllers_.emplace_back(network_.add_node(address, Role::kController)).listen(address);
     }
     network_.run_for(10ms);
+    wire::FaceUpdate no_overrides;
+    no_overrides.set_creator_id(to_integer(kOverridesRecordId));
+    no_overrides.set_subscription_id(list_subscriptions(0).at(0).subscription_id());
+    for (std::size_t index = 0; index < addresses_.size(); ++index) {
+      send_message(index, MessageType::kFaceUpdate, no_overrides);
+    }
   }
 
   RecordingConnection& get_session(std::size_t index) { return controllers_[index].get_connections().back(); }
+
+  // The first one is for the overrides.
+  std::vector<wire::FaceSubscribe> list_subscriptions(std::size_t index) {
+    return get_session(index).get_protos<wire::FaceSubscribe>(MessageType::kFaceSubscribe);
+  }
 
   void send_message(std::size_t index, MessageType type, const google::protobuf::MessageLite& proto) {
     send_proto(*get_session(index).connection, type, proto);
@@ -37,10 +48,9 @@ class FaceDirectoryTest : public testing::Test {
   // Answers the subscription at `subscription_index` of the current session with Alice's face.
   void send_face(std::size_t index, std::uint64_t version, std::size_t subscription_index = 0) {
     network_.run_for(1ms);
-    const auto requests = get_session(index).get_protos<wire::FaceSubscribe>(MessageType::kFaceSubscribe);
     wire::FaceUpdate update;
     update.set_creator_id(to_integer(kAlice));
-    update.set_subscription_id(requests.at(subscription_index).subscription_id());
+    update.set_subscription_id(list_subscriptions(index).at(subscription_index + 1).subscription_id());
     update.set_version(version);
     update.set_reference("version " + std::to_string(version));
     send_message(index, MessageType::kFaceUpdate, update);
@@ -59,7 +69,8 @@ class FaceDirectoryTest : public testing::Test {
   SimulatedNetwork network_;
   std::vector<std::string> addresses_ = {"controller-0:1", "controller-1:1", "controller-2:1"};
   std::deque<RecordingPeer> controllers_;
-  SubscribingRelay relay_{network_.add_node("relay", Role::kRelay), addresses_};
+  SubscribingRelay relay_{network_.add_node("relay", Role::kRelay), addresses_,
+                          make_directory_options("relay")};
 };
 
 TEST_F(FaceDirectoryTest, UsesTheHighestVersionOfAMajority) {
@@ -92,6 +103,7 @@ TEST_F(FaceDirectoryTest, LeaseDoesNotCountUntilItsControllerCoversEveryFace) {
 }
 
 TEST_F(FaceDirectoryTest, LeaseOfAClosedSessionDoesNotCoverALaterFace) {
+  grant_lease(1, 1s);
   grant_lease(2);
   get_session(2).connection.reset();
   network_.run_for(1ms);

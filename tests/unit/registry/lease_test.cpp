@@ -27,7 +27,7 @@ TEST_F(RegistryTest, OnlySubscribedRelaysReceiveAWrite) {
   network.run_for(10ms);
   std::set<std::string> receivers;
   network.set_message_observer([&](const auto&, const SimulatedRuntime& receiver, const Message& message) {
-    if (receiver.get_role() == Role::kRelay && message.type != MessageType::kLeaseGrant) {
+    if (receiver.get_role() == Role::kRelay && message.type == MessageType::kFaceUpdate) {
       receivers.insert(receiver.get_name());
     }
   });
@@ -94,7 +94,7 @@ TEST_F(RegistryTest, RestartedControllerHonorsTheLongerLeaseThatItGrantedBefore)
   SubscribingRelay& relay = add_relay({kAlice});
   network.set_isolated(relay.node, true);
   for (std::size_t index = 0; index < controllers.size(); ++index) {
-    controllers[index].options.lease = 3s;
+    controllers[index].options.lease = kLease / 2;
     restart_controller(index);
   }
   replace_face(0, kAlice, make_reference("first"));

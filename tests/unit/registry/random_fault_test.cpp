@@ -1,4 +1,4 @@
-// Seeded runs with random faults. P4 is checked after every simulated event.
+// Seeded runs with random faults. P4 and force-black are checked after every simulated event.
 #include <random>
 
 #include "unit/registry/registry_fixture.h"
@@ -12,7 +12,7 @@ constexpr Duration kShortLease = 400ms;
 class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public RegistryCluster {
  protected:
   RandomFaultTest()
-      : RegistryCluster(GetParam(), {.lease = kShortLease, .max_idle_cache_bytes = 400}),
+      : RegistryCluster(GetParam(), {.lease = kShortLease, .max_outage = 3s, .max_idle_cache_bytes = 400}),
         random_(GetParam()) {}
 
   std::size_t draw_index(std::size_t count) { return random_() % count; }
@@ -39,7 +39,7 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
 
   void change_random_subscription() {
     SubscribingRelay& relay = relays[draw_index(relays.size())];
-    if (!relay.node.is_running()) {
+    if (!relay.is_alive() || !relay.node.is_running()) {
       return;
     }
     const CreatorId creator = draw_creator();
@@ -62,7 +62,9 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
       }
     }
     for (SubscribingRelay& relay : relays) {
-      if (!relay.node.is_running()) {
+      if (!relay.is_alive()) {
+        relay.start();
+      } else if (!relay.node.is_running()) {
         relay.node.resume();
       }
     }
@@ -70,7 +72,8 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
 
   void inject_random_fault() {
     RegistryController& controller = controllers[draw_index(controllers.size())];
-    SimulatedRuntime& relay = relays[draw_index(relays.size())].node;
+    SubscribingRelay& subscriber = relays[draw_index(relays.size())];
+    SimulatedRuntime& relay = subscriber.node;
     if (!controller.node.is_running() || !relay.is_running()) {
       end_faults();
       return;
@@ -82,6 +85,14 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
         [&] { controller.node.set_extra_latency(60ms); },
         [&] { controller.is_store_reachable = false; },
         [&] { relay.pause(); },
+        [&] { subscriber.kill(); },
+        [&] {
+          subscriber.kill();
+          subscriber.start();
+        },
+        [&] { partition_from_controllers(subscriber); },
+        [&] { partition_from_controllers(subscriber); },
+        [&] { network.partition(relay, relays[draw_index(relays.size())].node); },
         [&] { relay.reset_connections(); },
         [&] { network.set_isolated(relay, true); },
         [&] { network.partition(controller.node, relay); },
@@ -96,6 +107,27 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
     faults[draw_index(faults.size())]();
   }
 
+  // Forces a creator of its own to black, so that the writes' creators stay visible.
+  void start_random_force_black() {
+    const CreatorId creator{kCreatorCount + ++force_black_count_};
+    if (RegistryController& controller = controllers[draw_index(controllers.size())]; controller.overrides) {
+      controller.overrides->apply_change(
+          {.entry = {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}},
+          [this, creator](Overrides::Outcome outcome) {
+            if (outcome == Overrides::Outcome::kStored) {
+              black_creators_.push_back(creator);
+            }
+          });
+    }
+  }
+
+  bool has_missed_override() {
+    return std::ranges::any_of(relays, [this](const SubscribingRelay& relay) {
+      return relay.has_lease() && !black_creators_.empty() &&
+             !relay.get_overrides().is_forced_black(black_creators_.back());
+    });
+  }
+
   // A paused relay counts too: it may resume and ingest a frame before it reads any message.
   bool has_stale_face() {
     for (const SubscribingRelay& relay : relays) {
@@ -107,10 +139,12 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
         }
       }
     }
-    return false;
+    return has_missed_override();
   }
 
   std::mt19937_64 random_;
+  std::uint64_t force_black_count_ = 0;
+  std::vector<CreatorId> black_creators_;
   std::map<CreatorId, FaceVersion> seen_versions_;
   std::map<CreatorId, FaceVersion> acknowledged_versions_;
   std::map<FaceVersion, std::string> acknowledged_references_;
@@ -118,9 +152,7 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
 };
 
 TEST_P(RandomFaultTest, NoRelayUsesAFaceOlderThanAnAcknowledgedWrite) {
-  for (int index = 0; index < 3; ++index) {
-    add_relay({CreatorId{0}, CreatorId{1}});
-  }
+  add_relays(2 + GetParam() % 6, {CreatorId{0}, CreatorId{1}});
   backend.faults = {.timeout = 100ms,
                     .lost_reply_probability = 0.02,
                     .late_commit_probability = 0.02,
@@ -130,6 +162,9 @@ TEST_P(RandomFaultTest, NoRelayUsesAFaceOlderThanAnAcknowledgedWrite) {
     start_random_write();
     if (draw_index(4) == 0) {
       change_random_subscription();
+    }
+    if (draw_index(20) == 0) {
+      start_random_force_black();
     }
     if (draw_index(12) == 0) {
       inject_random_fault();

@@ -18,6 +18,7 @@ RegistryController::RegistryController(SimulatedRuntime& runtime, MemoryStoreBac
 
 void RegistryController::kill() {
   node.kill();
+  overrides.reset();
   registry.reset();
   store.reset();
   listener_.reset();
@@ -30,6 +31,7 @@ void RegistryController::start() {
   }
   store = backend_.create_client(node, [this] { return is_store_reachable; });
   registry = std::make_unique<Registry>(node, *store, options, metrics);
+  overrides = std::make_unique<Overrides>(node, *registry, [] {});
   listener_ = node.listen(options.controller_addresses[options.controller_index],
                           [this](std::unique_ptr<Connection> connection) {
                             connection->set_handler(*this);
@@ -48,24 +50,62 @@ void RegistryController::on_closed(Connection& connection, const std::string& /*
   std::erase_if(connections_, [&](const auto& candidate) { return candidate.get() == &connection; });
 }
 
-SubscribingRelay::SubscribingRelay(SimulatedRuntime& runtime,
-                                   const std::vector<std::string>& controller_addresses)
+FaceDirectoryOptions make_directory_options(const std::string& name) {
+  FaceDirectoryOptions options;
+  options.endpoint.set_address(name + ":1");
+  options.endpoint.set_node_name(name);
+  options.endpoint.set_failure_domain(name);
+  return options;
+}
+
+SubscribingRelay::Process::Process(SimulatedRuntime& runtime,
+                                   const std::vector<std::string>& controller_addresses,
+                                   const FaceDirectoryOptions& options)
+    : links(runtime, controller_addresses, {MessageType::kRelayHello, {}}),
+      relay_links(runtime, options.endpoint.address()),
+      directory(create_face_directory(runtime, links, relay_links, options, metrics)),
+      listener(runtime.listen(options.endpoint.address(), [this](std::unique_ptr<Connection> connection) {
+        if (connection->get_peer_role() == Role::kAdmin) {
+          directory->add_admin_connection(std::move(connection));
+        } else {
+          relay_links.add_connection(std::move(connection));
+        }
+      })) {}
+
+SubscribingRelay::SubscribingRelay(SimulatedRuntime& runtime, std::vector<std::string> controller_addresses,
+                                   FaceDirectoryOptions directory_options)
     : node(runtime),
-      links_(runtime, controller_addresses, {MessageType::kRelayHello, {}}),
-      directory_(create_face_directory(runtime, links_, metrics_)) {}
+      options(std::move(directory_options)),
+      controller_addresses_(std::move(controller_addresses)) {
+  start();
+}
+
+void SubscribingRelay::kill() {
+  node.kill();
+  process_.reset();
+}
+
+void SubscribingRelay::start() {
+  if (!node.is_running()) {
+    node.restart();
+  }
+  process_ = std::make_unique<Process>(node, controller_addresses_, options);
+}
 
 void SubscribingRelay::subscribe(CreatorId creator) {
-  subscriptions_[creator] = directory_->subscribe(
-      creator, [this, creator](FacePointer face) { faces_[creator] = std::move(face); });
+  process_->subscriptions[creator] = process_->directory->subscribe(
+      creator, [this, creator](FacePointer face) { process_->faces[creator] = std::move(face); });
 }
 
 void SubscribingRelay::unsubscribe(CreatorId creator) {
-  subscriptions_.erase(creator);
-  faces_.erase(creator);
+  process_->subscriptions.erase(creator);
+  process_->faces.erase(creator);
 }
 
 FacePointer SubscribingRelay::get_usable_face(CreatorId creator) const {
-  return has_lease() && faces_.contains(creator) ? faces_.at(creator) : nullptr;
+  const bool is_visible =
+      has_lease() && process_->faces.contains(creator) && !get_overrides().is_forced_black(creator);
+  return is_visible ? process_->faces.at(creator) : nullptr;
 }
 
 std::string SubscribingRelay::get_reference(CreatorId creator) const {
@@ -88,8 +128,15 @@ RegistryCluster::RegistryCluster(std::uint64_t seed, RegistryOptions options)
 }
 
 SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators) {
+  return add_relay(creators, make_directory_options(fmt::format("relay-{}", relays.size())));
+}
+
+SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators,
+                                             const FaceDirectoryOptions& options) {
+  const Duration clock_offset = static_cast<int>(relays.size() + 1) * 77s;
   SubscribingRelay& relay = relays.emplace_back(
-      network.add_node(fmt::format("relay-{}", relays.size()), Role::kRelay, 77s), addresses);
+      network.add_node(fmt::format("relay-{}", relays.size()), Role::kRelay, clock_offset), addresses,
+      options);
   for (const CreatorId creator : creators) {
     relay.subscribe(creator);
   }
@@ -98,6 +145,40 @@ SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creat
       network.run_until([&] { return relay.has_lease() && std::ranges::all_of(creators, has_face); }, 1s));
   network.run_for(10ms);
   return relay;
+}
+
+void RegistryCluster::add_relays(std::size_t count, const std::vector<CreatorId>& creators) {
+  for (std::size_t index = 0; index < count; ++index) {
+    add_relay(creators);
+  }
+  network.run_for(2 * controllers[0].options.lease);
+}
+
+void RegistryCluster::partition_from_controllers(const SubscribingRelay& relay) {
+  for (const RegistryController& controller : controllers) {
+    network.partition(controller.node, relay.node);
+  }
+}
+
+void RegistryCluster::kill_controllers() {
+  std::ranges::for_each(controllers, &RegistryController::kill);
+}
+
+void RegistryCluster::start_controllers() {
+  std::ranges::for_each(controllers, &RegistryController::start);
+}
+
+bool RegistryCluster::keeps_all_leases(Duration duration) {
+  const auto is_black = [](const SubscribingRelay& relay) { return relay.is_alive() && !relay.has_lease(); };
+  return !network.run_until([&] { return std::ranges::any_of(relays, is_black); }, duration);
+}
+
+Overrides::Outcome RegistryCluster::change_override(std::size_t controller_index, Overrides::Change change) {
+  const auto outcome = std::make_shared<std::optional<Overrides::Outcome>>();
+  controllers[controller_index].overrides->apply_change(std::move(change),
+                                                        [outcome](auto result) { *outcome = result; });
+  EXPECT_TRUE(network.run_until([&] { return outcome->has_value(); }, 60s));
+  return outcome->value_or(Overrides::Outcome::kUnavailable);
 }
 
 void RegistryCluster::restart_controller(std::size_t index) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "controller/overrides.h"
 #include "directory/face_directory.h"
 #include "registry/registry.h"
 #include "support/memory_store.h"
@@ -16,7 +17,7 @@ namespace privacy_relay {
 
 inline constexpr CreatorId kAlice{1};
 inline constexpr CreatorId kBob{2};
-inline constexpr Duration kLease = 5s;
+inline constexpr Duration kLease = 4s;
 
 // Returns a valid reference face that starts with `name`.
 std::string make_reference(const std::string& name);
@@ -35,6 +36,7 @@ class RegistryController : public ConnectionHandler {
   bool is_store_reachable = true;
   std::unique_ptr<Store> store;
   std::unique_ptr<Registry> registry;
+  std::unique_ptr<Overrides> overrides;
 
  private:
   void on_message(Connection& connection, const Message& message) override;
@@ -45,26 +47,48 @@ class RegistryController : public ConnectionHandler {
   std::unique_ptr<Listener> listener_;
 };
 
+// The part of a relay that holds leases. It listens on its endpoint's address.
 class SubscribingRelay {
  public:
-  SubscribingRelay(SimulatedRuntime& runtime, const std::vector<std::string>& controller_addresses);
+  SubscribingRelay(SimulatedRuntime& runtime, std::vector<std::string> controller_addresses,
+                   FaceDirectoryOptions directory_options);
+  void kill();
+  void start();
   void subscribe(CreatorId creator);
   void unsubscribe(CreatorId creator);
-  [[nodiscard]] bool has_lease() const { return directory_->has_quorum_lease(node.now()); }
+  [[nodiscard]] bool is_alive() const { return process_ != nullptr; }
+  [[nodiscard]] bool has_lease() const {
+    return process_ && process_->directory->has_quorum_lease(node.now());
+  }
   // The face that a frame ingested now would use. Null means that the frame waits or is black.
   [[nodiscard]] FacePointer get_usable_face(CreatorId creator) const;
   // The usable face's reference, or "black".
   [[nodiscard]] std::string get_reference(CreatorId creator) const;
+  [[nodiscard]] const OverrideSet& get_overrides() const { return process_->directory->get_overrides(); }
 
   SimulatedRuntime& node;
+  FaceDirectoryOptions options;
 
  private:
-  Metrics metrics_;
-  ControllerLinks links_;
-  std::unique_ptr<FaceDirectory> directory_;
-  std::map<CreatorId, FacePointer> faces_;
-  std::map<CreatorId, std::unique_ptr<FaceSubscription>> subscriptions_;
+  struct Process {
+    Process(SimulatedRuntime& runtime, const std::vector<std::string>& controller_addresses,
+            const FaceDirectoryOptions& options);
+
+    Metrics metrics;
+    ControllerLinks links;
+    RelayLinks relay_links;
+    std::unique_ptr<FaceDirectory> directory;
+    std::unique_ptr<Listener> listener;
+    std::map<CreatorId, FacePointer> faces;
+    std::map<CreatorId, std::unique_ptr<FaceSubscription>> subscriptions;
+  };
+
+  std::vector<std::string> controller_addresses_;
+  std::unique_ptr<Process> process_;
 };
+
+// A relay with its own node name and failure domain.
+[[nodiscard]] FaceDirectoryOptions make_directory_options(const std::string& name);
 
 class RegistryCluster {
  public:
@@ -74,6 +98,14 @@ class RegistryCluster {
 
   // Returns after the relay has a lease and the faces of `creators`.
   SubscribingRelay& add_relay(const std::vector<CreatorId>& creators = {});
+  SubscribingRelay& add_relay(const std::vector<CreatorId>& creators, const FaceDirectoryOptions& options);
+  // Adds relays that each subscribe to `creators`, and returns after their lease groups have formed.
+  void add_relays(std::size_t count, const std::vector<CreatorId>& creators);
+  void partition_from_controllers(const SubscribingRelay& relay);
+  void kill_controllers();
+  void start_controllers();
+  // Runs for `duration`. Returns false as soon as a live relay has no lease.
+  [[nodiscard]] bool keeps_all_leases(Duration duration);
   void restart_controller(std::size_t index);
   [[nodiscard]] RegistryStatus get_status(std::size_t index) const;
 
@@ -83,6 +115,7 @@ class RegistryCluster {
   FaceResult execute_read(std::size_t controller_index, CreatorId creator);
   // Replaces the version that the previous call returned, and expects an acknowledgment.
   FaceVersion replace_face(std::size_t controller_index, CreatorId creator, const std::string& reference);
+  Overrides::Outcome change_override(std::size_t controller_index, Overrides::Change change);
   [[nodiscard]] std::vector<StoreEntry> read_store_entries(const std::string& key_prefix);
 
   SimulatedNetwork network;

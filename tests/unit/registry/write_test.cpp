@@ -199,5 +199,23 @@ TEST(RegistryCacheTest, EvictedFacesAreReadAgain) {
   EXPECT_EQ(cluster.execute_read(0, CreatorId{7}).reference, make_reference("7"));
 }
 
+TEST_F(RegistryTest, RequestsOfOneCreatorCannotFillTheQueue) {
+  std::size_t refusal_count = 0;
+  const auto count_refusal = [&](const FaceResult& result) {
+    refusal_count += result.error == "64 requests for creator 1 are already waiting" ? 1 : 0;
+  };
+  for (int index = 0; index < 10'000; ++index) {
+    controllers[0].registry->write_face({kAlice, "", {}, std::to_string(index)}, count_refusal);
+    controllers[0].registry->read_face(kAlice, count_refusal);
+  }
+  std::optional<bool> is_loaded;
+  controllers[0].registry->load_face(kAlice, [&](bool result) { is_loaded = result; });
+  replace_face(0, kBob, make_reference("bob"));
+  EXPECT_EQ(refusal_count, 2 * (10'000 - 64));
+  EXPECT_EQ(is_loaded, true);
+  network.run_for(1s);
+  EXPECT_EQ(execute_read(0, kAlice).status, FaceStatus::kOk);
+}
+
 }  // namespace
 }  // namespace privacy_relay

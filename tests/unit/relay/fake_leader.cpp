@@ -131,13 +131,6 @@ wire::Placement FakeLeader::admit_stream(const wire::AdmitRequest& request) {
   return stream.assignment.placement();
 }
 
-void FakeLeader::set_forced_black(std::uint64_t stream_id, bool is_forced_black) {
-  StreamEntry& stream = streams_.at(stream_id);
-  stream.assignment.set_is_forced_black(is_forced_black);
-  const wire::Placement placement = stream.assignment.placement();
-  place_stream(stream, placement.primary().address(), placement.standby().address());
-}
-
 // Streams whose primary is unusable too are left for their publisher's ResumeRequest.
 void FakeLeader::replace_standbys() {
   for (auto& [id, stream] : streams_) {

@@ -16,7 +16,6 @@ class FakeLeader {
 
   // These two also tell the relays.
   wire::Placement admit_stream(const wire::AdmitRequest& request);
-  void set_forced_black(std::uint64_t stream_id, bool is_forced_black);
 
   [[nodiscard]] RecordingConnection& get_relay_connection(const std::string& address) {
     return *relays_.at(address).connection;

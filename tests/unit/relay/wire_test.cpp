@@ -236,16 +236,26 @@ TEST_F(WireTest, ForcedBlackCoversFramesInFlightAndRetainedOutput) {
   send_frames(0, 0);
   cluster.network.run_for(50ms);
   send_frames(1, 1);
-  cluster.leader.set_forced_black(placement.stream_id(), true);
+  cluster.network.run_for(1ms);
+  relay.backend.overrides->set_entries({.black_creators = {CreatorId{1}}});
   const TestSubscriber late_subscriber(cluster, {CreatorId{1}, SequenceNumber{}, placement});
   cluster.network.run_for(5ms);
   send_frames(2, 2);
-  cluster.leader.set_forced_black(placement.stream_id(), false);
+  cluster.network.run_for(1ms);
+  relay.backend.overrides->set_entries({});
   cluster.network.run_for(5ms);
   send_frames(3, 3);
   EXPECT_EQ(collect_reasons(), (Reasons{kVerified, BlackReason::kForced, BlackReason::kForced, kVerified}));
   EXPECT_EQ(late_subscriber.count_black_frames(), 3);
   EXPECT_EQ(relay.get_counter("discarded_outcomes_total"), 1);
+}
+
+TEST_F(WireTest, FrameInFlightIsBlackIfTheLeaseEndsBeforeItsResult) {
+  send_frames(0, 0);
+  cluster.network.run_for(1ms);
+  relay.backend.has_lease = false;
+  EXPECT_EQ(collect_reasons(), (Reasons{BlackReason::kNoLease}));
+  EXPECT_EQ(relay.backend.submitted_count, 1);
 }
 
 TEST_F(WireTest, HigherEpochReplacesAHalfOpenConnection) {

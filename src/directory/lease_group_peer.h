@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+
+#include "directory/group_lease.h"
+#include "directory/group_member.h"
+#include "directory/relay_overrides.h"
+#include "protocol/relay_links.h"
+
+namespace privacy_relay {
+
+// Exchanges a relay's group lease messages, as a holder and as a member. They carry the direct overrides in
+// both directions, so a relay that renews its lease has every one that the member had.
+class LeaseGroupPeer : private RelayLinks::Observer {
+ public:
+  // `on_grant` runs after `lease` has changed.
+  LeaseGroupPeer(Runtime& runtime, RelayLinks& links, GroupLease& lease, RelayOverrides& overrides,
+                 std::function<void()> on_grant);
+
+  void request_leases();
+  [[nodiscard]] GroupMember& get_member() { return member_; }
+
+ private:
+  void on_relay_message(const std::string& sender_address, const Message& message) override;
+
+  Runtime& runtime_;
+  RelayLinks& links_;
+  GroupLease& lease_;
+  RelayOverrides& overrides_;
+  std::function<void()> on_grant_;
+  GroupMember member_;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "directory/group_lease.h"
+
+namespace privacy_relay {
+
+// A relay's lease from each controller. A lease counts only while its session covers every face in use. It
+// lasts until the controller's grant expires, or for as long as that controller's lease group renews it.
+class LeaseSet {
+ public:
+  LeaseSet(Runtime& runtime, std::size_t link_count)
+      : runtime_(runtime), sessions_(link_count), group_lease_(runtime, link_count) {}
+
+  void apply_grant(std::size_t link_index, const wire::LeaseGrant& grant);
+  // The leases of the closed session count until they expire or another face comes into use, which bridges a
+  // reconnection and an outage of the controller.
+  void close_session(std::size_t link_index, std::size_t used_face_count);
+  // A face comes into use. `is_covered` is by link index.
+  void add_face(const std::vector<bool>& is_covered);
+  // The session now covers a face in use, or a face that it did not cover is no longer used.
+  void remove_uncovered_face(std::size_t link_index);
+  // Must be called after get_group_lease() was changed.
+  void update_expiry();
+
+  // True if the controller itself has granted a lease in the current session, and that lease counts.
+  [[nodiscard]] bool has_counted_lease(std::size_t link_index, TimePoint now) const {
+    return now < sessions_[link_index].lease_expiry && sessions_[link_index].uncovered_face_count == 0;
+  }
+  // The time until which a majority of leases count.
+  [[nodiscard]] TimePoint get_expiry() const { return expiry_; }
+  // Like get_expiry(), without the controllers' own grants.
+  [[nodiscard]] TimePoint get_group_expiry() const { return group_expiry_; }
+  [[nodiscard]] GroupLease& get_group_lease() { return group_lease_; }
+
+ private:
+  struct Session {
+    TimePoint lease_expiry = TimePoint::min();
+    std::size_t uncovered_face_count = 0;  // Of the faces in use.
+    TimePoint closed_lease_expiry = TimePoint::min();
+    bool is_delegation_closed = false;  // The delegation is from a closed session.
+  };
+
+  Runtime& runtime_;
+  std::vector<Session> sessions_;  // By link index.
+  GroupLease group_lease_;
+  TimePoint expiry_ = TimePoint::min();
+  TimePoint group_expiry_ = TimePoint::min();
+};
+
+}  // namespace privacy_relay

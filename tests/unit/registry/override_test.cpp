@@ -1,0 +1,223 @@
+// Overrides under the lease, and force-black sent directly to relays.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "api_client/direct_override_sender.h"
+#include "directory/direct_override_file.h"
+#include "support/temporary_directory.h"
+#include "unit/registry/registry_fixture.h"
+
+namespace privacy_relay {
+namespace {
+
+using Outcome = Overrides::Outcome;
+
+class OverrideTest : public RegistryTest {
+ protected:
+  [[nodiscard]] bool is_alice_visible() const {
+    return std::ranges::any_of(relays,
+                               [](const auto& relay) { return relay.get_usable_face(kAlice) != nullptr; });
+  }
+
+  [[nodiscard]] bool stays_black(Duration duration) {
+    return !network.run_until([this] { return is_alice_visible(); }, duration);
+  }
+
+  std::unique_ptr<DirectOverrideSender> send_direct_override(const SubscribingRelay& seed) {
+    wire::DirectOverride request;
+    request.set_id(kDirectId);
+    request.set_creator_id(to_integer(kAlice));
+    return std::make_unique<DirectOverrideSender>(admin_, std::vector{seed.options.endpoint.address()},
+                                                  request);
+  }
+
+  static constexpr std::uint64_t kDirectId = 77;
+  const Overrides::Entry alice_black_{wire::OVERRIDE_CREATOR_BLACK, "1"};
+  SimulatedRuntime& admin_ = network.add_node("admin", Role::kAdmin);
+};
+
+TEST_F(OverrideTest, EveryRelayHasAChangeWhenItIsAcknowledged) {
+  add_relays(3, {kAlice});
+  for (const bool is_present : {true, false}) {
+    EXPECT_EQ(change_override(0, {alice_black_, is_present}), Outcome::kStored);
+    EXPECT_EQ(is_alice_visible(), !is_present);
+    EXPECT_EQ(change_override(1, {{wire::OVERRIDE_WORKER_QUARANTINE, "worker-0"}, is_present}),
+              Outcome::kStored);
+    EXPECT_EQ(change_override(2, {{wire::OVERRIDE_RELAY_DRAIN, "relay-0"}, is_present}), Outcome::kStored);
+    for (const SubscribingRelay& relay : relays) {
+      EXPECT_EQ(relay.get_overrides().get_excluded_workers().contains("worker-0"), is_present);
+      EXPECT_EQ(relay.get_overrides().is_relay_drained("relay-0"), is_present);
+    }
+  }
+}
+
+TEST_F(OverrideTest, ConcurrentChangesOnEveryControllerAllApplyWithinOneLeaseOfACrash) {
+  add_relays(3, {});
+  relays[0].kill();
+  std::size_t stored_count = 0;
+  for (std::size_t index = 0; index < 60; ++index) {
+    controllers[index % 3].overrides->apply_change(
+        {{wire::OVERRIDE_CREATOR_BLACK, std::to_string(index)}},
+        [&](Outcome outcome) { stored_count += outcome == Outcome::kStored ? 1 : 0; });
+  }
+  network.run_for(100ms);
+  EXPECT_EQ(controllers[0].overrides->get_entries().size(), 60);
+  EXPECT_EQ(stored_count, 0);
+  network.run_for(kLease);
+  EXPECT_EQ(stored_count, 60);
+}
+
+TEST_F(OverrideTest, ForceBlackWaitsForARelayThatIsCutOffFromTheControllers) {
+  add_relays(8, {kAlice});
+  partition_from_controllers(relays[0]);
+  ASSERT_EQ(change_override(0, {alice_black_}), Outcome::kStored);
+  EXPECT_FALSE(is_alice_visible());
+  network.heal_all();
+  EXPECT_TRUE(stays_black(10s));
+}
+
+TEST_F(OverrideTest, QuarantineHoldsWhileControllersAndRelaysRestartWithoutTheStore) {
+  add_relays(3, {});
+  ASSERT_EQ(change_override(0, {{wire::OVERRIDE_WORKER_QUARANTINE, "worker-0"}}), Outcome::kStored);
+  const auto can_dispatch = [this] {
+    return std::ranges::any_of(relays, [](const SubscribingRelay& relay) {
+      return relay.has_lease() && !relay.get_overrides().get_excluded_workers().contains("worker-0");
+    });
+  };
+  backend.faults.is_unavailable = true;
+  kill_controllers();
+  start_controllers();
+  relays[0].kill();
+  relays[0].start();
+  EXPECT_FALSE(network.run_until(can_dispatch, 10s));
+  EXPECT_TRUE(relays[1].has_lease());
+  EXPECT_EQ(change_override(0, {{wire::OVERRIDE_WORKER_QUARANTINE, "worker-0"}, false}),
+            Outcome::kUnavailable);
+  backend.faults.is_unavailable = false;
+  EXPECT_FALSE(network.run_until(can_dispatch, 10s));
+  EXPECT_TRUE(relays[0].has_lease());
+}
+
+TEST_F(OverrideTest, OverridesOfRelease020AreInForceAndCanBeChanged) {
+  kill_controllers();
+  // An OverrideList with OVERRIDE_CREATOR_BLACK for "1" and OVERRIDE_WORKER_QUARANTINE for "w".
+  backend.apply_transaction(
+      {.puts = {{"controller/overrides", "\x0a\x05\x08\x01\x12\x01\x31\x0a\x05\x08\x02\x12\x01w"}}});
+  start_controllers();
+  SubscribingRelay& relay = add_relay();
+  relay.subscribe(kAlice);
+  EXPECT_TRUE(stays_black(kLease));
+  ASSERT_EQ(change_override(0, {alice_black_, false}), Outcome::kStored);
+  kill_controllers();
+  start_controllers();
+  relay.kill();
+  const SubscribingRelay& new_relay = add_relay({kAlice});
+  EXPECT_TRUE(is_alice_visible());
+  EXPECT_TRUE(new_relay.get_overrides().get_excluded_workers().contains("w"));
+}
+
+TEST_F(OverrideTest, DelayedRemovalDoesNotUndoALaterOverride) {
+  add_relays(2, {kAlice});
+  ASSERT_EQ(change_override(0, {alice_black_}), Outcome::kStored);
+  const Overrides::Change removal{alice_black_, false, controllers[0].overrides->get_version()};
+  ASSERT_EQ(change_override(0, removal), Outcome::kStored);
+  ASSERT_EQ(change_override(0, {alice_black_}), Outcome::kStored);
+  EXPECT_EQ(change_override(1, removal), Outcome::kConflict);
+  EXPECT_FALSE(is_alice_visible());
+}
+
+TEST_F(OverrideTest, DirectOverrideReachesEveryRelayFromAnyOneAndIsStoredLater) {
+  add_relays(12, {kAlice});
+  kill_controllers();
+  network.run_for(10s);
+  const auto sender = send_direct_override(relays[7]);
+  ASSERT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
+  EXPECT_EQ(sender->count_confirmations(), relays.size());
+  EXPECT_FALSE(is_alice_visible());
+
+  start_controllers();
+  relays[0].kill();
+  relays[0].start();
+  relays[0].subscribe(kAlice);
+  EXPECT_TRUE(stays_black(10s));
+  EXPECT_TRUE(relays[0].has_lease());
+  EXPECT_TRUE(controllers[2].registry->get_direct_overrides().get_creators_by_id().empty());
+  EXPECT_TRUE(controllers[2].overrides->get_entries().contains(alice_black_));
+
+  ASSERT_EQ(change_override(1, {alice_black_, false}), Outcome::kStored);
+  ASSERT_EQ(change_override(2, {.entry = alice_black_, .direct_id = kDirectId}), Outcome::kStored);
+  network.run_for(2s);
+  EXPECT_TRUE(std::ranges::all_of(
+      relays, [](const auto& relay) { return relay.get_usable_face(kAlice) != nullptr; }));
+}
+
+TEST_F(OverrideTest, DirectOverrideWorksWithOneRelay) {
+  add_relays(1, {kAlice});
+  kill_controllers();
+  const auto sender = send_direct_override(relays[0]);
+  EXPECT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
+  EXPECT_FALSE(is_alice_visible());
+}
+
+TEST_F(OverrideTest, RelaysPassADirectOverrideOnToOneThatTheAdministratorCannotReach) {
+  add_relays(8, {kAlice});
+  kill_controllers();
+  network.partition(admin_, relays[3].node);
+  const auto sender = send_direct_override(relays[0]);
+  EXPECT_TRUE(network.run_until([&] { return !is_alice_visible(); }, 1s));
+  EXPECT_TRUE(keeps_all_leases(5s));
+  EXPECT_FALSE(sender->is_complete());
+  EXPECT_THAT(sender->describe_failures(), testing::StartsWith("\n  relay relay-3:1: "));
+}
+
+TEST_F(OverrideTest, DirectOverrideDoesNotSucceedWhileARelayRunsWithTheControllersBehindAPartition) {
+  add_relays(8, {kAlice});
+  network.partition(admin_, relays[0].node);
+  for (std::size_t index = 1; index < relays.size(); ++index) {
+    partition_from_controllers(relays[index]);
+    network.partition(relays[index].node, relays[0].node);
+  }
+  network.run_for(20s);
+  const auto sender = send_direct_override(relays[1]);
+  EXPECT_FALSE(network.run_until([&] { return sender->is_complete(); }, 20s));
+  EXPECT_TRUE(is_alice_visible());
+}
+
+TEST_F(OverrideTest, RelayWithoutAListOfRelaysCannotConfirmADirectOverrideAlone) {
+  add_relays(3, {kAlice});
+  kill_controllers();
+  relays[0].kill();
+  relays[0].start();
+  const auto sender = send_direct_override(relays[0]);
+  EXPECT_FALSE(network.run_until([&] { return sender->is_complete(); }, 1s));
+  EXPECT_THAT(sender->describe_failures(), testing::HasSubstr("no list of the other relays"));
+}
+
+TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
+  const TemporaryDirectory directory;
+  FaceDirectoryOptions options = make_directory_options("relay");
+  options.state_directory = directory.get_path();
+  options.file_name = "relay";
+  SubscribingRelay& relay = add_relay({kAlice}, options);
+  network.run_for(kLease);
+  kill_controllers();
+  const auto sender = send_direct_override(relay);
+  // The file is written by a real thread.
+  for (int attempt = 0; attempt < 10'000 && !sender->is_complete(); ++attempt) {
+    network.run_for(100ms);
+    std::this_thread::sleep_for(1ms);
+  }
+  ASSERT_TRUE(sender->is_durable());
+  EXPECT_THAT(list_local_relay_addresses(directory.get_path()), testing::ElementsAre("relay:1"));
+  relay.kill();
+  relay.start();
+  relay.subscribe(kAlice);
+  start_controllers();
+  EXPECT_TRUE(stays_black(10s));
+  EXPECT_TRUE(relay.has_lease());
+  EXPECT_TRUE(controllers[0].overrides->get_entries().contains(alice_black_));
+}
+
+}  // namespace
+}  // namespace privacy_relay
