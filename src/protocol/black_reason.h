@@ -14,7 +14,7 @@ enum class BlackReason : std::uint8_t {
   kInvalidInput,  // The input is not a valid frame.
   kNoLease,       // The relay had no registry lease from a majority of controllers.
   kNoFace,        // The creator's current face did not arrive before the deadline.
-  kStaleHealth,   // The relay had no recent health update from a majority of controllers.
+  kStaleHealth,   // Only in audit logs of release 0.2.0.
   kShed,          // Pool capacity is below the admitted load.
   kRateLimited,   // The publisher exceeded its declared rate.
   kForced,        // An administrator forced the stream to black.

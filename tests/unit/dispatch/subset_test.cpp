@@ -127,6 +127,28 @@ TEST_F(SubsetTest, IsReplacedWithoutControllersAndRestoredAfterTheFault) {
   EXPECT_EQ(black_count, 0);
 }
 
+TEST_F(SubsetTest, TwoSubsetsThatStallAtOnceAreReplaced) {
+  start_cluster(12, 180);
+  const auto subsets = observe_subsets();
+  kill_controllers();
+  for (const std::size_t relay_index : {0, 1}) {
+    start_streams(relay_index, 40);
+  }
+  network.run_for(1s);
+  for (const std::size_t relay_index : {0, 1}) {
+    for (const std::size_t index : subsets[relay_index]) {
+      workers[index].worker->set_fault({.mode = FaultMode::kStall});
+    }
+  }
+  network.run_for(1s);
+  black_count = 0;
+  network.run_for(2s);
+  EXPECT_EQ(black_count, 0);
+  for (const TestRelay& relay : relays) {
+    EXPECT_EQ(relay.get_gauge("healthy_workers"), 30);
+  }
+}
+
 TEST_F(SubsetTest, FindsTheLastWorkingWorkersWithinTheConnectionLimit) {
   start_cluster(6, 300);
   for (std::size_t index = 10; index < workers.size(); ++index) {
