@@ -36,7 +36,7 @@ struct Binding {
 
 // The creator has no reference face, so no kLoadFace precedes the attempt.
 inline constexpr std::uint32_t kDispatchNoReference = 1U << 0U;
-// Part of one stream's burst: it starts only while no attempt without this flag is queued.
+// Part of one stream's burst: it must not make an attempt without this flag miss its deadline.
 inline constexpr std::uint32_t kDispatchBurst = 1U << 2U;
 // The worker may answer with ResultStatus::kPatch.
 inline constexpr std::uint32_t kDispatchAllowPatch = 1U << 3U;

@@ -13,6 +13,10 @@ using State = CachedFace::State;
 constexpr std::size_t kMaxQueuedAttemptsPerSlot = 128;
 // Overload lengthens the queue, not the time for which one frame holds a slot.
 constexpr Duration kStallDuration = 2 * kFrameDeadline;
+// A burst that the idle slots absorb within this time delays no other attempt.
+constexpr Duration kBurstPromotionDelay = kFrameDeadline / 4;
+// An attempt yields to a promoted burst only while more than this remains. See journal/bursts.md.
+constexpr Duration kReservedTime = kFrameDeadline / 2;
 // A creator's face is preloaded at most once in this many load times, however often it changes.
 constexpr int kPreloadIntervalFactor = 10;
 
@@ -132,9 +136,23 @@ void Scheduler::fill_slots() {
   is_filling_slots_ = false;
 }
 
+// A burst attempt that has waited long goes first while the other attempts can afford that. They get the
+// slots back before they lose the time for a hedge, so a burst of any size delays them by a bounded time.
+const Attempt* Scheduler::select_attempt() const {
+  const auto can_start = [](const Attempt& attempt) { return !attempt.has_face_in(State::kLoading); };
+  const Attempt* first = queue_.find_first(can_start);
+  if (first == nullptr || first->is_burst() || queue_.get_burst_count() == 0) {
+    return first;
+  }
+  const TimePoint now = runtime_.now();
+  const Attempt* burst =
+      queue_.find_first([&](const Attempt& attempt) { return attempt.is_burst() && can_start(attempt); });
+  const bool can_wait = first->deadline - now > std::max(kReservedTime, 3 * estimate_.get_upper_bound());
+  return can_wait && burst != nullptr && now - burst->arrival_time > kBurstPromotionDelay ? burst : first;
+}
+
 bool Scheduler::start_next_job() {
-  const Attempt* queued =
-      queue_.find_first([](const Attempt& attempt) { return !attempt.has_face_in(State::kLoading); });
+  const Attempt* queued = select_attempt();
   if (queued == nullptr) {
     return start_preload();
   }

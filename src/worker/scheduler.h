@@ -50,6 +50,7 @@ class Scheduler {
   [[nodiscard]] bool can_finish_in_time(const Attempt& attempt, TimePoint now) const;
   void expire_attempts(TimePoint now);
   void fill_slots();
+  [[nodiscard]] const Attempt* select_attempt() const;
   [[nodiscard]] bool start_next_job();
   [[nodiscard]] bool start_preload();
   void start_face_load(CachedFacePointer face);

@@ -26,6 +26,29 @@ TEST_F(WorkerTest, ServesInDeadlineOrderWithBurstAttemptsLast) {
   expect_result(ids[1]);
 }
 
+TEST_F(WorkerTest, BurstOvertakesOtherAttemptsOnlyWhileTheyHaveHalfOfTheDeadlineLeft) {
+  start_worker();
+  std::uint64_t last_burst_id = 0;
+  for (int index = 0; index < 30; ++index) {
+    last_burst_id = dispatch(1s, kDispatchBurst);
+  }
+  // The other attempts alone keep the slot busy.
+  int burst_count = 0;
+  std::uint32_t max_wait_microseconds = 0;
+  for (int index = 0; index < 40; ++index) {
+    dispatch();
+    const ResultHeader result = relay->receive_result().header;
+    ASSERT_EQ(result.status, ResultStatus::kOk);
+    if (result.attempt_id <= last_burst_id) {
+      ++burst_count;
+    } else {
+      max_wait_microseconds = std::max(max_wait_microseconds, result.wait_microseconds);
+    }
+  }
+  EXPECT_GE(burst_count, 7);
+  EXPECT_EQ(max_wait_microseconds, 70'000U);
+}
+
 TEST_F(WorkerTest, RefusesOnArrivalWhatCannotFinishInTime) {
   start_worker();
   const TimePoint start_time = network.now();
