@@ -20,7 +20,7 @@ namespace privacy_relay {
 // a worker.
 class WorkerDirectory {
  public:
-  using ControllerSet = std::bitset<64>;
+  using ControllerSet = std::bitset<64>;  // By index. A configuration has at most 9 controllers.
 
   struct Worker {
     wire::WorkerHello hello;

@@ -32,11 +32,14 @@ WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, V
       address_(hello.address()),
       name_hash_(hash_text(name_)) {}
 
-bool WorkerLink::connect_if_due(TimePoint now) {
+// The handshake may still complete, but the subset does not wait for it.
+void WorkerLink::check_handshake(TimePoint now) {
   if (connection_ && !is_ready_ && now - connect_time_ > WorkerHealth::kPassValidity) {
-    // The handshake may still complete, but the subset does not wait for it.
     health_.record_disconnection(now);
   }
+}
+
+bool WorkerLink::connect_if_due(TimePoint now) {
   if (connection_ || now < connect_time_) {
     return false;
   }

@@ -63,6 +63,8 @@ class WorkerLink : ConnectionHandler {
 
   // Returns true if it has started a connection.
   bool connect_if_due(TimePoint now);
+  // Marks the worker unavailable if its handshake is taking too long.
+  void check_handshake(TimePoint now);
   // Requires that no attempt is pending.
   void disconnect();
   // The link takes no more frames, permanently. Its pending attempts are still answered.

@@ -73,7 +73,7 @@ void WorkerPool::set_excluded_workers(std::set<std::string> worker_names) {
 
 std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
   const TimePoint now = link_context_.runtime.now();
-  bool has_changed = selected_directory_version_ != directory_.get_version();
+  bool has_changed = selected_directory_version_ != directory_.get_version() || now >= next_retry_time_;
   std::uint32_t frame_count = 0;
   std::uint32_t healthy_count = 0;
   double worker_seconds = 0;
@@ -98,6 +98,7 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
 // Returns true if the member's state has changed.
 bool WorkerPool::refresh_state(Member& member, TimePoint now) {
   WorkerLink& link = *member.link;
+  link.check_handshake(now);
   const State state = link.get_health().get_state();
   if (std::exchange(member.state, state) == state) {
     return false;
@@ -142,6 +143,10 @@ void WorkerPool::select_members(TimePoint now) {
   for (; selected_count > limit && !failed_workers.empty(); --selected_count, failed_workers.pop_back()) {
     members_.at(failed_workers.back()).is_selected = false;
     retry_times_[failed_workers.back()] = now + kEvictionDuration;
+  }
+  next_retry_time_ = TimePoint::max();
+  for (const auto& [incarnation, retry_time] : retry_times_) {
+    next_retry_time_ = std::min(next_retry_time_, retry_time);
   }
   const bool is_over_limit = members_.size() > limit;
   close_links([&](const Member& member) {

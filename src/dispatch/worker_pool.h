@@ -71,6 +71,7 @@ class WorkerPool {
   std::set<std::string> excluded_names_;
   // Failed workers that lost their link to the connection limit, with the time at which each is tried again.
   absl::flat_hash_map<std::uint64_t, TimePoint> retry_times_;
+  TimePoint next_retry_time_ = TimePoint::max();
   SubsetSize subset_size_;
   std::optional<std::uint64_t> selected_directory_version_;  // Empty if the selection is outdated.
   std::vector<AffinityCandidate> affinity_candidates_;

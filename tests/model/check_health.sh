@@ -3,8 +3,9 @@
 set -euo pipefail
 
 # shellcheck source=tests/model/check_model.sh
-source "$(dirname "$0")/check_model.sh" health.pml
+source "$(dirname "$0")/check_model.sh"
 
+model=health.pml
 check_model pass -DRULES
 for mutant in NO_FRAME_IS_EVER_SENT_AFTER_A_VERDICT PASS_NEVER_EXPIRES PASS_STARTS_AT_RESULT \
   PASS_SURVIVES_RECONNECTION NO_DELIVERY_DEADLINE READMIT_WITHOUT_CANARY SEND_ONCE NO_AGE IGNORE_UNUSED_WORKER \

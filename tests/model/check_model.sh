@@ -1,17 +1,18 @@
 # shellcheck shell=bash
-# Source this file with the name of a model in this directory. It defines check_model for that model.
+# Defines check_model, which checks the file $model of this directory with Spin.
 
-model=$(realpath "$(dirname "${BASH_SOURCE[0]}")/$1")
+model_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
+model=
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-cd "$work_directory"
+cd "$work_directory" || exit
 
 # Usage: check_model pass|fail MACRO...
 check_model() {
   local expected_outcome=$1 outcome=incomplete optimization=-O0
   shift
   [[ $expected_outcome == fail ]] || optimization=-O1
-  spin "$@" -a "$model"
+  spin "$@" -a "$model_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=4096 -o verifier pan.c
   ./verifier -w22 -m100000 >output.txt
   if grep -qE 'assertion violated +[!(]' output.txt; then

@@ -54,7 +54,7 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
   worker.hello = hello;
   worker.last_heartbeat_time = runtime_.now();
   workers_by_name_[hello.name()] = &worker;
-  std::ignore = refresh_forced_state(worker);
+  refresh_forced_state(worker);
   publish_worker(worker, false);
   return worker;
 }
@@ -119,37 +119,33 @@ void HealthMonitor::handle_load(const RelayMember& sender, const wire::RelayLoad
 void HealthMonitor::handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat) {
   WorkerMember& worker = membership_.workers.at(sender.hello.incarnation());
   worker.last_heartbeat_time = runtime_.now();
-  if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining() &&
-      refresh_forced_state(worker)) {
+  if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining()) {
+    refresh_forced_state(worker);
     publish_worker(worker, false);
   }
 }
 
 void HealthMonitor::apply_overrides() {
   for (auto& [incarnation, worker] : membership_.workers) {
-    if (refresh_forced_state(worker)) {
-      publish_worker(worker, false);
-    }
+    refresh_forced_state(worker);
   }
   for (auto& [address, relay] : membership_.relays) {
     refresh_drain(relay);
   }
 }
 
-// Returns true if the forced state has changed.
-bool HealthMonitor::refresh_forced_state(WorkerMember& worker) {
+// Only for the status. Overrides reach the relays under their leases.
+void HealthMonitor::refresh_forced_state(WorkerMember& worker) {
   wire::WorkerState state = wire::WORKER_UNSPECIFIED;
   if (overrides_.contains(wire::OVERRIDE_WORKER_QUARANTINE, worker.hello.name())) {
     state = wire::WORKER_QUARANTINED;
   } else if (worker.is_draining || overrides_.contains(wire::OVERRIDE_WORKER_DRAIN, worker.hello.name())) {
     state = wire::WORKER_DRAINING;
   }
-  if (std::exchange(worker.forced_state, state) == state) {
-    return false;
+  if (std::exchange(worker.forced_state, state) != state) {
+    worker.observations = {};
+    worker.state = state == wire::WORKER_UNSPECIFIED ? wire::WORKER_PROBATION : state;
   }
-  worker.observations = {};
-  worker.state = state == wire::WORKER_UNSPECIFIED ? wire::WORKER_PROBATION : state;
-  return true;
 }
 
 const WorkerMember* HealthMonitor::find_worker_by_name(const std::string& name) const {
@@ -224,7 +220,7 @@ void HealthMonitor::publish_worker(const WorkerMember& worker, bool is_removed) 
   wire::DirectoryEntry entry;
   *entry.mutable_worker() = worker.hello;
   entry.set_is_removed(is_removed);
-  entry.set_is_draining(worker.forced_state != wire::WORKER_UNSPECIFIED);
+  entry.set_is_draining(worker.is_draining);
   directory_.record_entry(entry);
 }
 

@@ -49,7 +49,7 @@ class HealthMonitor {
   [[nodiscard]] Duration measure_silence(TimePoint last_message_time) const;
   void apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,
                          TimePoint time);
-  [[nodiscard]] bool refresh_forced_state(WorkerMember& worker);
+  void refresh_forced_state(WorkerMember& worker);
   void publish_worker(const WorkerMember& worker, bool is_removed);
   void publish_relay(const RelayMember& relay, bool is_removed);
   void refresh_drain(RelayMember& relay);

@@ -139,12 +139,6 @@ std::vector<StreamSummary> ControlPlane::list_streams() {
   return controllers[wait_for_leader()]->list_streams(StreamId{0}, SIZE_MAX);
 }
 
-std::size_t ControlPlane::count_dispatching_relays(std::size_t worker_index) const {
-  return std::count_if(relays.begin(), relays.end(), [&](const auto& relay) {
-    return relay->runtime.is_running() && relay->can_dispatch_to(*workers[worker_index]);
-  });
-}
-
 ScriptedRelay& ControlPlane::get_relay(const wire::RelayEndpoint& endpoint) {
   return *relays.at(std::stoul(endpoint.node_name().substr(std::string_view("relay-").size())));
 }

@@ -40,8 +40,6 @@ class ControlPlane {
   std::size_t wait_for_leader();
   [[nodiscard]] ControllerStatus get_leader_status() { return controllers[wait_for_leader()]->get_status(); }
   [[nodiscard]] std::vector<StreamSummary> list_streams();
-  // The number of running relays that may dispatch to the worker.
-  [[nodiscard]] std::size_t count_dispatching_relays(std::size_t worker_index) const;
   [[nodiscard]] ScriptedRelay& get_relay(const wire::RelayEndpoint& endpoint);
   // Evaluates `condition` every 10 ms.
   [[nodiscard]] bool wait_until(const std::function<bool()>& condition, Duration timeout);

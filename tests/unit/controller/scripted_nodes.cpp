@@ -71,9 +71,7 @@ void ScriptedRelay::send_end(const wire::Placement& placement, std::uint64_t end
 }
 
 void ScriptedRelay::on_link_message(std::size_t controller_index, const Message& message) {
-  if (message.type == MessageType::kHealthUpdate) {
-    apply_update(parse_proto<wire::HealthUpdate>(message).value());
-  } else if (message.type == MessageType::kDrainRequest) {
+  if (message.type == MessageType::kDrainRequest) {
     is_draining = parse_proto<wire::DrainRequest>(message).value().is_draining();
   } else if (message.type == MessageType::kLeaderAnnouncement) {
     const auto announcement = parse_proto<wire::LeaderAnnouncement>(message).value();
@@ -105,16 +103,6 @@ void ScriptedRelay::on_link_message(std::size_t controller_index, const Message&
 void ScriptedRelay::on_link_down(std::size_t controller_index) {
   if (leader_index_ == controller_index) {
     leader_index_.reset();
-  }
-}
-
-void ScriptedRelay::apply_update(const wire::HealthUpdate& update) {
-  for (const wire::DirectoryEntry& entry : update.entries()) {
-    if (entry.is_draining()) {
-      usable_workers_.erase(entry.worker().incarnation());
-    } else if (!entry.is_removed()) {
-      usable_workers_.insert(entry.worker().incarnation());
-    }
   }
 }
 

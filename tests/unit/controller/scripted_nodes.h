@@ -46,11 +46,6 @@ class ScriptedRelay : private ControllerLinks::Observer {
   // Reports the end of a stream to every controller.
   void send_end(const wire::Placement& placement, std::uint64_t end_sequence);
 
-  // The relay's directory lists the worker, and not as draining.
-  [[nodiscard]] bool can_dispatch_to(const ScriptedWorker& worker) const {
-    return usable_workers_.contains(worker.incarnation);
-  }
-
   SimulatedRuntime& runtime;
   std::function<void(wire::PoolReport&)> fill_pool_report = [](wire::PoolReport&) {};
   bool is_ready = true;
@@ -69,13 +64,11 @@ class ScriptedRelay : private ControllerLinks::Observer {
  private:
   void on_link_message(std::size_t controller_index, const Message& message) override;
   void on_link_down(std::size_t controller_index) override;
-  void apply_update(const wire::HealthUpdate& update);
   [[nodiscard]] bool accept_term(std::size_t controller_index, std::uint64_t term);
   void send_report();
 
   ControllerLinks links_;
   ReportFunction fill_report_;
-  std::set<std::uint64_t> usable_workers_;
   std::uint64_t term_ = 0;
   std::optional<std::size_t> leader_index_;
   PeriodicTimer report_timer_;

@@ -142,7 +142,9 @@ TEST_F(SubsetTest, TwoSubsetsThatStallAtOnceAreReplaced) {
   }
   network.run_for(1s);
   black_count = 0;
-  network.run_for(2s);
+  // A third of the replacements have stalled too, and each takes three canary timeouts to be replaced in
+  // turn.
+  network.run_for(4s);
   EXPECT_EQ(black_count, 0);
   for (const TestRelay& relay : relays) {
     EXPECT_EQ(relay.get_gauge("healthy_workers"), 30);
@@ -155,6 +157,24 @@ TEST_F(SubsetTest, FindsTheLastWorkingWorkersWithinTheConnectionLimit) {
     workers[index].worker->set_fault({.mode = FaultMode::kEcho});
   }
   EXPECT_FALSE(network.run_until([&] { return relays[0].get_gauge("worker_connections") > 120; }, 4s));
+  EXPECT_EQ(relays[0].get_gauge("healthy_workers"), 10);
+}
+
+TEST_F(SubsetTest, TriesDroppedWorkersAgain) {
+  start_cluster(2, 130);
+  for (const TestWorker& worker : workers) {
+    worker.worker->set_fault({.mode = FaultMode::kEcho});
+  }
+  network.run_for(3s);
+  std::set<std::size_t> subset = observe_subset(0);
+  subset.merge(observe_subset(0));
+  ASSERT_EQ(subset.size(), 120);
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    if (!subset.contains(index)) {
+      workers[index].worker->set_fault({});
+    }
+  }
+  network.run_for(10s);
   EXPECT_EQ(relays[0].get_gauge("healthy_workers"), 10);
 }
 
