@@ -1,4 +1,5 @@
 """The verdict that `status` and /v1/overview give under faults."""
+import base64
 import json
 import re
 
@@ -8,7 +9,7 @@ from store_members import call_etcd, encode_text, kill_members
 
 
 def wait_for_status(cluster, verdict, *patterns):
-    """Return the output of `status` once it has `verdict` and matches all `patterns`."""
+    """Wait until the output of `status` has `verdict` and matches all `patterns`."""
     outputs = [""]
 
     def is_reported():
@@ -18,7 +19,6 @@ def wait_for_status(cluster, verdict, *patterns):
         wait_until(is_reported, 30)
     except AssertionError as error:
         raise AssertionError(f"expected {verdict} and {patterns} in:\n{outputs[-1]}") from error
-    return outputs[-1]
 
 
 def test_store_that_refuses_writes_or_is_down_is_failing(cluster):
@@ -27,20 +27,27 @@ def test_store_that_refuses_writes_or_is_down_is_failing(cluster):
     member_id = call_etcd(member, "maintenance/status", {})["header"]["member_id"]
     alarm = {"memberID": member_id, "alarm": "NOSPACE"}
     assert call_etcd(member, "maintenance/alarm", {"action": "ACTIVATE", **alarm})
-    wait_for_status(cluster, "failing", "accepts no writes.*database space exceeded", "Store member 0 .*NOSPACE")
+    wait_for_status(cluster, "failing", "accepts no writes.*database space exceeded",
+                    "Store member 0 .*NOSPACE")
     wait_until(lambda: cluster.controllers[0].get_metric("store_is_writable") == 0)
     assert call_etcd(member, "maintenance/alarm", {"action": "DEACTIVATE", **alarm})
     wait_for_status(cluster, "healthy")
 
     kill_members(cluster.stores)
-    wait_for_status(cluster, "failing", "accepts no writes.*no reachable leader", "Store member 2", "NO WRITES")
+    wait_for_status(cluster, "failing", "accepts no writes.*no reachable leader", "Store member 2",
+                    "NO WRITES")
 
 
 def test_missing_nodes_are_named_across_a_restart_of_every_controller(start_cluster):
     cluster = start_cluster(relays=3)
     wait_for_status(cluster, "healthy")
     lost_nodes = [*cluster.workers[:2], cluster.relays[2]]
-    wait_until(lambda: call_etcd(cluster.stores[0], "kv/range", {"key": encode_text("controller/roster")}).get("kvs"))
+    roster_request = {"key": encode_text("controller/roster")}
+
+    def read_roster():
+        entries = call_etcd(cluster.stores[0], "kv/range", roster_request).get("kvs", [])
+        return b"".join(base64.b64decode(entry["value"]) for entry in entries).decode()
+    wait_until(lambda: all(node.name in read_roster() for node in lost_nodes))
     for node in lost_nodes:
         node.kill()
     patterns = ["Missing workers: worker-0, worker-1", "Missing relays: relay-2"]
@@ -70,10 +77,8 @@ def test_black_frames_are_explained(cluster):
 def test_room_is_the_number_of_streams_that_the_full_relays_still_admit(start_cluster):
     cluster = start_cluster(settings="[relay]\nmax_frames_per_second = 100")
     wait_for_status(cluster, "healthy")
-
-    def get_room():
-        return json.loads(cluster.run_command("status", "--json").stdout)["overview"]["admission"]["room_stream_count"]
-    room = get_room()
+    overview = json.loads(cluster.run_command("status", "--json").stdout)["overview"]
+    room = overview["admission"]["room_stream_count"]
     assert 0 < room <= 6
     for creator in range(room):
         start_admitted_publisher(cluster, creator)

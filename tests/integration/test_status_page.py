@@ -207,7 +207,8 @@ def test_controls_fit_a_phone(cluster, browser):
         button.click()
         browser.find_element(By.ID, "confirm").click()
         wait_until(lambda: f"{label.split()[-1]}: done" in get_text(browser, "outcome"))
-    assert sorted(entry["target"] for entry in list_admin_records(cluster, "overrides")) == ["relay-0", "worker-0"]
+    overrides = list_admin_records(cluster, "overrides")
+    assert sorted(entry["target"] for entry in overrides) == ["relay-0", "worker-0"]
     wait_until(lambda: "worker-0 quarantined: by an administrator" in get_text(browser, "workers"))
     assert browser.execute_script("return document.documentElement.scrollWidth") <= 360
 

@@ -41,7 +41,8 @@ def find_files(cluster, values):
 def test_deleted_face_is_erased_from_every_file(store):
     member = store.stores[0]
     store.run_command("face", "register", "--creator", 1, "-", input="deleted " * 100)
-    ciphertexts = wait_until(lambda: read_range(member, "registry/0/face")) + read_range(member, "registry/0/log")
+    ciphertexts = wait_until(lambda: read_range(member, "registry/0/face"))
+    ciphertexts += read_range(member, "registry/0/log")
     store.run_command("face", "register", "--creator", 2, "-", input="remaining " * 100)
     store.run_command("face", "delete", "--creator", 1)
     assert len(ciphertexts) == 2
@@ -54,7 +55,7 @@ def test_deleted_face_is_erased_from_every_file(store):
     old_files = [path.open("rb") for path in find_files(store, ciphertexts)]
     assert {os.path.splitext(file.name)[1] for file in old_files} == {".wal", ""}
 
-    wait_until(lambda: all(get_status(member)["erasure_time"] > deletion_time for member in store.stores), 150)
+    wait_until(lambda: all(get_status(node)["erasure_time"] > deletion_time for node in store.stores), 150)
     for member in store.stores:
         member.pause()
     assert find_files(store, ciphertexts) == []
@@ -125,7 +126,8 @@ def test_members_start_with_host_names(store):
     store.run_command("keys", "renew")
     for member in store.stores:
         member.address, member.http_address = (
-            address.replace("127.0.0.1", socket.gethostname()) for address in (member.address, member.http_address))
+            address.replace("127.0.0.1", socket.gethostname())
+            for address in (member.address, member.http_address))
     restart_members(store)
     assert wait_until(lambda: read_values(store.stores[1])) == {"test/key": "value"}
 
