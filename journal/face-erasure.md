@@ -41,3 +41,13 @@ deleted or replaced in every period anyway.
 
 Each round writes 64 MB to every member's log, copies the database once and may change the leader. etcd deletes segments
 on a 30 s timer, which is most of a round on a small store.
+
+One run with a million records of 512 bytes (688 MB), all members on one disk and 16 cores, and one client that writes a face
+every 20 ms:
+
+| | p50, ms | p99, ms | Slowest, ms | Failed |
+| --- | --- | --- | --- | --- |
+| Before the rounds, 2,600 writes | 5.1 | 12.4 | 205 | 0 |
+| From the first member's round until 15 s into the third's, 2,411 writes | 5.8 | 22.3 | 316 | 0 |
+
+Each member's round took 27 to 32 s.

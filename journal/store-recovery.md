@@ -90,10 +90,8 @@ separate machines.
 
 ## Should controllers persist their revision?
 
-A rollback goes unnoticed if every controller and relay that remembers the lost revision has restarted. A file on each
-controller would catch that. It was not built. The rollback needs two old disks or three empty ones, since the
-supervisor excludes it for one. The file would have to be synced before each acknowledgment to be complete, it would make
-controllers stateful, and whatever restores two store disks from a snapshot is likely to restore it too.
+At first they did not: a rollback needs two old disks or three empty ones, and whatever restores those from a snapshot is
+likely to restore the controllers' files too. The [change record](backup.md) that a restore needs now gives it for free.
 
 ## Leaving etcd's log format alone
 

@@ -64,6 +64,20 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The store has no leader, so face writes and new streams fail"}
+      - alert: StoreRefusesWrites
+        expr: max(privacy_relay_store_is_writable) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No controller can write to the store; `privacy-relay status` names the cause"}
+      - alert: StoreErasureOverdue
+        expr: time() - privacy_relay_store_erasure_timestamp_seconds > privacy_relay_store_erasure_period_seconds + 600
+        for: 4m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} may hold deleted faces for longer than stated"}
+      - alert: ChangeRecordIncomplete
+        expr: increase(privacy_relay_change_record_dropped_writes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its change record"}
       - alert: StoreMemberNotVoting
         expr: privacy_relay_store_is_voting == 0
         for: 2m

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "backup/change_recorder.h"
 #include "cli/command.h"
 #include "controller/api/admin_routes.h"
 #include "controller/controller.h"
@@ -20,6 +21,7 @@ namespace {
 constexpr Duration kResignTimeout = 500ms;
 // 3,000 workers send 12,000 heartbeats a second, and each would otherwise cost a wake-up.
 constexpr Duration kCoalescingInterval = 1ms;
+constexpr Duration kRecordSyncPeriod = 1s;
 
 void run_controller(const IndexedNodeFlags& flags) {
   const Config config = load_config(flags.config_path);
@@ -34,12 +36,22 @@ void run_controller(const IndexedNodeFlags& flags) {
   loop.set_coalescing_interval(kCoalescingInterval);
   const TokenAuthority authority(config.key_directory);
   const std::unique_ptr<Store> store = create_etcd_store(loop, config, node.get_metrics());
-  Controller controller(loop, *store, authority, config,
-                        {.index = flags.index,
-                         .listen_address = flags.get_bind_address(addresses.address),
-                         .ticket_key = load_ticket_key(config.key_directory),
-                         .face_key = load_face_key(config.key_directory)},
-                        node.get_metrics());
+  const std::string face_key = load_face_key(config.key_directory);
+  backup::ChangeRecorder change_recorder(
+      config.state_directory / backup::get_change_record_name(face_key, flags.index), node.get_metrics());
+  Controller controller(
+      loop, *store, authority, config,
+      {.index = flags.index,
+       .listen_address = flags.get_bind_address(addresses.address),
+       .ticket_key = load_ticket_key(config.key_directory),
+       .face_key = face_key,
+       .on_batch_applied = [&](const wire::LogBatch& batch) { change_recorder.record_batch(batch); },
+       .recorded_revision = change_recorder.get_initial_revision()},
+      node.get_metrics());
+  const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
+    change_recorder.record_progress(
+        {controller.get_registry().get_status().revision, controller.get_status().term});
+  });
   add_admin_routes(node.get_http_server(), controller, authority);
   add_face_routes(
       node.get_http_server(), loop, controller.get_registry(), authority,

@@ -65,19 +65,24 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
     for member in cluster.stores:
         replace_disk(member)
     cluster.stores[0].start()
-    prometheus.wait_for_alerts("StoreUnavailable", "StoreMemberNotVoting", "NodeDown")
+    prometheus.wait_for_alerts("StoreUnavailable", "StoreRefusesWrites", "StoreMemberNotVoting", "NodeDown")
     for member in cluster.stores[1:]:
         member.start()
     prometheus.wait_for_alerts("RegistryAlarm")
 
     for controller in cluster.controllers:
         controller.kill()
-    prometheus.wait_for_alerts("NoAdmissionLeader", "RelayWithoutLease")
+    prometheus.wait_for_alerts("NoAdmissionLeader")
+    cluster.relays[0].kill()  # The other relay is then no majority of its lease group.
+    prometheus.wait_for_alerts("RelayWithoutLease")
 
 
 @pytest.mark.parametrize("alert, series, healthy_values, faulty_values", [
     ("StreamsShed", ["shed_streams"], ["0x40"], ["3x40"]),
     ("StoreNearQuota", ["store_database_bytes", "store_quota_bytes"], ["7x40", "10x40"], ["9x40", "10x40"]),
+    ("StoreErasureOverdue", ["store_erasure_timestamp_seconds", "store_erasure_period_seconds"],
+     ["-3000x40", "3600x40"], ["-4300x40", "3600x40"]),
+    ("ChangeRecordIncomplete", ["change_record_dropped_writes_total"], ["2x40"], ["2+1x40"]),
     ("CertificateExpiresSoon", ["certificate_expiry_timestamp_seconds"], ["9000000x40"], ["900000x40"]),
     ("HighFrameDelay", [f'frame_delay_seconds_bucket{{le="{bound}"}}' for bound in ("0.1", "0.125", "+Inf")],
      ["0+999x40", "0+1000x40", "0+1000x40"], ["0+900x40", "0+1000x40", "0+1000x40"]),

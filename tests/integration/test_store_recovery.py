@@ -170,27 +170,6 @@ def test_two_empty_disks_need_an_operator(store):
     assert_value_everywhere(store, "registered")
 
 
-def test_restored_backup_raises_the_alarm_until_the_controllers_restart(store, tmp_path):
-    """The backup and restore procedure of docs/deployment.md and docs/runbook.md."""
-    controller = store.controllers[0]
-    store.run_command("face", "register", "--creator", 1, "-", input="f" * 16)
-    wait_until(lambda: read_values(store.stores[0]))
-    store.stores[0].drain()
-    backup = copy_disk(store.stores[0], tmp_path / "backup")
-    store.stores[0].start()
-    store.run_command("face", "register", "--creator", 2, "-", input="f" * 16)
-    kill_members(store.stores)
-    for member in store.stores:
-        replace_disk(member, backup)
-        member.start()
-    wait_until(lambda: controller.get_metric("registry_alarm") == 1, 60)
-    controller.kill()
-    controller.start()
-    controller.wait_until_ready()
-    assert [store.run_command("face", "get", "--creator", creator, check=False).returncode
-            for creator in (1, 2)] == [0, 3]
-
-
 def test_disk_of_another_cluster_is_refused_and_kept(store, start_cluster, tmp_path):
     foreign_disk = copy_disk(start_cluster(**STORE_ONLY).stores[0], tmp_path / "foreign")
     member = store.stores[0]

@@ -1,0 +1,164 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "backup/store_restore.h"
+#include "cli/command.h"
+#include "http/http_client.h"
+#include "node/node_flags.h"
+#include "security/keys.h"
+#include "store/etcd_store.h"
+
+namespace privacy_relay {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStoreTimeout = 30s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kProbeTimeout = 2s;
+
+struct BackupFlags {
+  fs::path config_path;
+  std::string backup_path;
+  std::vector<fs::path> record_directories;
+  bool accepts_incomplete_record = false;
+};
+
+// Blocking access to the store with a controller's keys.
+class StoreSession {
+ public:
+  explicit StoreSession(const Config& config)
+      : loop_(config.key_directory, Role::kController),
+        cipher_(loop_, load_face_key(config.key_directory)),
+        store_(create_etcd_store(loop_, config, metrics_)) {
+    spdlog::set_level(spdlog::level::off);  // The default logger writes to standard output.
+  }
+
+  [[nodiscard]] RecordCipher& get_cipher() { return cipher_; }
+  [[nodiscard]] backup::TransactionExecutor get_executor() {
+    return [this](const StoreTransaction& transaction) { return execute_transaction(transaction); };
+  }
+
+ private:
+  StoreResult execute_transaction(const StoreTransaction& transaction) {
+    const TimePoint deadline = loop_.now() + kStoreTimeout;
+    while (true) {
+      std::optional<StoreResult> result;
+      store_->execute(transaction, [&result](StoreResult value) { result = std::move(value); });
+      loop_.run_until([&result] { return result.has_value(); });
+      if (result->error.empty() && result->revision >= revision_) {
+        revision_ = result->revision;
+        return std::move(*result);
+      }
+      if (loop_.now() > deadline) {
+        throw std::runtime_error(result->error.empty() ? "the store's revision went back" : result->error);
+      }
+      loop_.run_until([] { return false; }, kRetryDelay);
+    }
+  }
+
+  EventLoop loop_;
+  Metrics metrics_;
+  RecordCipher cipher_;
+  std::unique_ptr<Store> store_;
+  std::int64_t revision_ = 0;
+};
+
+void run_backup(const BackupFlags& flags) {
+  StoreSession session(load_config(flags.config_path));
+  const backup::BackupSummary summary =
+      backup::write_backup(session.get_executor(), session.get_cipher(), flags.backup_path);
+  fmt::print("{}\n", nlohmann::ordered_json{{"revision", std::to_string(summary.revision)},
+                                            {"record_count", summary.record_count}}
+                         .dump());
+}
+
+// A running controller has the later faces in its cache, and would add to its record during the restore.
+void require_stopped_controllers(const Config& config) {
+  BlockingHttpClient client(config.key_directory, Role::kClient, Role::kController);
+  for (const ControllerAddresses& controller : config.controllers) {
+    if (client.send({.address = controller.http_address, .target = "/healthz", .timeout = kProbeTimeout})
+            .error.empty()) {
+      throw std::runtime_error(fmt::format("the controller at {} is running; stop all controllers first",
+                                           controller.http_address));
+    }
+  }
+}
+
+std::vector<std::vector<fs::path>> find_change_records(const Config& config,
+                                                       std::vector<fs::path> directories) {
+  if (fs::exists(config.state_directory)) {
+    directories.push_back(config.state_directory);
+  }
+  const std::string face_key = load_face_key(config.key_directory);
+  std::vector<std::vector<fs::path>> paths(config.controllers.size());
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    for (const fs::path& directory : directories) {
+      if (const fs::path path = directory / backup::get_change_record_name(face_key, index);
+          fs::exists(path)) {
+        paths[index].push_back(path);
+      }
+    }
+  }
+  return paths;
+}
+
+void run_restore(const BackupFlags& flags) {
+  const Config config = load_config(flags.config_path);
+  require_stopped_controllers(config);
+  StoreSession session(config);
+  const backup::RestoreSummary summary =
+      backup::restore_store(session.get_executor(), session.get_cipher(),
+                            {.backup_path = flags.backup_path,
+                             .record_paths = find_change_records(config, flags.record_directories),
+                             .accepts_incomplete_record = flags.accepts_incomplete_record});
+  nlohmann::ordered_json lost_creator_ids = nlohmann::json::array();
+  for (const std::uint64_t creator_id : summary.lost_creator_ids) {
+    lost_creator_ids.push_back(std::to_string(creator_id));
+  }
+  if (!summary.incompleteness.empty()) {
+    fmt::print(stderr, "{}; repeat the later deletions and overrides from the application's records\n",
+               summary.incompleteness);
+  }
+  fmt::print("{}\n", nlohmann::ordered_json{{"restored_revision", std::to_string(summary.restored_revision)},
+                                            {"revision", std::to_string(summary.new_revision)},
+                                            {"term", summary.new_term},
+                                            {"replayed_deletion_count", summary.replayed_deletion_count},
+                                            {"lost_creator_ids", lost_creator_ids}}
+                         .dump());
+}
+
+void add_backup_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App& command = *app.add_subcommand("backup", "Copy the running store to a file");
+  add_config_flag(command, flags->config_path);
+  command.add_option("--output", flags->backup_path, "Replaced once the copy is complete")
+      ->type_name("FILE")
+      ->required();
+  command.callback([flags] { run_backup(*flags); });
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App& command =
+      *app.add_subcommand("restore", "Load a backup, and repeat the later deletions and overrides");
+  add_config_flag(command, flags->config_path);
+  command.add_option("--input", flags->backup_path, "A backup. Default: the store's present, older content")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--record", flags->record_directories,
+                  "A copy of another controller's state_directory; may be repeated")
+      ->check(CLI::ExistingDirectory);
+  command.add_flag("--accept-incomplete-record", flags->accepts_incomplete_record,
+                   "Continue although faces that were deleted after the backup may return");
+  command.callback([flags] { run_restore(*flags); });
+}
+
+const CommandRegistration kBackupRegistration("backup", add_backup_command);
+const CommandRegistration kRestoreRegistration("restore", add_restore_command);
+
+}  // namespace
+}  // namespace privacy_relay

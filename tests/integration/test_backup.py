@@ -1,0 +1,139 @@
+"""The procedures of docs/backup.md, on a real cluster."""
+import json
+import shutil
+import sqlite3
+
+import pytest
+
+from cluster import wait_until
+from controller_support import list_admin_records, start_admitted_publisher, wait_for_output
+from store_members import STORE_ONLY, copy_disk, kill_members, read_values, replace_disk, wait_for_members
+
+
+def register_face(cluster, creator, face="f" * 16):
+    result = cluster.run_command("face", "register", "--creator", creator, "-", input=face)
+    return int(json.loads(result.stdout)["version"])
+
+
+def list_registered_creators(cluster, creators):
+    exit_codes = {creator: cluster.run_command("face", "get", "--creator", creator, check=False).returncode
+                  for creator in creators}
+    assert set(exit_codes.values()) <= {0, 3}
+    return [creator for creator in creators if exit_codes[creator] == 0]
+
+
+def get_stream_id(cluster, creator):
+    start_admitted_publisher(cluster, creator)
+    return next(int(stream["stream_id"]) for stream in list_admin_records(cluster, "streams")
+                if stream["creator_id"] == str(creator))
+
+
+def replace_store(cluster, disk=None):
+    """Leave the relays and controllers stopped, and the store running."""
+    for node in cluster.relays + cluster.controllers:
+        node.kill()
+    kill_members(cluster.stores)
+    for member in cluster.stores:
+        replace_disk(member, disk)
+        member.start()
+    wait_for_members(cluster)
+
+
+def start_nodes(cluster):
+    for node in cluster.controllers + cluster.relays:
+        node.start()
+    for node in cluster.controllers + cluster.relays:
+        node.wait_until_ready()
+
+
+def wait_for_record(cluster, version):
+    def has_version(path):
+        with sqlite3.connect(path) as connection:
+            return connection.execute("SELECT 1 FROM progress WHERE revision >= ?", [version]).fetchall()
+    wait_until(lambda: all(map(has_version, cluster.directory.glob("data/changes-*.sqlite"))))
+
+
+@pytest.mark.sanitized
+def test_restore_repeats_deletions_and_overrides_and_reuses_no_identifier(cluster, tmp_path):
+    kept, deleted, replaced, added = creators = [1, 2, 3, 4]
+    for creator in (kept, deleted, replaced):
+        register_face(cluster, creator)
+    cluster.run_command("admin", "force-black", 8)
+    backup_path = tmp_path / "backup"
+    assert json.loads(cluster.run_command("backup", "--output", backup_path).stdout)["record_count"] == 4
+
+    cluster.run_command("face", "delete", "--creator", deleted)
+    register_face(cluster, replaced, "another face of the creator")
+    cluster.run_command("admin", "force-black", 8, "--undo")
+    cluster.run_command("admin", "force-black", 9)
+    version = register_face(cluster, added)
+    stream_id = get_stream_id(cluster, 10)
+    assert "is running" in cluster.run_command("restore", "--input", backup_path, check=False).stderr
+
+    # The second round restores the same backup over the history that the first one began.
+    for new_creator in (11, 12):
+        wait_for_record(cluster, version)
+        replace_store(cluster)
+        summary = json.loads(cluster.run_command("restore", "--input", backup_path).stdout)
+        assert summary["replayed_deletion_count"] == 1
+        assert summary["lost_creator_ids"] == [str(replaced), str(added)]
+        start_nodes(cluster)
+        assert list_registered_creators(cluster, creators) == [kept]
+        assert [(entry["kind"], entry["target"]) for entry in list_admin_records(cluster, "overrides")] == [
+            ("force-black", "9")]
+        previous_version, previous_stream_id = version, stream_id
+        version, stream_id = register_face(cluster, added), get_stream_id(cluster, new_creator)
+        assert version > previous_version and stream_id > previous_stream_id
+    start_admitted_publisher(cluster, 9)
+    wait_for_output(cluster, 9, "forced")
+
+
+def test_old_disks_raise_the_alarm_across_restarts_until_they_are_restored(start_cluster, tmp_path):
+    cluster = start_cluster(**STORE_ONLY)
+    register_face(cluster, 1)
+    version = register_face(cluster, 2)
+    wait_until(lambda: read_values(cluster.stores[0]) is not None)
+    old_disk = copy_disk(cluster.stores[0], tmp_path / "old")
+    cluster.run_command("face", "delete", "--creator", 2)
+    wait_for_record(cluster, version + 1)
+    replace_store(cluster, old_disk)
+    controller = cluster.controllers[0]
+    controller.start()
+    wait_until(lambda: controller.get_metric("registry_alarm") == 1)
+    assert cluster.run_command("face", "get", "--creator", 2, "--timeout", 1, check=False).returncode == 1
+
+    controller.kill()
+    cluster.run_command("restore")
+    start_nodes(cluster)
+    assert list_registered_creators(cluster, [1, 2]) == [1]
+
+
+def test_unusable_input_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(**STORE_ONLY)
+    version = register_face(cluster, 1)
+    backup_path = tmp_path / "backup"
+    cluster.run_command("backup", "--output", backup_path)
+    wait_for_record(cluster, version)
+
+    def get_error(path):
+        result = cluster.run_command("restore", "--input", path, check=False)
+        assert result.returncode == 1
+        return result.stderr
+
+    cluster.controllers[0].kill()
+    assert "already has a registry" in get_error(backup_path)
+    replace_store(cluster)
+    (tmp_path / "truncated").write_bytes(backup_path.read_bytes()[:5000])
+    assert str(tmp_path / "truncated") in get_error(tmp_path / "truncated")
+    other_cluster = start_cluster(**STORE_ONLY)
+    register_face(other_cluster, 1)
+    other_cluster.run_command("backup", "--output", tmp_path / "foreign")
+    assert "face key" in get_error(tmp_path / "foreign")
+
+    (tmp_path / "record").mkdir()
+    for path in list(cluster.directory.glob("data/changes-*")):
+        shutil.move(path, tmp_path / "record")
+    assert "only 0 of 1 controllers have a change record" in get_error(backup_path)
+    cluster.run_command("restore", "--input", backup_path, "--record", tmp_path / "record")
+    start_nodes(cluster)
+    assert list_registered_creators(cluster, [1]) == [1]
