@@ -26,6 +26,38 @@ paths:
               schema: {$ref: '#/components/schemas/Status'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: Give the cluster's verdict and its causes
+      parameters:
+        - name: search
+          in: query
+          description: Selects `streams` by stream ID, or by a part of the creator ID or the primary's name
+          schema: {type: string}
+      responses:
+        '200':
+          description: The leader's view, or this controller's if no leader answers
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Overview'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+  /v1/missing-nodes/{role}/{name}:
+    parameters:
+      - {name: role, in: path, required: true, schema: {enum: [relay, worker]}}
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: forgetMissingNode
+      summary: Stop reporting a node that was removed on purpose
+      responses:
+        '200':
+          description: The node is not reported as missing
+          content:
+            application/json:
+              schema: {type: object}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
   /v1/workers:
     get:
       operationId: listWorkers
@@ -485,6 +517,64 @@ components:
         is_active: {type: boolean, description: A publisher has opened it}
         is_shed: {type: boolean}
         is_forced_black: {type: boolean}
+    Verdict: {enum: [healthy, degraded, failing]}
+    NodeHealthList:
+      type: array
+      items:
+        type: object
+        required: [address, is_leader, error]
+        properties:
+          error: {type: string, description: Why it does not serve; empty if it does}
+    Overview:
+      type: object
+      additionalProperties: false
+      required: [verdict, findings, controller_index, admission, frames, controllers, store, missing_nodes, streams,
+                 relay_streams]
+      properties:
+        verdict: {$ref: '#/components/schemas/Verdict'}
+        findings:
+          type: array
+          description: The most severe is first
+          items:
+            type: object
+            required: [severity, text]
+            properties:
+              severity: {$ref: '#/components/schemas/Verdict'}
+        controller_index: {type: integer, description: The controller whose view this is}
+        admission:
+          type: [object, 'null']
+          description: Null without a leader
+          required: [stream_count, shed_stream_count, room_stream_count, binding_limit, binding_limit_text]
+        frames:
+          type: object
+          description: Rates over 3 s, and the delay of the slowest relay
+          required: [frames_per_second, black_per_million, black_reasons, p50_delay_ms, p99_delay_ms]
+          properties:
+            black_reasons:
+              type: array
+              items: {type: object, required: [reason, explanation, frames_per_second]}
+        controllers: {$ref: '#/components/schemas/NodeHealthList'}
+        store:
+          type: object
+          required: [write_error, members]
+          properties:
+            write_error: {type: string, description: Empty while writes succeed}
+            members: {$ref: '#/components/schemas/NodeHealthList'}
+        missing_nodes:
+          type: array
+          items: {type: object, required: [role, name, absent_seconds]}
+        streams:
+          type: array
+          description: The searched creator's stream, and up to 51 of the oldest other matches
+          items:
+            type: object
+            required: [stream_id, creator_id, primary, state]
+            properties:
+              state: {enum: [live, shed, waiting]}
+        relay_streams:
+          type: object
+          description: The numbers of primary and of standby streams, by relay address
+          additionalProperties: {type: array, items: {type: integer}}
     OverrideList:
       type: object
       additionalProperties: false

@@ -29,7 +29,7 @@ def validate_response(method, path, response):
 
 def get_example_path(path):
     name = "relay-0" if path.startswith("/v1/relays") else "worker-0"
-    return path.format(creator=7, name=name)
+    return path.format(creator=7, name=name, role="worker")
 
 
 @pytest.mark.sanitized
