@@ -5,37 +5,45 @@ import time
 
 from clip import write_clip
 from exposure import measure_exposure
-from local_cluster import MODEL_DIRECTORY, SOURCE_DIRECTORY, Stream, start_cluster
+from local_cluster import MODEL_DIRECTORY, SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster, Stream, start_cluster
 
+INPUT_PATH = SOURCE_DIRECTORY / "build/demo/input.mp4"
+OUTPUT_PATH = SOURCE_DIRECTORY / "build/demo/output.mp4"
 SECONDS = 8
-WORKER_COUNT = 3
+CORE_COUNT = len(os.sched_getaffinity(0))
+# A frame takes a tenth of a second of CPU time, and the workers share the cores with everything else.
+FRAME_RATES = [rate for rate in (30, 15, 8, 4, 2) if rate <= 2 * CORE_COUNT]
+SCENE, DETECTION_HEIGHT = ("street", 360) if CORE_COUNT >= 4 else ("close", 180)
 
 
 def print_step(text: str) -> None:
     print(f"\n== {text}", flush=True)
 
 
-def main() -> None:
-    directory = SOURCE_DIRECTORY / "build/demo"
-    directory.mkdir(parents=True, exist_ok=True)
-    # Each frame takes a tenth of a second of the workers' CPU time.
-    core_count = len(os.sched_getaffinity(0))
-    frame_rate = 30 if core_count >= 12 else max(3, core_count)
-    print_step(
-        f"Rendering {directory / 'input.mp4'}: a creator and seven strangers, at {frame_rate} frames/s")
-    write_clip(directory / "input.mp4", "street", SECONDS * frame_rate, frame_rate)
+def start_stream(cluster: LocalCluster) -> tuple[Stream, int]:
+    """Return a stream at the highest frame rate that the cluster admits, and that rate."""
+    for frame_rate in FRAME_RATES:
+        print_step(f"Streaming {INPUT_PATH}, which shows the creator and strangers, at {frame_rate} frames/s")
+        if frame_rate != FRAME_RATES[0]:
+            write_clip(INPUT_PATH, SCENE, SECONDS * frame_rate, frame_rate)
+        stream = Stream(cluster, 42, INPUT_PATH, OUTPUT_PATH)
+        if not stream.refusal:
+            return stream, frame_rate
+        print(stream.refusal)
+    raise SystemExit("This machine has too little CPU time for the detector.")
 
-    print_step(
-        f"Starting 3 store members, 3 controllers, 2 relays and {WORKER_COUNT} workers with the dlib detector"
-    )
-    with start_cluster(slot_count=min(4, max(1, core_count // 4)), worker_count=WORKER_COUNT) as cluster:
+
+def main() -> None:
+    INPUT_PATH.parent.mkdir(parents=True, exist_ok=True)
+    write_clip(INPUT_PATH, SCENE, SECONDS * FRAME_RATES[0], FRAME_RATES[0])
+    print_step(f"Starting 3 store members, 3 controllers, a relay and {WORKER_COUNT} workers with dlib")
+    with start_cluster(min(5, max(2, CORE_COUNT // 3)), "creator_only", DETECTION_HEIGHT, 1) as cluster:
         if MODEL_DIRECTORY.exists():
             print_step("Registering a photograph of creator 42")
             cluster.register_creator(42)
         else:
             print("Without micromamba the recognition model is not installed, so the creator is hidden too.")
-        print_step("Streaming the clip")
-        stream = Stream(cluster, 42, directory / "input.mp4", directory / "output.mp4")
+        stream, frame_rate = start_stream(cluster)
         time.sleep(SECONDS / 4)
         print_step("Turning worker-0 gray: it answers, but its model finds no face")
         cluster.set_fault(0, "no_model")
@@ -43,8 +51,8 @@ def main() -> None:
         print(cluster.run_command("admin", "workers"), end="")
         stream.wait_for_end()
 
-    print_step(f"Measuring {directory / 'output.mp4'} at the positions where the clip has its faces")
-    exposure = measure_exposure(directory / "input.mp4", directory / "output.mp4", "street", frame_rate)
+    print_step(f"Measuring {OUTPUT_PATH} at the positions where the clip has its faces")
+    exposure = measure_exposure(INPUT_PATH, OUTPUT_PATH, SCENE, frame_rate)
     print(f"It has {exposure.frame_count} frames, {exposure.black_count} black. It shows the creator's face "
           f"{exposure.faces['creator'].exposed_count} times, and a stranger's "
           f"{exposure.count_exposed_strangers()} times.")

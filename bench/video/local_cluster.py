@@ -17,6 +17,7 @@ from clip import IMAGE_DIRECTORY
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("PRIVACY_RELAY_BINARY", SOURCE_DIRECTORY / "build/release/bin/privacy-relay"))
 MODEL_DIRECTORY = SOURCE_DIRECTORY / "build/video/face_recognition_models/models"
+WORKER_COUNT = 3  # Each is in a failure domain of its own.
 
 
 class LocalCluster:
@@ -66,7 +67,7 @@ class LocalCluster:
 
 @contextlib.contextmanager
 def start_cluster(slot_count: int, policy: str = "creator_only", detection_height: int = 360,
-                  failure_domain_count: int = 3, worker_count: int = 3) -> Iterator[LocalCluster]:
+                  relay_count: int = 2) -> Iterator[LocalCluster]:
     """It has the recognition model if `make build/video` has installed that."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -75,12 +76,12 @@ def start_cluster(slot_count: int, policy: str = "creator_only", detection_heigh
             f'verifier = "regions"\nworker.slot_count = {slot_count}\n[video]\npolicy = "{policy}"\n'
             f"model_directory = {model_directory}\ndetection_height = {detection_height}\n")
         cluster = LocalCluster(directory, stack)
-        process = cluster.start_command("up", "--directory", directory, "--settings",
-                                        directory / "settings.toml", "--workers", worker_count,
-                                        "--failure-domains", failure_domain_count, "--enable-fault-injection",
-                                        stdout=subprocess.PIPE)
-        if not (process.stdout and process.stdout.readline()
-                and cluster.wait_for_healthy_workers(worker_count)):
+        process = cluster.start_command(
+            "up", "--directory", directory, "--settings", directory / "settings.toml",
+            "--relays", relay_count, "--workers", WORKER_COUNT, "--failure-domains", WORKER_COUNT,
+            "--enable-fault-injection", stdout=subprocess.PIPE)
+        assert process.stdout
+        if not process.stdout.readline() or not cluster.wait_for_healthy_workers(WORKER_COUNT):
             raise SystemExit("the cluster did not start, or its workers do not pass their canaries")
         yield cluster
 
@@ -100,6 +101,9 @@ class Stream:
         first_line = self.publisher.stderr.readline().strip()
         self.start_time = time.monotonic()
         self.refusal = "" if first_line.startswith("publishing stream") else first_line
+        if self.refusal:
+            self.recorder.terminate()
+            self.observer.terminate()
         self.records = ThreadPoolExecutor(1).submit(self.read_records)
 
     def read_records(self) -> list[dict[str, Any]]:

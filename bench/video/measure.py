@@ -12,14 +12,15 @@ from typing import Any
 
 from clip import IMAGE_DIRECTORY, SCENES, write_clip
 from exposure import measure_exposure
-from local_cluster import BINARY, MODEL_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, Stream, start_cluster
+from local_cluster import (BINARY, MODEL_DIRECTORY, SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster, Stream,
+                           start_cluster)
 
 sys.path.append(str(SOURCE_DIRECTORY / "bench"))
 from processes import find_children, read_cpu_seconds  # noqa: E402
 
 DIRECTORY = SOURCE_DIRECTORY / "build/video-clips"
 FRAME_RATE = 30
-SLOT_COUNT = 4
+SLOT_COUNT = 5
 # A subscriber that waits for the stream gets the first frames late.
 STARTUP_FRAME_COUNT = 15
 
@@ -49,7 +50,7 @@ def stream_scene(cluster: LocalCluster, scene: str, seconds: int, faults: list[s
         start_time = time.monotonic()
         for index, mode in enumerate(faults):
             cluster.set_fault(index, mode)
-        is_excluded = cluster.wait_for_healthy_workers(3 - len(faults), timeout=5)
+        is_excluded = cluster.wait_for_healthy_workers(WORKER_COUNT - len(faults), timeout=5)
         duration = time.monotonic() - start_time
         quarantine = f", quarantined after {duration:.2f} s" if is_excluded else ", NO QUARANTINE"
     delays = describe_delays(stream.wait_for_end())
@@ -114,6 +115,8 @@ def measure_cost(arguments: argparse.Namespace) -> None:
             for role in ("relay", "worker", "controller")}
         print_usage("idle", roles, 5)
         stream = Stream(cluster, 42, clip_path, DIRECTORY / "output.mp4")
+        if stream.refusal:
+            raise SystemExit(stream.refusal)
         time.sleep(2)
         # The second subscriber exists only to measure delays, and would double the relay's egress.
         stream.observer.terminate()
@@ -142,7 +145,7 @@ def main() -> None:
                         help="One run for each; such as none, echo, or stale+no_model for two workers")
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
     parser.add_argument("--detection-height", type=int, default=360)
-    parser.add_argument("--slots", type=int, default=SLOT_COUNT,
+    parser.add_argument("--slots", type=int, default=4,
                         help="Of each of the three workers, for capacity")
     arguments = parser.parse_args()
     DIRECTORY.mkdir(parents=True, exist_ok=True)

@@ -224,7 +224,7 @@ void add_publish_command(CLI::App& app) {
       ->type_name("FILE|URL");
   CLI::Option* synthetic = source.add_flag("--synthetic")->description("Generate a scene with moving faces");
   source.require_option(1);
-  command.get_option("--fps")->description("Frames per second. Video keeps its own rate, up to this one");
+  command.get_option("--fps")->description("Frames per second. For video it is the maximum");
   command
       .add_option("--max-height", flags->max_height,
                   "Video is reduced to the area of a 16:9 picture this high")

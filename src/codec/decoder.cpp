@@ -14,7 +14,7 @@ constexpr std::int64_t kMaxInputPixelCount = std::int64_t{1} << 27U;
 InputContext open_input(const std::string& url) {
   // Frames that arrive during the analysis are delayed by it. The default is 5 s.
   LibavOptions options = {{"rw_timeout", kNetworkTimeoutMicroseconds},
-                          {"analyzeduration", url.starts_with("file:") ? "0" : "500000"}};
+                          {"analyzeduration", is_file(url) ? "0" : "500000"}};
   AVFormatContext* context = nullptr;
   check_status(avformat_open_input(&context, url.c_str(), nullptr, options.get()), "open the input");
   InputContext input(context);
@@ -50,7 +50,9 @@ void decode_video(const DecoderOptions& options, const std::function<void(const 
       av_find_best_stream(input.get(), AVMEDIA_TYPE_VIDEO, -1, -1, &codec, 0), "find video in the input")];
   const CodecContext decoder = open_decoder(codec, stream);
 
-  const double input_rate = av_q2d(av_guess_frame_rate(input.get(), &stream, nullptr));
+  // A phone's rate varies with the light, so the start of a live input does not predict it.
+  const double input_rate =
+      is_file(options.url) ? av_q2d(av_guess_frame_rate(input.get(), &stream, nullptr)) : 0;
   const double rate =
       input_rate >= 1 ? std::min(input_rate, options.max_frames_per_second) : options.max_frames_per_second;
   const InputTimeline::Time duration(std::lround(1e6 / rate));
@@ -74,7 +76,7 @@ void decode_video(const DecoderOptions& options, const std::function<void(const 
     }
   }
   // RTMP and SRT report the sender's disconnection as EIO, and have no other way to end.
-  if (status != AVERROR_EOF && (status != AVERROR(EIO) || options.url.starts_with("file:"))) {
+  if (status != AVERROR_EOF && (status != AVERROR(EIO) || is_file(options.url))) {
     check_status(status, "read the input");
   }
 }

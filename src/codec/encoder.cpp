@@ -11,7 +11,7 @@ constexpr auto kKeyFramePeriod = 1s;
 
 // Null selects the container by the file name's extension.
 const char* get_container_name(const std::string& url) {
-  if (url.starts_with("file:")) {
+  if (is_file(url)) {
     return nullptr;
   }
   if (url.starts_with("rtmp")) {
@@ -47,7 +47,7 @@ Encoder::Encoder(const std::string& url, const PictureHeader& header) : output_(
   // A fragmented MP4 file stays playable if this process is killed.
   LibavOptions options = {{"rw_timeout", kNetworkTimeoutMicroseconds},
                           {"movflags", "frag_keyframe+empty_moov+default_base_moof"},
-                          {"flvflags", url.starts_with("file:") ? "0" : "no_duration_filesize"},
+                          {"flvflags", is_file(url) ? "0" : "no_duration_filesize"},
                           {"flush_packets", "1"}};
   if ((output->oformat->flags & AVFMT_NOFILE) == 0) {
     check_status(avio_open2(&output->pb, url.c_str(), AVIO_FLAG_WRITE, nullptr, options.get()),

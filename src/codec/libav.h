@@ -18,6 +18,10 @@ namespace privacy_relay {
 inline constexpr const char* kNetworkTimeoutMicroseconds = "10000000";
 inline constexpr AVRational kMicrosecondTimeBase = {1, 1'000'000};
 
+[[nodiscard]] inline bool is_file(const std::string& url) {
+  return url.starts_with("file:");
+}
+
 template <auto Release>
 struct LibavDeleter {
   void operator()(auto* object) const { Release(&object); }
