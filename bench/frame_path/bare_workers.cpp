@@ -1,5 +1,5 @@
-// The floor of a worker's cost per frame: processes that only receive, decrypt, transform, wait for the
-// service time, encrypt and send. Usage: bare_workers WORKER_COUNT FRAMES_PER_SECOND
+// The floor of a worker's cost per frame: processes that only receive, decrypt, hash, transform, create a
+// patch, wait for the service time, encrypt and send. Usage: bare_workers WORKER_COUNT FRAMES_PER_SECOND
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -11,9 +11,10 @@
 #include <thread>
 
 #include "frame/frame.h"
+#include "frame/patch.h"
 #include "loopback_pair.h"
-#include "net/aes_gcm.h"
 #include "net/event_loop.h"
+#include "session_pair.h"
 #include "transform/known_frame.h"
 
 namespace privacy_relay {
@@ -22,13 +23,16 @@ namespace {
 constexpr Duration kServiceTime = 13ms;
 constexpr Duration kRunTime = 5s;
 
-void seal_frame(AesGcm& cipher, ByteView frame, std::vector<std::uint8_t>& record) {
-  cipher.start_sealing({}, {});
-  cipher.seal_fragment(frame, record.data());
-  cipher.finish_sealing(&record[frame.size()]);
+void send_sealed(int socket, TlsSession& session, Buffer bytes, MutableByteView storage) {
+  SendQueue queue;
+  queue.push_bytes(std::move(bytes));
+  OutputCursor output{storage};
+  check_call(session.seal_records(queue, output) &&
+                 send(socket, storage.data(), output.size, 0) == static_cast<ssize_t>(output.size),
+             "send");
 }
 
-void serve_frames(int socket, const Transform& transform, AesGcm& cipher, std::vector<std::uint8_t> record) {
+void serve_frames(int socket, const Transform& transform, SessionPair& sessions) {
   prctl(PR_SET_TIMERSLACK, 1);
   std::deque<std::pair<TimePoint, Buffer>> results;
   while (true) {
@@ -37,20 +41,24 @@ void serve_frames(int socket, const Transform& transform, AesGcm& cipher, std::v
         results.empty() ? 1s : std::max<Duration>(results.front().first - read_boot_clock(), 0s);
     const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
     if (ppoll(&request, 1, &timeout, nullptr) > 0) {
-      if (recv(socket, record.data(), record.size(), MSG_WAITALL) != std::ssize(record)) {
+      const ssize_t size = recv(socket, sessions.storage.data(), sessions.storage.size(), 0);
+      if (size <= 0) {
         return;
       }
-      Buffer input = Buffer::allocate(record.size() - AesGcm::kTagBytes);
-      Buffer output = Buffer::allocate(input.size());
-      check_call(cipher.open_message({}, {}, record, input.mutable_view().data()) &&
-                     compute_hash(input.view()) != Hash128{} &&
-                     transform.process_frame(nullptr, input.view(), output.mutable_view()),
-                 "process_frame");
-      results.emplace_back(read_boot_clock() + kServiceTime, std::move(output));
+      // Each frame is one record.
+      ByteView records = ByteView(sessions.storage).first(size);
+      OutputCursor no_output;
+      for (Buffer input; sessions.server.open_record(records, input, no_output) == TlsStatus::kOk;) {
+        Buffer output = Buffer::allocate(input.size());
+        check_call(compute_hash(input.view()) != Hash128{} &&
+                       transform.process_frame(nullptr, input.view(), output.mutable_view()),
+                   "process_frame");
+        results.emplace_back(read_boot_clock() + kServiceTime,
+                             create_patch(input.view(), output.view()).value_or(output));
+      }
     } else if (!results.empty()) {
-      seal_frame(cipher, results.front().second.view(), record);
+      send_sealed(socket, sessions.server, std::move(results.front().second), sessions.storage);
       results.pop_front();
-      check_call(send(socket, record.data(), record.size(), 0) == std::ssize(record), "send");
     }
   }
 }
@@ -58,17 +66,16 @@ void serve_frames(int socket, const Transform& transform, AesGcm& cipher, std::v
 void measure_workers(std::size_t worker_count, double frames_per_second) {
   const Transform transform = Transform::load("stand-in");
   const Buffer frame = create_known_frame(transform, {7, 7}, {}, 1).input;
-  const auto cipher = create_aes_gcm(CipherLibrary::kFastest, {});
-  std::vector<std::uint8_t> record(frame.size() + AesGcm::kTagBytes);
-  seal_frame(*cipher, frame.view(), record);
+  std::vector<SessionPair> sessions(worker_count);
   const FileDescriptor listener = create_listening_socket("127.0.0.1:0");
   std::vector<FileDescriptor> sockets;
   while (sockets.size() < worker_count) {
     auto ends = connect_pair(listener);
     sockets.push_back(std::move(ends.first));
     if (fork() == 0) {
+      SessionPair& own_sessions = sessions[sockets.size() - 1];
       sockets.clear();
-      serve_frames(ends.second.get(), transform, *cipher, record);
+      serve_frames(ends.second.get(), transform, own_sessions);
       _exit(0);
     }
   }
@@ -77,9 +84,10 @@ void measure_workers(std::size_t worker_count, double frames_per_second) {
   const auto start_time = std::chrono::steady_clock::now();
   for (int index = 0; index < frame_count; ++index) {
     std::this_thread::sleep_until(start_time + kRunTime * index / frame_count);
-    const int socket = sockets[random() % worker_count].get();
+    const std::size_t worker_index = random() % worker_count;
+    const int socket = sockets[worker_index].get();
     recv(socket, nullptr, INT32_MAX, MSG_DONTWAIT | MSG_TRUNC);  // Discards the results.
-    check_call(send(socket, record.data(), record.size(), 0) == std::ssize(record), "send");
+    send_sealed(socket, sessions[worker_index].client, frame, sessions[worker_index].storage);
   }
   std::this_thread::sleep_for(10 * kServiceTime);
   sockets.clear();

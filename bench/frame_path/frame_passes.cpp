@@ -1,4 +1,5 @@
 // Times each pass that the relay makes over a frame's bytes, and a fused checksum and check of a result.
+// record_cost times TLS.
 #include <fmt/format.h>
 #include <isa-l/crc.h>
 
@@ -8,7 +9,6 @@
 #include <vector>
 
 #include "frame/frame.h"
-#include "net/aes_gcm.h"
 #include "transform/stand_in.h"
 
 namespace privacy_relay {
@@ -22,7 +22,7 @@ constexpr std::size_t kInputCount = 20'000;
 // `run_pass` receives a cold input and an equal, hot result, and returns whether it succeeded.
 void print_median_time(const std::string& name, const auto& run_pass) {
   static const std::vector<std::uint8_t> inputs(kInputCount * kBytes, 7);
-  std::vector<std::uint8_t> result(kBytes + AesGcm::kTagBytes);
+  std::vector<std::uint8_t> result(kBytes);
   std::mt19937 random(std::random_device{}());
   std::vector<double> times(kInputCount / 2);
   for (double& time : times) {
@@ -56,16 +56,6 @@ bool checksum_and_check(const std::uint8_t* input, const std::uint8_t* result,
 }
 
 void print_all_times() {
-  for (const CipherLibrary library : {CipherLibrary::kFastest, CipherLibrary::kOpenSsl}) {
-    const auto cipher = create_aes_gcm(library, {});
-    print_median_time(library == CipherLibrary::kOpenSsl ? "AES-GCM, OpenSSL" : "AES-GCM, default",
-                      [&](const std::uint8_t* /*input*/, std::uint8_t* result) {
-                        cipher->start_sealing({}, {result, 5});
-                        cipher->seal_fragment({result, kBytes}, result);
-                        cipher->finish_sealing(result + kBytes);
-                        return true;
-                      });
-  }
   print_median_time("CRC-32", [](auto* /*input*/, auto* result) {
     return compute_crc32({result, kBytes}) != 0;
   });

@@ -175,8 +175,6 @@ void add_bench_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--whole-frame-results", arguments->has_whole_frame_results,
                    "Sets worker.patch_results to false");
-  command.add_flag("--relay-use-openssl-cipher", options.relay.use_openssl_cipher,
-                   "Sets relay.use_openssl_cipher");
   command
       .add_option_function<double>(
           "--relay-coalescing-interval-ms",

@@ -138,7 +138,7 @@ void Channel::flush() {
   for (int count = 0; count < kMaxWritesPerFlush && unsent_.empty() && send_queue_.get_byte_count() > 0;
        ++count) {
     OutputCursor output{core_.output_scratch};
-    if (!records_->seal_records(send_queue_, output)) {
+    if (!tls_->seal_records(send_queue_, output)) {
       end_output();
       break;
     }
@@ -150,7 +150,7 @@ void Channel::flush() {
   if (!has_output_ended_) {
     // Best effort: without the notification, the peer still sees the end of the stream.
     OutputCursor output{core_.output_scratch};
-    records_->seal_close_notification(output);
+    tls_->seal_close_notification(output);
     transmit(output.get_content());
     end_output();
   }

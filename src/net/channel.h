@@ -155,8 +155,6 @@ class Channel {
   Buffer plaintext_;
   // Created by the first handshake step.
   std::optional<TlsSession> tls_;
-  std::unique_ptr<RecordLayer> own_records_;
-  RecordCodec* records_ = nullptr;
   // Set for an established channel that is not kTrusted.
   std::optional<ClientBudget::Share> budget_share_;
   FairQueue<Channel>::Account fair_queue_account_{};

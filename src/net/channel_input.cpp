@@ -108,7 +108,7 @@ void Channel::process_input() {
     release_input();
     static_cast<void>(receive());
   } else if (can_deliver() && has_buffered_input_) {
-    Buffer input = std::move(unread_);
+    const Buffer input = std::move(unread_);
     deliver_input(input.view());
   } else if (can_deliver()) {
     if (const std::optional<ByteView> input = receive()) {
@@ -121,13 +121,10 @@ void Channel::process_input() {
   update_budget();
 }
 
-// Returns the unread bytes of the previous call, followed by the new ones.
 std::optional<ByteView> Channel::receive() {
-  const MutableByteView scratch = core_.input_scratch;
-  MutableByteView free_space = scratch.subspan(unread_.size());
-  if (privilege_ < Privilege::kPublisher) {
-    free_space = free_space.first(kClientReadBytes);
-  }
+  const MutableByteView free_space =
+      MutableByteView(core_.input_scratch)
+          .first(privilege_ < Privilege::kPublisher ? kClientReadBytes : core_.input_scratch.size());
   const auto [size, timestamp] = receive_bytes(socket_, free_space);
   is_socket_drained_ = size < std::ssize(free_space);
   if (size > 0) {
@@ -136,9 +133,7 @@ std::optional<ByteView> Channel::receive() {
     // A segment that arrived out of order is older than the one that filled the gap before it.
     arrival_time_ = std::max(
         arrival_time_, timestamp ? core_.arrival_clock.convert_timestamp(*timestamp, sample) : sample.now);
-    const Buffer prefix = std::move(unread_);
-    std::copy_n(prefix.data(), prefix.size(), scratch.begin());
-    return scratch.first(prefix.size() + static_cast<std::size_t>(size));
+    return free_space.first(static_cast<std::size_t>(size));
   }
   if (size == 0) {
     end_input("the peer closed the connection");
@@ -191,17 +186,15 @@ void Channel::deliver_plaintext() {
 bool Channel::open_next_record(ByteView& input) {
   plaintext_ = {};
   OutputCursor output{core_.output_scratch};
-  const TlsStatus status = records_->open_record(input, plaintext_, output);
+  const TlsStatus status = tls_->open_record(input, plaintext_, output);
   if (output.size > 0 && !has_output_ended_) {
     transmit(output.get_content());
     schedule_service();
   }
-  if (status == TlsStatus::kNeedsInput && !input.empty()) {
-    unread_ = Buffer::copy_from(input);
-  } else if (status == TlsStatus::kClosed) {
+  if (status == TlsStatus::kClosed) {
     end_input("the peer closed the connection");
   } else if (status == TlsStatus::kFailed) {
-    close(ConnectionFailure::kTransport, "TLS error: " + records_->get_error());
+    close(ConnectionFailure::kTransport, "TLS error: " + tls_->get_error());
   }
   return status == TlsStatus::kOk && !is_lingering_;
 }

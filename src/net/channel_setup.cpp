@@ -113,13 +113,6 @@ void Channel::continue_handshake() {
 void Channel::finish_handshake(ByteView input) {
   state_ = State::kEstablished;
   peer_role_ = get_peer_role(tls_->get_native_session());
-  records_ = &*tls_;
-  if (const Role role = core_.tls_context->get_role();
-      framing_ == Framing::kMessages && ((role == Role::kRelay && peer_role_ == Role::kWorker) ||
-                                         (role == Role::kWorker && peer_role_ == Role::kRelay))) {
-    own_records_ = std::make_unique<RecordLayer>(core_.cipher_library, tls_->get_parameters());
-    records_ = own_records_.get();
-  }
   unread_ = Buffer::copy_from(input);
   has_buffered_input_ = !input.empty();
   leave_pending_handshakes();

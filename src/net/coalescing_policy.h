@@ -6,18 +6,20 @@
 
 namespace privacy_relay {
 
-// Chooses the time between the iterations of a busy loop. Longer batches cost less CPU time per message, so
-// a loop that nears saturation trades delay for capacity. See journal/frame-path-tuning.md.
+// Chooses the time between the iterations of a busy loop. Longer batches cost less CPU time per message, and
+// send fewer packets, but only a loop with enough messages has any to combine. The thread's CPU time
+// measures that. See journal/frame-path-at-target-shape.md.
 class CoalescingPolicy {
  public:
   static constexpr Duration kSamplePeriod = 100ms;
 
-  explicit CoalescingPolicy(Duration base_interval = {}) : base_interval_(base_interval) {}
+  // The interval grows to its maximum as the thread's share of a core approaches `high_utilization`.
+  explicit CoalescingPolicy(Duration base_interval = {}, double high_utilization = 1)
+      : base_interval_(base_interval), high_utilization_(high_utilization) {}
 
   [[nodiscard]] Duration get_interval() const {
-    const double pressure =
-        std::clamp((utilization_ - kLowUtilization) / (kHighUtilization - kLowUtilization), 0.0, 1.0);
-    return base_interval_ + from_seconds(pressure * pressure * to_seconds(kMaxExtension));
+    const double pressure = std::clamp(1 - (high_utilization_ - utilization_) / kRampUtilization, 0.0, 1.0);
+    return base_interval_ + from_seconds(pressure * to_seconds(kMaxExtension));
   }
   [[nodiscard]] bool is_enabled() const { return base_interval_ > Duration::zero(); }
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now - sample_time_ >= kSamplePeriod; }
@@ -31,13 +33,13 @@ class CoalescingPolicy {
   }
 
  private:
-  static constexpr double kLowUtilization = 0.55;
-  static constexpr double kHighUtilization = 0.75;
-  // Longer batches outgrow the CPU cache, and add delay for little gain. See journal/batch-length.md.
+  static constexpr double kRampUtilization = 0.1;
+  // Each further millisecond would save about 2.5% of the CPU time, and add 1.5 ms of delay.
   static constexpr Duration kMaxExtension = 3ms;
   static constexpr double kGain = 0.25;
 
   Duration base_interval_;
+  double high_utilization_;
   TimePoint sample_time_;
   Duration cpu_time_{};
   double utilization_ = 0;

@@ -71,12 +71,8 @@ void EventLoop::set_partitioned(bool is_partitioned) {
   core_->set_partitioned(is_partitioned);
 }
 
-void EventLoop::set_coalescing_interval(Duration interval) {
-  core_->set_coalescing_interval(interval);
-}
-
-void EventLoop::set_cipher_library(CipherLibrary library) {
-  core_->cipher_library = library;
+void EventLoop::set_coalescing_interval(Duration interval, double high_utilization) {
+  core_->set_coalescing_policy(CoalescingPolicy(interval, high_utilization));
 }
 
 TimePoint EventLoop::now() const {

@@ -8,7 +8,6 @@
 #include <string>
 
 #include "base/metrics.h"
-#include "net/aes_gcm.h"
 #include "protocol/runtime.h"
 #include "security/tls_context.h"
 
@@ -44,12 +43,11 @@ class EventLoop : public Runtime {
   // Fault injection: while set, no bytes move between this loop and other nodes, as if packets were
   // dropped. Peers with Role::kClient or Role::kAdmin are unaffected.
   void set_partitioned(bool is_partitioned);
-  // A busy loop starts an iteration at most once per `interval`, or up to 3 ms less often near saturation,
-  // so that more messages share each system call. Every message and timer may wait that long. Zero, the
-  // default, disables it: only a loop with thousands of messages per second gains from it.
-  void set_coalescing_interval(Duration interval);
-  // Applies to later handshakes.
-  void set_cipher_library(CipherLibrary library);
+  // A busy loop starts an iteration at most once per `interval`, so that more messages share each system
+  // call. Once its thread uses `high_utilization` of a core, the interval is 3 ms longer. Every message and
+  // timer may wait that long. Zero, the default, disables it: only a loop with thousands of messages per
+  // second gains.
+  void set_coalescing_interval(Duration interval, double high_utilization = 0.75);
 
   [[nodiscard]] TimePoint now() const override;
   [[nodiscard]] Duration get_idle_time() const override;

@@ -141,8 +141,8 @@ void LoopCore::read_channels() {
   poller.rethrow_exception();
 }
 
-void LoopCore::set_coalescing_interval(Duration interval) {
-  coalescing = CoalescingPolicy(interval);
+void LoopCore::set_coalescing_policy(const CoalescingPolicy& policy) {
+  coalescing = policy;
   // A loop that wakes for each message would pay for the additional polls, and has no batch to prefetch.
   if (coalescing.is_enabled()) {
     nodes_.enable_edge_triggering();

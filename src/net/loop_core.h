@@ -30,7 +30,7 @@ class LoopCore {
   [[nodiscard]] ChannelGroup& get_group(Role peer_role) {
     return peer_role == Role::kClient ? clients_ : nodes_;
   }
-  void set_coalescing_interval(Duration interval);
+  void set_coalescing_policy(const CoalescingPolicy& policy);
   void schedule_handshake(Channel& channel, bool is_outgoing, bool has_started);
   void count_failure(const Channel& channel, ConnectionFailure failure);
   // Work for anonymous peers yields to all other work, so get_idle_time() includes it.
@@ -70,7 +70,6 @@ class LoopCore {
   // Accepted channels with input, other than nodes and the first turn of publishers.
   FairQueue<Channel> fair_queue;
   CoalescingPolicy coalescing;
-  CipherLibrary cipher_library = CipherLibrary::kFastest;
   bool is_running_tasks = true;
   prometheus::Counter& accept_failures;
 

@@ -1,7 +1,6 @@
 #include "net/tls_session.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -53,9 +52,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
 }
 
 TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
-    : session_(std::move(session)),
-      max_records_per_key_(max_records_per_key),
-      on_secret_([this](std::string_view line) { record_secret(line); }) {
+    : session_(std::move(session)), max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   check_openssl(bio != nullptr, "create a BIO");
   BIO_set_data(bio, this);
@@ -63,8 +60,6 @@ TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
   SSL_set_bio(session_.get(), bio, bio);
   // SSL_read() then returns after each KeyUpdate, so the caller can limit the time that a peer's input takes.
   SSL_clear_mode(session_.get(), SSL_MODE_AUTO_RETRY);
-  set_secret_callback(session_.get(), on_secret_);
-  parameters_.is_server = SSL_is_server(session_.get()) == 1;
 }
 
 int TlsSession::call_library(ByteView& input, OutputCursor& output, const auto& function) {
@@ -169,17 +164,6 @@ void TlsSession::seal_close_notification(OutputCursor& output) {
 TlsStatus TlsSession::fail() {
   error_ = take_openssl_error();
   return TlsStatus::kFailed;
-}
-
-void TlsSession::record_secret(std::string_view line) {
-  const bool is_from_server = line.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!is_from_server && !line.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) {
-    return;
-  }
-  TrafficSecret& secret =
-      is_from_server == parameters_.is_server ? parameters_.writing_secret : parameters_.reading_secret;
-  std::size_t size = 0;
-  OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, &line[line.rfind(' ') + 1], '\0');
 }
 
 }  // namespace privacy_relay

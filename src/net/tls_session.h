@@ -4,14 +4,25 @@
 
 #include <string>
 
-#include "net/record_layer.h"
+#include "net/send_queue.h"
 #include "security/tls_context.h"
 
 namespace privacy_relay {
 
+// Appends to memory that the caller owns.
+struct OutputCursor {
+  MutableByteView storage;
+  std::size_t size = 0;
+
+  [[nodiscard]] MutableByteView get_free_space() const { return storage.subspan(size); }
+  [[nodiscard]] ByteView get_content() const { return storage.first(size); }
+};
+
+enum class TlsStatus : std::uint8_t { kOk, kNeedsInput, kClosed, kFailed };
+
 // One end of a TLS connection in libssl, without I/O: the caller moves bytes between it and the socket.
 // Every method appends to `output` what must be sent to the peer, which may be an alert after a failure.
-class TlsSession final : public RecordCodec {
+class TlsSession {
  public:
   // Below the 2^24.5 full-size records that RFC 8446, section 5.5 allows for one AES-GCM key.
   static constexpr std::uint64_t kMaxRecordsPerKey = std::uint64_t{1} << 23U;
@@ -27,16 +38,15 @@ class TlsSession final : public RecordCodec {
 
   // Removes up to one record from `input`. With kOk, `plaintext` is its application data, which may be empty.
   // kNeedsInput has consumed all of `input`. After kClosed or kFailed it must not be called again.
-  [[nodiscard]] TlsStatus open_record(ByteView& input, Buffer& plaintext, OutputCursor& output) override;
+  [[nodiscard]] TlsStatus open_record(ByteView& input, Buffer& plaintext, OutputCursor& output);
   // Seals records until `queue` is empty or `output` has no room for another one. Returns false on failure.
-  [[nodiscard]] bool seal_records(SendQueue& queue, OutputCursor& output) override;
-  void seal_close_notification(OutputCursor& output) override;
+  [[nodiscard]] bool seal_records(SendQueue& queue, OutputCursor& output);
+  void seal_close_notification(OutputCursor& output);
 
   [[nodiscard]] bool has_partial_record() const { return partial_record_bytes_ > 0; }
   [[nodiscard]] const SSL* get_native_session() const { return session_.get(); }
   // The cause of a failure.
-  [[nodiscard]] const std::string& get_error() const override { return error_; }
-  [[nodiscard]] const SessionParameters& get_parameters() const { return parameters_; }
+  [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
   static const BIO_METHOD* get_bio_method();
@@ -44,7 +54,6 @@ class TlsSession final : public RecordCodec {
   int call_library(ByteView& input, OutputCursor& output, const auto& function);
   [[nodiscard]] bool update_keys_if_due(OutputCursor& output);
   [[nodiscard]] TlsStatus fail();
-  void record_secret(std::string_view line);
 
   SslPointer session_;
   // Set only during call_library().
@@ -57,8 +66,6 @@ class TlsSession final : public RecordCodec {
   std::uint64_t max_records_per_key_;
   std::size_t handshake_bytes_ = 0;
   std::string error_;
-  SecretCallback on_secret_;
-  SessionParameters parameters_;
 };
 
 }  // namespace privacy_relay

@@ -152,11 +152,6 @@ void TlsContext::reload() {
         std::min(credentials->expiry_time, read_expiry_time(credentials->identity.certificate.get()));
   }
   credentials->configure_context(credentials->context.get());
-  SSL_CTX_set_keylog_callback(credentials->context.get(), [](const SSL* session, const char* line) {
-    if (const auto* callback = static_cast<SecretCallback*>(SSL_get_app_data(session))) {
-      (*callback)(line);
-    }
-  });
   const std::lock_guard lock(mutex_);
   if (credentials_ && credentials_->bundle_pem != credentials->bundle_pem) {
     ++trust_generation_;
@@ -199,10 +194,6 @@ std::int64_t TlsContext::get_expiry_time() const {
 std::shared_ptr<const TlsContext::Credentials> TlsContext::get_credentials() const {
   const std::lock_guard lock(mutex_);
   return credentials_;
-}
-
-void set_secret_callback(SSL* session, SecretCallback& callback) {
-  check_openssl(SSL_set_app_data(session, &callback) == 1, "attach data to a TLS session");
 }
 
 Role get_peer_role(const SSL* session) {

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -59,11 +58,6 @@ class TlsContext {
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
 };
-
-// Receives each secret of a handshake as a NUL-terminated line "LABEL CLIENT_RANDOM SECRET".
-using SecretCallback = std::function<void(std::string_view)>;
-// `session` must be from a TlsContext, and `callback` must exist until the handshake has ended.
-void set_secret_callback(SSL* session, SecretCallback& callback);
 
 // Requires a completed handshake.
 [[nodiscard]] Role get_peer_role(const SSL* session);

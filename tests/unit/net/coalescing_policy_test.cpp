@@ -5,8 +5,8 @@
 namespace privacy_relay {
 namespace {
 
-TEST(CoalescingPolicy, ExtendsTheIntervalOnlyNearSaturation) {
-  CoalescingPolicy policy(1ms);
+TEST(CoalescingPolicy, ExtendsTheIntervalOnlyUnderLoad) {
+  CoalescingPolicy policy(1ms, 0.2);
   TimePoint now;
   Duration cpu_time{};
   const auto run_with_utilization = [&](int percent) {
@@ -17,11 +17,11 @@ TEST(CoalescingPolicy, ExtendsTheIntervalOnlyNearSaturation) {
     }
     return policy.get_interval();
   };
-  EXPECT_EQ(run_with_utilization(50), 1ms);
-  EXPECT_GT(run_with_utilization(65), 1ms);
+  EXPECT_EQ(run_with_utilization(5), 1ms);
+  EXPECT_GT(run_with_utilization(12), 1ms);
   EXPECT_LT(policy.get_interval(), 2ms);
-  EXPECT_EQ(run_with_utilization(100), 4ms);
-  EXPECT_EQ(run_with_utilization(10), 1ms);
+  EXPECT_EQ(run_with_utilization(25), 4ms);
+  EXPECT_EQ(run_with_utilization(5), 1ms);
 }
 
 }  // namespace

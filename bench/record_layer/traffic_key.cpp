@@ -1,4 +1,4 @@
-#include "net/traffic_key.h"
+#include "traffic_key.h"
 
 #include <openssl/core_names.h>
 #include <openssl/kdf.h>

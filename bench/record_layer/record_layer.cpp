@@ -1,4 +1,4 @@
-#include "net/record_layer.h"
+#include "record_layer.h"
 
 #include <fmt/format.h>
 #include <openssl/ssl.h>

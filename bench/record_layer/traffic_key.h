@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/aes_gcm.h"
+#include "aes_gcm.h"
 
 namespace privacy_relay {
 

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/types.h"
-#include "base/working_set.h"
 
 namespace privacy_relay {
 
@@ -28,8 +27,6 @@ class AesGcm {
   // `sealed` is the ciphertext followed by the tag. If it returns false, `plaintext` must not be used.
   [[nodiscard]] virtual bool open_message(const Nonce& nonce, ByteView associated_data, ByteView sealed,
                                           std::uint8_t* plaintext) = 0;
-
-  virtual void list_working_set(WorkingSet& working_set) const = 0;
 };
 
 [[nodiscard]] std::unique_ptr<AesGcm> create_aes_gcm(CipherLibrary library, const AesGcm::Key& key);

@@ -1,6 +1,6 @@
 // Calls the provider that EVP would select through its public dispatch table (provider-cipher(7)). That saves
-// EVP's parameter lookups for each record, and gives the address of the key schedule for prefetching.
-#include "net/openssl_aes_gcm.h"
+// EVP's parameter lookups for each record.
+#include "openssl_aes_gcm.h"
 
 #include <openssl/core_dispatch.h>
 #include <openssl/core_names.h>
@@ -12,10 +12,6 @@
 
 namespace privacy_relay {
 namespace {
-
-// The provider's context is opaque. It has 968 bytes in OpenSSL 3.0 and 3.6; only prefetching depends on
-// that.
-constexpr std::uint16_t kContextBytes = 968;
 
 struct ProviderFunctions {
   ProviderFunctions() {
@@ -122,11 +118,6 @@ class OpenSslAesGcm final : public AesGcm {
                                        expected_tag.data()) == 1 &&
            process_bytes(associated_data, nullptr) &&
            process_bytes(sealed.first(sealed.size() - kTagBytes), plaintext) && finish_message();
-  }
-
-  void list_working_set(WorkingSet& working_set) const override {
-    working_set.add_object(*this);
-    working_set.add_range(context_.get(), kContextBytes);
   }
 
  private:

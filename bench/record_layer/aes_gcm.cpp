@@ -1,10 +1,10 @@
-#include "net/aes_gcm.h"
+#include "aes_gcm.h"
 
 #include <openssl/crypto.h>
 
 #include <stdexcept>
 
-#include "net/openssl_aes_gcm.h"
+#include "openssl_aes_gcm.h"
 #include "security/openssl_support.h"
 
 #if defined(__x86_64__)
@@ -47,8 +47,6 @@ class IpsecMbAesGcm final : public AesGcm {
                           tag.size());
     return CRYPTO_memcmp(tag.data(), sealed.last(kTagBytes).data(), kTagBytes) == 0;
   }
-
-  void list_working_set(WorkingSet& working_set) const override { working_set.add_object(*this); }
 
  private:
   // The manager serves only as the table of functions for this CPU, so threads can share it.

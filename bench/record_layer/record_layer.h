@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "net/record_codec.h"
-#include "net/traffic_key.h"
+#include "net/tls_session.h"
+#include "traffic_key.h"
 
 namespace privacy_relay {
 
@@ -18,7 +18,7 @@ struct SessionParameters {
 
 // TLS 1.3 record protection (RFC 8446, section 5) after OpenSSL has completed the handshake, which is the
 // same division as with kernel TLS. Unlike SSL_read() and SSL_write(), it makes no copy and keeps no buffer.
-class RecordLayer final : public RecordCodec {
+class RecordLayer {
  public:
   // Below the 2^24.5 full-size records that RFC 8446, section 5.5 allows for one AES-GCM key.
   static constexpr std::uint64_t kMaxRecordsPerKey = std::uint64_t{1} << 23U;
@@ -34,17 +34,12 @@ class RecordLayer final : public RecordCodec {
   // application data, which may be empty. kNeedsInput ends a read. After kClosed or kFailed it must not be
   // called again.
   [[nodiscard]] TlsStatus open_record(ByteView& input, Buffer& plaintext);
-  [[nodiscard]] TlsStatus open_record(ByteView& input, Buffer& plaintext, OutputCursor& /*output*/) override {
-    return open_record(input, plaintext);
-  }
   // Seals records until `queue` is empty or `output` has no room for another one.
-  bool seal_records(SendQueue& queue, OutputCursor& output) override;
-  void seal_close_notification(OutputCursor& output) override;
+  bool seal_records(SendQueue& queue, OutputCursor& output);
+  void seal_close_notification(OutputCursor& output);
 
-  [[nodiscard]] const AesGcm& get_reading_cipher() { return reading_key_.get_cipher(); }
-  [[nodiscard]] const AesGcm& get_writing_cipher() { return writing_key_.get_cipher(); }
   // The cause of kFailed.
-  [[nodiscard]] const std::string& get_error() const override { return error_; }
+  [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
   void start_record(std::size_t content_bytes, OutputCursor& output);
