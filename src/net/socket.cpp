@@ -2,9 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <linux/errqueue.h>
 #include <linux/filter.h>
-#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -41,7 +39,8 @@ FileDescriptor create_socket(const SocketAddress& address) {
   // On an outgoing socket, it keeps the ephemeral port from blocking a listener that restarts on that port.
   set_option(result, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(result, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(result, SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
+  // The same software timestamps as SO_TIMESTAMPING, which user-mode emulators lack.
+  set_option(result, SOL_SOCKET, SO_TIMESTAMP, 1);
   set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
@@ -119,15 +118,15 @@ FileDescriptor start_connecting(const SocketAddress& address) {
 
 ReceiveResult receive_bytes(const FileDescriptor& socket, MutableByteView destination) {
   iovec vector{.iov_base = destination.data(), .iov_len = destination.size()};
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(scm_timestamping))> control{};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timeval))> control{};
   msghdr header{
       .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
   ReceiveResult result{.size = recvmsg(socket.get(), &header, 0)};
   const cmsghdr* entry = result.size > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
-  if (entry != nullptr && entry->cmsg_level == SOL_SOCKET && entry->cmsg_type == SCM_TIMESTAMPING) {
-    timespec time{};
+  if (entry != nullptr && entry->cmsg_level == SOL_SOCKET && entry->cmsg_type == SCM_TIMESTAMP) {
+    timeval time{};
     std::memcpy(&time, CMSG_DATA(entry), sizeof(time));
-    result.timestamp = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    result.timestamp = std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
   }
   return result;
 }
