@@ -15,6 +15,8 @@ namespace privacy_relay {
 
 class LoopCore;
 
+enum class CipherLibrary : std::uint8_t { kFastest, kOpenSsl };
+
 // The production Runtime: libevent, TCP and TLS 1.3. It may be constructed on one thread and then handed
 // to the thread that runs it. It must outlive every object created from it. Its destructor delivers the
 // messages that destroyed connections still have queued, for a bounded time.
@@ -48,6 +50,7 @@ class EventLoop : public Runtime {
   // timer may wait that long. Zero, the default, disables it: only a loop with thousands of messages per
   // second gains.
   void set_coalescing_interval(Duration interval, double high_utilization = 0.75);
+  void set_cipher_library(CipherLibrary /*library*/) {}
 
   [[nodiscard]] TimePoint now() const override;
   [[nodiscard]] Duration get_idle_time() const override;
