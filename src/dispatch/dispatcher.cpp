@@ -105,6 +105,9 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     const std::uint32_t frame_count = pool_.run_maintenance(elapsed);
     prober_.run_maintenance();
     isolation_detector_.record_period(frame_count, has_local_outage());
+    if (isolation_detector_.should_contact_controllers()) {
+      exchange_.send_health_report();
+    }
     pool_.get_face_load_pacer().refill_tokens(elapsed, stream_count);
     scheduler_.run_maintenance(elapsed, stream_count);
     for (std::size_t count = 0; count * kRefreshPeriodCount < stream_count; ++count) {

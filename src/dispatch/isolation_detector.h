@@ -26,13 +26,18 @@ class IsolationDetector {
     outage_ = has_local_outage ? outage_ + period_ : Duration::zero();
   }
 
+  // True for one period, halfway to isolation. A controller's answer would show that the workers are at
+  // fault.
+  [[nodiscard]] bool should_contact_controllers() const {
+    return silence_ == kMaxSilence / 2 / period_ * period_;
+  }
+
   [[nodiscard]] bool is_isolated() const {
     return (silence_ > kMaxSilence && unanswered_frame_count_ >= kMinUnansweredFrameCount) ||
            outage_ > kMaxOutage;
   }
 
  private:
-  // Longer than the period of the controllers' answers.
   static constexpr Duration kMaxSilence = 220ms;
   // One silent worker gets fewer frames than this before they go to others.
   static constexpr std::uint64_t kMinUnansweredFrameCount = 4;

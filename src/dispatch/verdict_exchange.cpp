@@ -25,7 +25,7 @@ VerdictExchange::VerdictExchange(Runtime& runtime, ControllerLinks& controller_l
       directory_(directory),
       pool_(pool),
       is_report_unanswered_(controller_links.size()),
-      report_timer_(runtime, kHealthReportPeriod, [this] { send_reports(); }) {
+      report_timer_(runtime, kHealthReportPeriod / 2, [this] { send_reports(); }) {
   controller_links_.add_observer(*this);
   relay_links_.add_observer(*this);
 }
@@ -119,7 +119,9 @@ void VerdictExchange::send_reports() {
   own_verdicts_.remove_expired_verdicts(now);
   all_verdicts_.remove_expired_verdicts(now);
   std::erase_if(subscriptions_, [&](const auto& subscription) { return subscription.second < now; });
-  send_health_report();
+  if (++tick_count_ % 2 == 0) {
+    send_health_report();
+  }
   send_peer_reports();
 }
 

@@ -56,6 +56,9 @@ class WorkerDirectory {
     return worker != workers_.end() && !worker->second.is_draining;
   }
   [[nodiscard]] std::uint64_t get_slot_count() const { return slot_count_; }
+  [[nodiscard]] double get_workers_per_relay() const {
+    return static_cast<double>(candidates_.size()) / static_cast<double>(relay_hashes_.size() + 1);
+  }
   // The fraction of the candidates that are in this failure domain.
   [[nodiscard]] double get_domain_share(std::uint64_t domain_hash) const;
 

@@ -87,7 +87,7 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
     worker_seconds += count * averages_.service_seconds / member.link->get_slot_count();
   }
   healthy_gauge_.Set(healthy_count);
-  if (subset_size_.record_load(elapsed, worker_seconds) || has_changed) {
+  if (subset_size_.record_load(elapsed, worker_seconds, directory_.get_workers_per_relay()) || has_changed) {
     select_members(now);
   }
   close_links([](const Member& member) { return !member.is_selected && !member.link->has_creators(); });

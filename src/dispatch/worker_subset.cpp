@@ -2,36 +2,32 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace privacy_relay {
 namespace {
 
-// Longer than the frame deadline, so that a burst counts with the rate at which it must be served.
-constexpr Duration kLoadWindow = 200ms;
+// Long enough that frames which a stall has only delayed add little to the load.
+constexpr Duration kLoadTimeConstant = 2s;
 constexpr Duration kPeakHalfLife = 60s;
-// Members for each worker that the relay alone would keep busy. In a pool at 70% utilization each worker is
-// then in three subsets.
-constexpr double kMembersPerBusyWorker = 4;
-// A relay with so much load that it reaches this size takes half as many members for each busy worker.
-constexpr double kLargeMemberCount = 90;
+// Members for each worker that the relay alone would keep busy.
+constexpr double kMinMembersPerBusyWorker = 2;
+constexpr double kMaxMembersPerBusyWorker = 4;
+// More subsets for each worker add connections, canaries and face loads, but no capacity.
+constexpr double kSubsetsPerWorker = 3;
+constexpr std::size_t kMinConnectionLimit = 120;
 
 }  // namespace
 
-bool SubsetSize::record_load(Duration elapsed, double worker_seconds) {
-  window_elapsed_ += elapsed;
-  window_worker_seconds_ += worker_seconds;
-  if (window_elapsed_ < kLoadWindow) {
-    return false;
-  }
-  const double seconds = to_seconds(std::exchange(window_elapsed_, {}));
+bool SubsetSize::record_load(Duration elapsed, double worker_seconds, double workers_per_relay) {
+  const double seconds = to_seconds(elapsed);
+  const double time_constant = to_seconds(kLoadTimeConstant);
+  busy_worker_count_ = (busy_worker_count_ * time_constant + worker_seconds) / (time_constant + seconds);
   peak_busy_worker_count_ =
-      std::max(std::exchange(window_worker_seconds_, 0) / seconds,
-               peak_busy_worker_count_ * std::exp2(-seconds / to_seconds(kPeakHalfLife)));
-  const double preferred_count = kMembersPerBusyWorker * peak_busy_worker_count_;
-  const auto count = std::max(
-      kMinMemberCount,
-      static_cast<std::size_t>(std::max(std::min(preferred_count, kLargeMemberCount), preferred_count / 2)));
+      std::max(busy_worker_count_, peak_busy_worker_count_ * std::exp2(-seconds / to_seconds(kPeakHalfLife)));
+  const double preferred_count =
+      std::clamp(kSubsetsPerWorker * workers_per_relay, kMinMembersPerBusyWorker * peak_busy_worker_count_,
+                 kMaxMembersPerBusyWorker * peak_busy_worker_count_);
+  const std::size_t count = std::max(kMinMemberCount, static_cast<std::size_t>(preferred_count));
   // Each change moves faces, so the subset shrinks only by a quarter or more, or to its minimum.
   if (count == member_count_ ||
       (count < member_count_ && 4 * count > 3 * member_count_ && count > kMinMemberCount)) {
@@ -42,7 +38,7 @@ bool SubsetSize::record_load(Duration elapsed, double worker_seconds) {
 }
 
 std::size_t SubsetSize::get_connection_limit() const {
-  return std::max(member_count_, static_cast<std::size_t>(kLargeMemberCount)) * 4 / 3;
+  return std::max(kMinConnectionLimit, member_count_ * 4 / 3);
 }
 
 void select_subset(const WorkerDirectory& directory, const SubsetSize& size,

@@ -12,7 +12,7 @@ class SubsetSize {
  public:
   // `worker_seconds` is the service time of the frames sent during `elapsed`, over their workers' slot
   // counts. Returns true if the size has changed.
-  bool record_load(Duration elapsed, double worker_seconds);
+  bool record_load(Duration elapsed, double worker_seconds, double workers_per_relay);
 
   [[nodiscard]] std::size_t get_member_count() const { return member_count_; }
   // Also covers members that have failed, and former members that still hold faces.
@@ -22,9 +22,8 @@ class SubsetSize {
   static constexpr std::size_t kMinMemberCount = 30;
 
   std::size_t member_count_ = kMinMemberCount;
+  double busy_worker_count_ = 0;
   double peak_busy_worker_count_ = 0;
-  Duration window_elapsed_{};
-  double window_worker_seconds_ = 0;
 };
 
 // Offers the directory's candidates to `add_member`, most preferred first, until it has returned true for

@@ -12,6 +12,6 @@ inline constexpr std::size_t kAffinitySetSize = 6;
 // The mean time between the canaries of one relay to a healthy worker of its subset.
 inline constexpr Duration kHealthyCanaryPeriod = 600ms;
 // A worker sends a heartbeat at least this often.
-inline constexpr Duration kWorkerHeartbeatPeriod = 5s;
+inline constexpr Duration kWorkerHeartbeatPeriod = 20s;
 
 }  // namespace privacy_relay

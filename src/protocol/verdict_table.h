@@ -10,10 +10,10 @@
 
 namespace privacy_relay {
 
-inline constexpr Duration kHealthReportPeriod = 200ms;
+inline constexpr Duration kHealthReportPeriod = 400ms;
 // From a wrong canary until the first canary that counts toward readmission. It exceeds the two report
 // periods that a verdict can take through a controller by 0.8 s.
-inline constexpr Duration kQuarantineDuration = 1200ms;
+inline constexpr Duration kQuarantineDuration = 1600ms;
 
 // The recent failed canaries of each worker. Applying a verdict again changes nothing.
 class VerdictTable {

@@ -7,10 +7,12 @@
 namespace privacy_relay {
 namespace {
 
-// Covers a report period and a stall of the relay's host of 0.7 s.
+// Covers the period of load reports and a stall of the relay's host of 0.7 s.
 constexpr Duration kSilenceTimeout = 1s;
 // Ends connections to hosts that were lost without a reset.
-constexpr Duration kDisconnectTimeout = 30s;
+constexpr Duration kDisconnectTimeout = 45s;
+// A longer gap between all reports means that this controller was paused or partitioned.
+constexpr Duration kMaxContactGap = 600ms;
 constexpr std::size_t kMaxQuarantineRecordCount = 100'000;
 
 const char* get_cause_name(wire::QuarantineCause cause) {
@@ -31,7 +33,7 @@ HealthMonitor::HealthMonitor(Runtime& runtime, const Overrides& overrides, const
       overrides_(overrides),
       metrics_(metrics),
       readmission_counter_(metrics.add_counter("readmissions_total", "Workers that left quarantine.")),
-      tick_timer_(runtime, kHealthReportPeriod, [this] { on_tick(); }) {
+      tick_timer_(runtime, kSilenceTimeout / 4, [this] { on_tick(); }) {
   for (const auto cause : {wire::CAUSE_WRONG_CANARY, wire::CAUSE_CANARY_TIMEOUTS, wire::CAUSE_WRONG_FRAMES}) {
     get_quarantine_counter(metrics, cause);
   }
@@ -72,11 +74,8 @@ void HealthMonitor::remove_worker(const WorkerMember& worker) {
 
 void HealthMonitor::handle_report(const RelayMember& sender, const wire::HealthReport& report,
                                   TimePoint arrival_time) {
-  record_contact();
-  const TimePoint now = last_contact_time_;
-  RelayMember& relay = membership_.relays.at(sender.get_address());
-  relay.last_report_time = now;
-  relay.is_live = true;
+  RelayMember& relay = record_report(sender);
+  const TimePoint now = relay.last_report_time;
   verdicts_.apply_verdicts(report.verdicts(), arrival_time);
   wire::HealthUpdate update;
   for (const wire::WorkerObservation& observation : report.workers()) {
@@ -113,7 +112,15 @@ void HealthMonitor::apply_observation(const RelayMember& relay, const wire::Work
 }
 
 void HealthMonitor::handle_load(const RelayMember& sender, const wire::RelayLoad& load) {
-  membership_.relays.at(sender.get_address()).load = load;
+  record_report(sender).load = load;
+}
+
+RelayMember& HealthMonitor::record_report(const RelayMember& sender) {
+  record_contact();
+  RelayMember& relay = membership_.relays.at(sender.get_address());
+  relay.last_report_time = last_contact_time_;
+  relay.is_live = true;
+  return relay;
 }
 
 void HealthMonitor::handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat) {
@@ -184,7 +191,7 @@ void HealthMonitor::record_contact() {
   if (!has_contact()) {
     contact_start_time_ = now;
   }
-  if (now > last_contact_time_ + 2 * kHealthReportPeriod) {
+  if (now > last_contact_time_ + kMaxContactGap) {
     resume_time_ = now;
   }
   last_contact_time_ = now;
@@ -203,7 +210,7 @@ void HealthMonitor::on_tick() {
     if (silence > kSilenceTimeout && std::exchange(relay.is_live, false)) {
       spdlog::warn("relay {} at {} is silent", relay.hello.endpoint().node_name(), address);
     } else if (silence > kDisconnectTimeout) {
-      relay.peer->close("no health report within the disconnect timeout");
+      relay.peer->close("no report within the disconnect timeout");
     }
     lowest_version = std::min(lowest_version, relay.directory_version);
   }

@@ -45,6 +45,7 @@ class HealthMonitor {
   };
 
   void on_tick();
+  RelayMember& record_report(const RelayMember& sender);
   void record_contact();
   [[nodiscard]] Duration measure_silence(TimePoint last_message_time) const;
   void apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,

@@ -35,7 +35,7 @@ class WorkerObservations {
   [[nodiscard]] wire::QuarantineCause get_quarantine_cause() const { return cause_; }
 
  private:
-  static constexpr Duration kMaxObservationAge = 5 * kHealthReportPeriod;
+  static constexpr Duration kMaxObservationAge = 3 * kHealthReportPeriod;
 
   struct Observation {
     std::uint64_t relay_incarnation;

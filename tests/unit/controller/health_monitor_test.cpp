@@ -47,7 +47,7 @@ TEST(HealthMonitor, OwnOutageMakesNoNodeSilent) {
     const ControllerStatus status = plane.controllers[0]->get_status();
     return status.ready_relay_count < 4 || status.healthy_worker_count < 10;
   };
-  for (const Duration duration : {500ms, 900ms, 1100ms, 40'000ms}) {
+  for (const Duration duration : {500ms, 900ms, 1100ms, 50'000ms}) {
     host.pause();
     plane.network.run_for(duration);
     host.resume();
@@ -62,7 +62,7 @@ TEST(HealthMonitor, OwnOutageMakesNoNodeSilent) {
 TEST(HealthMonitor, LostWorkerHostIsDisconnected) {
   ControlPlane plane;
   plane.workers[0]->runtime.pause();
-  plane.network.run_for(31s);
+  plane.network.run_for(46s);
   EXPECT_EQ(plane.get_leader_status().worker_count, 9);
 }
 

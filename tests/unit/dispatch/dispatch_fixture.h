@@ -13,7 +13,7 @@ class DispatchTest : public WorkerClusterTest, public OutcomeSink {
     start_nodes(worker_count, domain_count);
     relay = std::make_unique<TestRelay>(relay_node, config, metrics);
     dispatcher = relay->dispatcher.get();
-    network.run_for(500ms);
+    network.run_for(1s);
     route = dispatcher->open_route(StreamId{1}, CreatorId{1}, 30, *this);
     route->set_face(std::make_shared<Face>(Face{CreatorId{1}, FaceVersion{1}, std::string(16, 'a')}));
     network.run_for(1s);

@@ -22,13 +22,14 @@ Entries create_entries(std::size_t relay_count, std::size_t worker_count,
   return entries;
 }
 
-// The subset of a relay with 200 streams of 30 frames/s, on workers with 8 slots of 14 ms.
-std::set<std::size_t> select_target_subset(std::size_t relay_index, const Entries& entries) {
+// The subset of a relay with 200 streams of 30 frames/s, on workers with 8 slots.
+std::set<std::size_t> select_target_subset(std::size_t relay_index, const Entries& entries,
+                                           double service_seconds = 0.0141) {
   WorkerDirectory directory("relay-" + std::to_string(relay_index), 1,
                             [](std::uint64_t) { return WorkerHealth::State::kNew; });
   directory.apply_entries(0, entries, {});
   SubsetSize size;
-  size.record_load(1s, 200 * 30 * 0.014 / 8);
+  size.record_load(1000s, 1000 * 200 * 30 * service_seconds / 8, directory.get_workers_per_relay());
   std::set<std::size_t> subset;
   select_subset(directory, size, [&](const WorkerDirectory::Candidate& candidate) {
     return subset.insert(candidate.worker->hello.incarnation()).second;
@@ -60,6 +61,10 @@ TEST(SubsetSelection, IsBalancedAndSpreadAtTheTarget) {
 
 TEST(SubsetSelection, HasTheSameSizeWithTenTimesThePool) {
   EXPECT_EQ(select_target_subset(0, create_entries(2000, 30'000, get_one_of_20_domains)).size(), 42);
+}
+
+TEST(SubsetSelection, DoesNotGrowWithTheRoundTripOfABusyNetwork) {
+  EXPECT_EQ(select_target_subset(0, create_entries(200, 3000, get_one_of_20_domains), 0.028).size(), 45);
 }
 
 TEST(SubsetSelection, MembershipChangesMoveFewWorkers) {
@@ -96,12 +101,12 @@ TEST_F(SubsetTest, SmallPoolIsUsedWhole) {
 TEST_F(SubsetTest, GrowsWithLoadAndShrinksAfterIt) {
   start_cluster(8, 120);
   kill_controllers();
-  start_streams(0, 300);
-  network.run_for(1s);
-  EXPECT_GT(observe_subset(0).size(), 55);
+  start_streams(0, 600);
+  network.run_for(4s);
+  EXPECT_GT(observe_subset(0).size(), 50);
   EXPECT_EQ(observe_subset(1).size(), 30);
   stop_streams();
-  network.run_for(110s);
+  network.run_for(160s);
   EXPECT_EQ(observe_subset(0).size(), 30);
 }
 

@@ -23,7 +23,7 @@ class VerdictTest : public RelayGroupTest {
   // Worker 0 has just failed one canary.
   void expect_quarantine_after(Duration delay) {
     network.run_for(delay);
-    EXPECT_EQ(count_frames_during(0, 1190ms - delay), 0);
+    EXPECT_EQ(count_frames_during(0, 1590ms - delay), 0);
     EXPECT_GT(count_frames_during(0, 2s), 0);
     for (const TestRelay& relay : relays) {
       EXPECT_EQ(count_quarantines(relay, 0), 1);
@@ -58,7 +58,7 @@ TEST_F(VerdictTest, TravelsThroughOneControllerWithoutRelayLinks) {
   kill_controller(1);
   partition_relays_from_each_other();
   fail_one_canary({0, 0});
-  expect_quarantine_after(410ms);
+  expect_quarantine_after(810ms);
   EXPECT_EQ(controllers[2].controller->list_workers().at(0).quarantine_count, 1);
   EXPECT_EQ(controllers[2].controller->list_workers().at(0).quarantine_cause, "wrong_canary");
   EXPECT_EQ(controllers[2].controller->get_status().healthy_worker_count, 6);
@@ -86,7 +86,7 @@ TEST_F(VerdictTest, ReachesARelayThatTheControllersNoLongerList) {
   for (const TestController& controller : controllers) {
     network.partition(*controller.node, relays[3].node);
   }
-  network.run_for(35s);
+  network.run_for(50s);
   ASSERT_EQ(controllers[0].controller->get_status().relay_count, 3);
   fail_one_canary({0, 0});
   expect_quarantine_after(5ms);
@@ -174,7 +174,7 @@ TEST_F(VerdictTest, RelayThatFindsEveryCanaryWrongRemovesThreeWorkersAndIsolates
   EXPECT_FALSE(relays[1].dispatcher->is_isolated());
 
   should_corrupt_canary = nullptr;
-  network.run_for(1300ms);
+  network.run_for(1700ms);
   EXPECT_FALSE(relays[0].dispatcher->is_isolated());
 }
 
@@ -196,7 +196,7 @@ TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutIsolatingARel
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({});
     }
-    network.run_for(1600ms);
+    network.run_for(2200ms);
     EXPECT_EQ(controllers[0].controller->get_status().healthy_worker_count, 20);
   }
 }
@@ -239,8 +239,8 @@ TEST_F(VerdictTest, FaultsDoNotRaiseTheRateOfReports) {
   }
   message_counts.clear();
   network.run_for(2s);
-  EXPECT_EQ(message_counts[MessageType::kHealthReport], 10 * relays.size() * kControllerCount);
-  EXPECT_LE(message_counts[MessageType::kHealthUpdate], 11 * relays.size() * kControllerCount);
+  EXPECT_EQ(message_counts[MessageType::kHealthReport], 5 * relays.size() * kControllerCount);
+  EXPECT_LE(message_counts[MessageType::kHealthUpdate], 6 * relays.size() * kControllerCount);
 }
 
 }  // namespace
