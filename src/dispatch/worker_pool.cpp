@@ -76,7 +76,8 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
   bool has_changed = selected_directory_version_ != directory_.get_version() || now >= next_retry_time_;
   std::uint32_t frame_count = 0;
   std::uint32_t healthy_count = 0;
-  double worker_seconds = 0;
+  SubsetSize::Load load{.service_seconds = averages_.service_seconds,
+                        .workers_per_relay = directory_.get_workers_per_relay()};
   usable_count_ = 0;
   for (auto& [incarnation, member] : members_) {
     has_changed |= refresh_state(member, now);
@@ -84,10 +85,10 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
     healthy_count += member.state == State::kHealthy ? 1 : 0;
     const std::uint32_t count = member.link->take_frame_count();
     frame_count += count;
-    worker_seconds += count * averages_.service_seconds / member.link->get_slot_count();
+    load.frames_per_slot += count / member.link->get_slot_count();
   }
   healthy_gauge_.Set(healthy_count);
-  if (subset_size_.record_load(elapsed, worker_seconds, directory_.get_workers_per_relay()) || has_changed) {
+  if (subset_size_.record_load(elapsed, load) || has_changed) {
     select_members(now);
   }
   close_links([](const Member& member) { return !member.is_selected && !member.link->has_creators(); });

@@ -18,15 +18,19 @@ constexpr std::size_t kMinConnectionLimit = 120;
 
 }  // namespace
 
-bool SubsetSize::record_load(Duration elapsed, double worker_seconds, double workers_per_relay) {
+bool SubsetSize::record_load(Duration elapsed, const Load& load) {
   const double seconds = to_seconds(elapsed);
   const double time_constant = to_seconds(kLoadTimeConstant);
-  busy_worker_count_ = (busy_worker_count_ * time_constant + worker_seconds) / (time_constant + seconds);
-  peak_busy_worker_count_ =
-      std::max(busy_worker_count_, peak_busy_worker_count_ * std::exp2(-seconds / to_seconds(kPeakHalfLife)));
-  const double preferred_count =
-      std::clamp(kSubsetsPerWorker * workers_per_relay, kMinMembersPerBusyWorker * peak_busy_worker_count_,
-                 kMaxMembersPerBusyWorker * peak_busy_worker_count_);
+  const double decay = std::exp2(-seconds / to_seconds(kPeakHalfLife));
+  // Congestion lengthens the round trip, and more connections would worsen it. So a rise counts only slowly.
+  service_seconds_ =
+      service_seconds_ > 0 ? std::min(load.service_seconds, service_seconds_ / decay) : load.service_seconds;
+  busy_worker_count_ = (busy_worker_count_ * time_constant + load.frames_per_slot * service_seconds_) /
+                       (time_constant + seconds);
+  peak_busy_worker_count_ = std::max(busy_worker_count_, peak_busy_worker_count_ * decay);
+  const double preferred_count = std::clamp(kSubsetsPerWorker * load.workers_per_relay,
+                                            kMinMembersPerBusyWorker * peak_busy_worker_count_,
+                                            kMaxMembersPerBusyWorker * peak_busy_worker_count_);
   const std::size_t count = std::max(kMinMemberCount, static_cast<std::size_t>(preferred_count));
   // Each change moves faces, so the subset shrinks only by a quarter or more, or to its minimum.
   if (count == member_count_ ||

@@ -10,9 +10,15 @@ namespace privacy_relay {
 // The number of working members that the relay's recent peak load calls for.
 class SubsetSize {
  public:
-  // `worker_seconds` is the service time of the frames sent during `elapsed`, over their workers' slot
-  // counts. Returns true if the size has changed.
-  bool record_load(Duration elapsed, double worker_seconds, double workers_per_relay);
+  struct Load {
+    double frames_per_slot =
+        0;  // The frames sent since the last call, each divided by its worker's slot count.
+    double service_seconds = 0;  // The mean round trip without the wait for a slot.
+    double workers_per_relay = 0;
+  };
+
+  // Returns true if the size has changed.
+  bool record_load(Duration elapsed, const Load& load);
 
   [[nodiscard]] std::size_t get_member_count() const { return member_count_; }
   // Also covers members that have failed, and former members that still hold faces.
@@ -22,6 +28,7 @@ class SubsetSize {
   static constexpr std::size_t kMinMemberCount = 30;
 
   std::size_t member_count_ = kMinMemberCount;
+  double service_seconds_ = 0;
   double busy_worker_count_ = 0;
   double peak_busy_worker_count_ = 0;
 };

@@ -29,7 +29,7 @@ std::set<std::size_t> select_target_subset(std::size_t relay_index, const Entrie
                             [](std::uint64_t) { return WorkerHealth::State::kNew; });
   directory.apply_entries(0, entries, {});
   SubsetSize size;
-  size.record_load(1000s, 1000 * 200 * 30 * service_seconds / 8, directory.get_workers_per_relay());
+  size.record_load(1000s, {1000.0 * 200 * 30 / 8, service_seconds, directory.get_workers_per_relay()});
   std::set<std::size_t> subset;
   select_subset(directory, size, [&](const WorkerDirectory::Candidate& candidate) {
     return subset.insert(candidate.worker->hello.incarnation()).second;
@@ -65,6 +65,14 @@ TEST(SubsetSelection, HasTheSameSizeWithTenTimesThePool) {
 
 TEST(SubsetSelection, DoesNotGrowWithTheRoundTripOfABusyNetwork) {
   EXPECT_EQ(select_target_subset(0, create_entries(200, 3000, get_one_of_20_domains), 0.028).size(), 45);
+}
+
+TEST(SubsetSelection, DoesNotGrowWhileCongestionMultipliesTheRoundTrip) {
+  SubsetSize size;
+  for (int second = 0; second < 60; ++second) {
+    size.record_load(1s, {200.0 * 30 / 8, second < 20 ? 0.014 : 0.14, 15});
+  }
+  EXPECT_EQ(size.get_member_count(), 45);
 }
 
 TEST(SubsetSelection, MembershipChangesMoveFewWorkers) {
