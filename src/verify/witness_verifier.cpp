@@ -75,8 +75,20 @@ WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verifica
 }
 
 Verdict WitnessVerifier::verify_result(Verification& verification, const AttemptResult& result) {
+  if (result.binding != verification.binding) {
+    return reject_result(result);
+  }
+  // An output that equals a vote has passed the checks below.
+  const auto* equal_vote = std::ranges::find_if(verification.votes, [&](const Vote& vote) {
+    return to_string_view(vote.output.view()) == to_string_view(result.output.view());
+  });
+  const auto group = static_cast<std::uint8_t>(equal_vote - verification.votes.begin());
+  if (equal_vote != verification.votes.end() && !is_canary(verification)) {
+    monitor_.record_result();
+    return add_vote(verification, result, group);
+  }
   // The faults that these checks find never leak, whatever their rate, so FaultMonitor ignores them.
-  if (result.binding != verification.binding || !has_valid_format(verification.payload, result.output) ||
+  if (!has_valid_format(verification.payload, result.output) ||
       (get_transform().has_checker() && !is_postcondition_met(verification, result.output))) {
     return reject_result(result);
   }
@@ -92,7 +104,7 @@ Verdict WitnessVerifier::verify_result(Verification& verification, const Attempt
     monitor_.record_fault(result.source);
     return reject_result(result);
   }
-  return add_vote(verification, result);
+  return add_vote(verification, result, group);
 }
 
 Verdict WitnessVerifier::verify_canary(Verification& canary, const AttemptResult& result) {
@@ -101,26 +113,23 @@ Verdict WitnessVerifier::verify_canary(Verification& canary, const AttemptResult
     monitor_.record_fault(result.source);
     return reject_result(result);
   }
-  canary.votes.push_back({result.source});
+  canary.votes.push_back({result.source, result.start_time, result.output});
   onset_guard_.record_passed_canary(result.start_time);
   return {};
 }
 
-Verdict WitnessVerifier::add_vote(Verification& verification, const AttemptResult& result) {
+Verdict WitnessVerifier::add_vote(Verification& verification, const AttemptResult& result,
+                                  std::uint8_t group) {
   auto& votes = verification.votes;
   if (std::ranges::any_of(votes, [&](const Vote& vote) {
         return vote.source.worker_incarnation == result.source.worker_incarnation;
       })) {
     return {};
   }
-  const auto* equal_vote = std::ranges::find_if(votes, [&](const Vote& vote) {
-    return to_string_view(vote.output.view()) == to_string_view(result.output.view());
-  });
-  if (equal_vote == votes.end() && !votes.empty()) {
+  if (group == votes.size() && !votes.empty()) {
     monitor_.record_disagreement(votes.front().source, result.source);
   }
   const bool was_confirmed = count_votes(verification).is_confirmed();
-  const auto group = static_cast<std::uint8_t>(equal_vote - votes.begin());
   votes.push_back({result.source, result.start_time, result.output, group});
 
   const Tally tally = count_votes(verification);

@@ -39,7 +39,7 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Decoys create_decoys(const Verification& verification) const;
   [[nodiscard]] Tally count_votes(const Verification& verification) const;
   [[nodiscard]] Verdict verify_canary(Verification& canary, const AttemptResult& result);
-  [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result);
+  [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result, std::uint8_t group);
 
   FaultMonitor monitor_;
   OnsetGuard onset_guard_;
