@@ -36,7 +36,7 @@ std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window
         break;
       }
       header.frame_count = static_cast<std::uint32_t>(gap_size);
-      context_.metrics.unretained_frames.Increment(header.frame_count);
+      metrics_.unretained_frames.Increment(header.frame_count);
       send_frame(header, BlackFrame{.reason = BlackReason::kNotRetained});
     } else if (const auto* verified = std::get_if<VerifiedFrame>(&slot->output)) {
       header.dimensions = slot->dimensions;
@@ -59,7 +59,7 @@ void Egress::send_update(const wire::SubscriptionUpdate& update) {
 }
 
 void Egress::send_failure(std::uint32_t subscription_id, const wire::Error& error) {
-  context_.metrics.count_client_error(error.code());
+  metrics_.count_client_error(error.code());
   wire::SubscriptionUpdate update;
   update.set_subscription_id(subscription_id);
   *update.mutable_error() = error;
@@ -90,7 +90,7 @@ void Egress::send_frame(OutputFrameHeader header, const VerifiedFrame& frame) {
     return;
   }
   header.face_version = binding.face_version;
-  context_.metrics.output.record_egress(frame.get_payload().size());
+  metrics_.output.record_egress(frame.get_payload().size());
   send_header(connection_, MessageType::kOutputFrame, header, frame.get_payload().buffer_);
 }
 

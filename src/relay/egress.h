@@ -19,7 +19,7 @@ struct EgressCursor {
 // Multiplexes the output of any number of streams on one connection, and bounds its send queue.
 class Egress {
  public:
-  Egress(RelayContext& context, Connection& connection) : context_(context), connection_(connection) {}
+  Egress(RelayMetrics& metrics, Connection& connection) : metrics_(metrics), connection_(connection) {}
 
   // Sends every emitted frame from the cursor on, and advances the cursor. Does nothing once is_slow().
   // Returns the payload bytes.
@@ -39,7 +39,7 @@ class Egress {
   void send_frame(OutputFrameHeader header, const VerifiedFrame& frame);
   void send_frame(OutputFrameHeader header, const BlackFrame& frame);
 
-  RelayContext& context_;
+  RelayMetrics& metrics_;
   Connection& connection_;
   double bytes_per_second_ = 0;
   Duration backlog_duration_{};

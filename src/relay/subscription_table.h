@@ -10,7 +10,7 @@ namespace privacy_relay {
 class SubscriptionTable {
  public:
   SubscriptionTable(RelayContext& context, StreamTable& streams, Connection& connection)
-      : context_(context), streams_(streams), egress_(context, connection) {}
+      : context_(context), streams_(streams), egress_(context.metrics, connection) {}
   SubscriptionTable(const SubscriptionTable&) = delete;
   SubscriptionTable& operator=(const SubscriptionTable&) = delete;
   ~SubscriptionTable();

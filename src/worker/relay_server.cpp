@@ -1,5 +1,6 @@
 #include "worker/relay_server.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -148,7 +149,7 @@ class RelayServer::Session : public ConnectionHandler {
   SessionId id_;
   std::unique_ptr<Connection> connection_;
   TimePoint arrival_time_;  // Of the current message.
-  absl::btree_map<CreatorId, CachedFacePointer> faces_;
+  absl::flat_hash_map<CreatorId, CachedFacePointer> faces_;
 };
 
 RelayServer::RelayServer(Runtime& runtime, const WorkerOptions& options, std::uint64_t incarnation,

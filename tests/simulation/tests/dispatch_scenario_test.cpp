@@ -1,0 +1,66 @@
+// The verifier and the schedulers together, on small copies of the acceptance scenarios.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "simulation/scenario_run.h"
+#include "support/transform_names.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+class DispatchScenarioTest : public testing::Test {
+ protected:
+  // Two relays and 30 workers, for 12 s. The events are those of the first 12 s.
+  void load_scenario(const std::string& name) {
+    spdlog::set_level(spdlog::level::off);
+    scenario = bench::load_scenario(SOURCE_DIRECTORY "/scenarios/" + name);
+    scale_scenario(scenario, 0.2);
+    scenario.duration = 12s;
+    std::erase_if(scenario.events,
+                  [&](const bench::Event& event) { return event.start >= scenario.duration; });
+    for (bench::StreamGroup& group : scenario.stream_groups) {
+      group.mean_frame_bytes = 2500;
+      group.stop = scenario.duration;
+    }
+  }
+
+  nlohmann::json run_scenario(const char* transform_name) {
+    ScenarioOptions options;
+    options.config.transforms = {transform_name};
+    return bench::create_report(scenario, ScenarioRun(scenario, options).run_scenario());
+  }
+
+  bench::Scenario scenario;
+};
+
+TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces) {
+  // A busy relay holds frames for later frames, and a quiet one for canaries.
+  for (const std::uint32_t stream_count : {120, 4}) {
+    load_scenario("witness_correlated.toml");
+    scenario.stream_groups.at(0).count = stream_count;
+    const nlohmann::json report = run_scenario(kOpaqueV1Path);
+    EXPECT_EQ(report.at("wrong_frames"), 0);
+    EXPECT_GT(report.at("blank_by_cause").value("unverified", 0), 0);
+    EXPECT_LT(report.at("blank_ppm"), 500'000);
+  }
+}
+
+TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
+  load_scenario("witness_correlated.toml");
+  scenario.stream_groups.at(0).count = 215;
+  bench::Event& event = scenario.events.at(0);
+  event.start = scenario.warmup;
+  event.end.reset();
+  event.probability = 0.001;
+  const nlohmann::json report = run_scenario(kOpaqueV1Path);
+  EXPECT_EQ(report.at("wrong_frames"), 0);
+  EXPECT_GT(report.at("dispatches_per_frame"), 2.3) << bench::format_summary(report);
+  EXPECT_GT(report.at("blank_by_cause").value("shed", 0), 1000);
+  EXPECT_LE(report.at("kept_blank_frames"), 5) << bench::format_summary(report);
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
