@@ -10,6 +10,7 @@ namespace privacy_relay {
 struct PoolAverages {
   double service_seconds = 0;
   double utilization = 0;
+  double service_sample_count = 0;
 };
 
 // One relay's estimate of one worker's speed and of the load that other relays put on it.
@@ -30,7 +31,8 @@ class LoadEstimate {
   // a worker that echoes its input is the fastest.
   void record_service(TimePoint now, Duration service, PoolAverages& pool) {
     const double seconds = to_seconds(service);
-    pool.service_seconds += (seconds - pool.service_seconds) * (pool.service_seconds > 0 ? kPoolGain : 1.0);
+    pool.service_seconds +=
+        (seconds - pool.service_seconds) * std::max(kPoolGain, 1 / ++pool.service_sample_count);
     update_service(now, seconds, kServiceGain, pool);
   }
 

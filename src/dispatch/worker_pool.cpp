@@ -13,6 +13,8 @@ using State = WorkerHealth::State;
 // A mutual TLS handshake costs about 1 ms of the event loop.
 constexpr std::size_t kConnectsPerMaintenance = 3;
 constexpr Duration kEvictionDuration = 10s;
+// SubsetSize remembers the lowest service time, which must not be that of a few lucky results.
+constexpr double kMinServiceSampleCount = 30;
 
 bool has_failed(const WorkerPool::Member& member) {
   return member.state == State::kUnavailable || member.state == State::kQuarantined;
@@ -76,7 +78,9 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
   bool has_changed = selected_directory_version_ != directory_.get_version() || now >= next_retry_time_;
   std::uint32_t frame_count = 0;
   std::uint32_t healthy_count = 0;
-  SubsetSize::Load load{.service_seconds = averages_.service_seconds,
+  SubsetSize::Load load{.service_seconds = averages_.service_sample_count >= kMinServiceSampleCount
+                                               ? averages_.service_seconds
+                                               : 0,
                         .workers_per_relay = directory_.get_workers_per_relay()};
   usable_count_ = 0;
   for (auto& [incarnation, member] : members_) {

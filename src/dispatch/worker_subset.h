@@ -13,7 +13,7 @@ class SubsetSize {
   struct Load {
     double frames_per_slot =
         0;  // The frames sent since the last call, each divided by its worker's slot count.
-    double service_seconds = 0;  // The mean round trip without the wait for a slot.
+    double service_seconds = 0;  // The mean round trip without the wait for a slot; 0 if unknown.
     double workers_per_relay = 0;
   };
 
