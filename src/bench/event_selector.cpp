@@ -19,6 +19,25 @@ void shuffle_indexes(std::vector<std::uint32_t>& indexes, Random& random) {
 
 }  // namespace
 
+std::vector<double> score_workers_by_relay(const std::vector<double>& stream_counts,
+                                           const std::vector<std::map<std::size_t, double>>& frame_counts,
+                                           std::size_t worker_count) {
+  std::vector<std::size_t> relays(stream_counts.size());
+  std::iota(relays.rbegin(), relays.rend(), 0);
+  std::ranges::stable_sort(relays, {}, [&](std::size_t index) { return stream_counts[index]; });
+  std::vector<double> scores(worker_count);
+  double base_score = 0;
+  for (const std::size_t relay_index : relays) {
+    for (const auto& [worker_index, count] : frame_counts[relay_index]) {
+      if (count > 0) {
+        scores.at(worker_index) = base_score + count / (count + 1);
+      }
+    }
+    ++base_score;
+  }
+  return scores;
+}
+
 std::vector<std::uint32_t> EventSelector::list_free_nodes(const Event& event) const {
   std::vector<bool> is_targeted(scenario_.get_node_count(event.target));
   for (std::size_t index = 0; index < targets_.size() && !event.targets_all; ++index) {

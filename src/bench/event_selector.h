@@ -1,11 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "bench/scenario.h"
 
 namespace privacy_relay::bench {
+
+// Scores the workers for `same_relay`: those of the relay with the most streams come first, in the order of
+// their frames, then those of the next relay. `frame_counts` has a map from worker index for each relay.
+[[nodiscard]] std::vector<double> score_workers_by_relay(
+    const std::vector<double>& stream_counts, const std::vector<std::map<std::size_t, double>>& frame_counts,
+    std::size_t worker_count);
 
 // Chooses the targets of a scenario's events.
 class EventSelector {

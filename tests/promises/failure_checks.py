@@ -8,7 +8,7 @@ from override_checks import list_capacity_losses
 from quarantine_checks import DETECTION_SECONDS
 
 SUDDEN_FAULTS = ("kill", "pause", "partition")
-MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10}
+MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10, "cut_some_relays": 10, "isolate_relays": 10}
 LEASE_SECONDS = 5
 SHED_BUCKET_SECONDS = 0.25
 
@@ -16,16 +16,19 @@ SHED_BUCKET_SECONDS = 0.25
 def check_relay_faults(checker):
     """A stream is moved if the audit log shows it on the faulty relay around the start of the fault."""
     history = checker.history
-    other_outages = history.list_outage_intervals("worker") + history.list_partition_intervals("relay", 0, 2)
+    relay_outages = history.list_outage_intervals("relay")
+    worker_outages = history.list_outage_intervals("worker")
     unmoved_frames, drain_frames, moved_counts, black_counts = [], [], Counter(), Counter()
-    for fault in history.faults["relay"]:
+    for fault in history.faults["relay"] + [fault for fault in history.faults["network"]
+                                            if fault["fault"] in MAX_BLACK_FRAMES_PER_MOVE]:
         start_time, end_time = fault["time"] - 0.5, fault["end_time"] + 2
+        other_outages = worker_outages + [interval for interval in relay_outages if interval[0] != start_time]
         if len(fault["nodes"]) > 1 or has_overlap(other_outages, start_time, end_time):
             continue
         frames = select_interval(checker.unforced_frames, start_time, end_time)
         if fault["fault"] in SHORTAGE_FAULTS:
             continue
-        if fault["fault"] not in SUDDEN_FAULTS:
+        if fault["fault"] not in MAX_BLACK_FRAMES_PER_MOVE:
             drain_frames += frames
             continue
         moved_streams = {stream.index for stream in history.admitted_streams

@@ -13,8 +13,9 @@ CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 50000
 ROLES = ("controller", "relay", "worker")
 # The roles that each partition can disable, and that the checks therefore treat as faulty.
-AFFECTED_ROLES = {"cut_controllers": ["controller"], "isolate_relays": ["controller", "relay"],
-                  "split": list(ROLES), "one_way_links": list(ROLES)}
+AFFECTED_ROLES = {"cut_controllers": ["controller"], "cut_some_relays": ["controller", "relay"],
+                  "isolate_relays": ["controller", "relay"], "split": list(ROLES),
+                  "one_way_links": list(ROLES)}
 
 
 def run_nft(script):
@@ -71,8 +72,9 @@ def link_both_ways(nodes, other_nodes):
 def draw_partition(cluster, generator, fault):
     """Return the nodes that the record names, the links to cut and the duration."""
     nodes = list_nodes(cluster)
-    relays = generator.sample(cluster.relays, generator.choice([1, 1, 2, 3, 4]))
-    if fault == "cut_controllers":
+    relay_count = len(cluster.relays) if fault == "cut_controllers" else generator.choice([1, 1, 2, 3])
+    relays = generator.sample(cluster.relays, relay_count)
+    if fault in ("cut_controllers", "cut_some_relays"):
         return relays, link_both_ways(relays, cluster.controllers), generator.uniform(3, 25)
     if fault == "isolate_relays":
         others = [node for node in cluster.controllers + cluster.relays if node not in relays]
@@ -87,7 +89,7 @@ def draw_partition(cluster, generator, fault):
 
 def run_partitions(run, generator):
     while not run.are_faults_finished.wait(generator.uniform(20, 70) * run.time_scale):
-        fault = generator.choice([*AFFECTED_ROLES, "cut_controllers", "isolate_relays"])
+        fault = generator.choice([*AFFECTED_ROLES, "cut_some_relays", "isolate_relays"])
         nodes, links, duration = draw_partition(run.cluster, generator, fault)
         run.write_event("fault_start", role="network", fault=fault, nodes=[node.name for node in nodes],
                         affected_roles=AFFECTED_ROLES[fault], exited_nodes=[])

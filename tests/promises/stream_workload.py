@@ -16,6 +16,8 @@ import privacy_relay  # record_format extends sys.path.
 EXIT_TIMEOUT_SECONDS = 150
 # In an extended run, one stream in this many uses the Python client instead of the command line.
 PYTHON_STREAM_PERIOD = 5
+# Longer than a relay keeps the stream of an absent publisher.
+ABANDONED_SECONDS = 15
 DISRUPTIONS = ("pause_publisher", "pause_subscriber", "kill_publisher", "replace")
 
 
@@ -47,7 +49,9 @@ def read_subscription_line(subscriber):
 def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
     if disruption == "kill_publisher":
         publisher.kill()
-    elif disruption == "replace":
+        # The subscriber would wait over a minute for the publisher to resume, so a new stream ends that.
+        time.sleep(ABANDONED_SECONDS * run.time_scale)
+    if disruption in ("kill_publisher", "replace"):
         run.cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", FRAME_RATE,
                                 "--fps", DECLARED_FRAME_RATE, check=False, timeout=2 * EXIT_TIMEOUT_SECONDS)
     else:

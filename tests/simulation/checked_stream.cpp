@@ -57,11 +57,19 @@ class CheckedStream::Receiver : private SubscriptionHandler {
   void on_frame(const OutputFrame& frame) override {
     const bool has_advanced = checker_.check_frame(bench::observe_frame(frame));
     report_violations(fmt::format("frame {}", to_integer(frame.sequence)));
+    const CreatorEnvironment& environment = stream_.environment_;
+    if (has_advanced && !frame.black_reason && environment.forced_time &&
+        stream_.publish_times_.at(to_integer(frame.sequence)) > *environment.forced_time) {
+      stream_.record_violation(Property::kOverride,
+                               fmt::format("frame {} is visible", to_integer(frame.sequence)));
+    }
     if (has_advanced && is_first_) {
       ClientContext& context = stream_.context_;
       const Duration delay = context.network.now() - stream_.publish_times_.at(to_integer(frame.sequence));
-      const bool is_blank = frame.black_reason || delay > bench::kMaxFrameDelay;
-      ++(is_blank ? context.frame_counts.blank : context.frame_counts.verified);
+      const bool is_forced = environment.may_be_forced && frame.black_reason == BlackReason::kForced;
+      const bool is_blank = !is_forced && (frame.black_reason || delay > bench::kMaxFrameDelay);
+      context.frame_counts.blank += is_blank ? 1 : 0;
+      context.frame_counts.verified += is_blank || is_forced ? 0 : 1;
       stream_.last_activity_time_ = context.network.now();
       if (is_blank) {
         spdlog::trace("stream {:x} frame {} is {}", to_integer(frame.stream), to_integer(frame.sequence),

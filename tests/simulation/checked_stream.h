@@ -43,6 +43,8 @@ struct CreatorEnvironment {
   // True from an admission until the cluster confirms that stream's end. A stream that replaces such a
   // reservation adds no load, so it is admitted whatever the capacity.
   bool may_hold_reservation = false;
+  std::optional<TimePoint> forced_time;  // Set from the success of force-black until the undo starts.
+  bool may_be_forced = false;            // While it is set, a forced frame does not count as blank.
 };
 
 class CheckedStream : private PublisherHandler {

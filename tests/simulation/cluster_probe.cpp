@@ -27,6 +27,8 @@ ClusterProbe::ClusterProbe(SimulatedNetwork& network, SimulatedCluster& cluster,
       report_(report),
       start_time_(network.now()),
       first_worker_node_index_(cluster.get_node({NodeKind::kWorker, 0}).runtime->get_index()),
+      first_relay_node_index_(cluster.get_node({NodeKind::kRelay, 0}).runtime->get_index()),
+      frame_counts_(scenario.relay_count),
       workers_(scenario.worker_count),
       worker_timer_(cluster.get_driver(), bench::kTimelineInterval, [this] { sample_workers(); }),
       node_timer_(cluster.get_driver(), kNodeSampleInterval, [this] { sample_nodes(); }) {
@@ -58,11 +60,12 @@ void ClusterProbe::observe_message(const SimulatedRuntime& sender, const Simulat
     traffic.byte_count += sizeof(MessageHeader) + message.body.size();
   }
   if (message.type == MessageType::kDispatch) {
-    observe_dispatch(sender, workers_.at(receiver.get_index() - first_worker_node_index_), message);
+    observe_dispatch(sender.get_index() - first_relay_node_index_,
+                     receiver.get_index() - first_worker_node_index_, message);
   }
 }
 
-void ClusterProbe::observe_dispatch(const SimulatedRuntime& relay, WorkerRecord& worker,
+void ClusterProbe::observe_dispatch(std::size_t relay_index, std::size_t worker_index,
                                     const Message& message) {
   const auto header = parse_header<DispatchHeader>(message).value_or(DispatchHeader{});
   const bool is_canary = is_canary_id(header.binding.stream);
@@ -70,7 +73,8 @@ void ClusterProbe::observe_dispatch(const SimulatedRuntime& relay, WorkerRecord&
   if (is_canary) {
     return;
   }
-  ++worker.frame_counts[relay.get_index()];
+  ++frame_counts_.at(relay_index)[worker_index];
+  WorkerRecord& worker = workers_.at(worker_index);
   if (worker.fault_start_time) {
     report_.record_maximum(bench::kQuarantineMaximum,
                            to_milliseconds(network_.now() - *worker.fault_start_time));
@@ -169,17 +173,6 @@ void ClusterProbe::sample_quarantines() {
   }
   const double increase = suspension_count - std::exchange(suspension_count_, suspension_count);
   report_.sums[bench::kSuspensionsSum] += has_warmup_ended_ ? increase : 0;
-}
-
-std::vector<double> ClusterProbe::count_frames_of_relay(std::uint32_t relay_index) const {
-  const std::size_t relay_node_index =
-      cluster_.get_node({NodeKind::kRelay, relay_index}).runtime->get_index();
-  std::vector<double> counts;
-  for (const WorkerRecord& worker : workers_) {
-    const auto entry = worker.frame_counts.find(relay_node_index);
-    counts.push_back(entry == worker.frame_counts.end() ? 0 : entry->second);
-  }
-  return counts;
 }
 
 void ClusterProbe::record_totals() {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <tuple>
 #include <vector>
 
@@ -22,8 +23,10 @@ class ClusterProbe {
 
   // Call it before an event that targets workers, whose later quarantines are not false.
   void sample_quarantines();
-  // Returns the number of real frames that each worker has received from one relay.
-  [[nodiscard]] std::vector<double> count_frames_of_relay(std::uint32_t relay_index) const;
+  // The real frames that each relay has delivered, by worker index.
+  [[nodiscard]] const std::vector<std::map<std::size_t, double>>& get_frame_counts() const {
+    return frame_counts_;
+  }
   void record_worker_event(const bench::Event& event, std::uint32_t worker_index, bool is_active);
   // Adds the totals to the report. Call it once, at the end of the scenario's duration.
   void record_totals();
@@ -32,7 +35,6 @@ class ClusterProbe {
   struct WorkerRecord {
     std::optional<TimePoint> fault_start_time;  // Set during an event that requires a quarantine.
     std::optional<TimePoint> fault_end_time;    // Set from the end of that event to the next real frame.
-    absl::flat_hash_map<std::size_t, std::uint32_t> frame_counts;  // By the node index of the relay.
     std::uint64_t incarnation = 0;
     WorkerStatistics statistics;
   };
@@ -48,7 +50,7 @@ class ClusterProbe {
   [[nodiscard]] bool is_measuring() const;
   void observe_message(const SimulatedRuntime& sender, const SimulatedRuntime& receiver,
                        const Message& message);
-  void observe_dispatch(const SimulatedRuntime& relay, WorkerRecord& worker, const Message& message);
+  void observe_dispatch(std::size_t relay_index, std::size_t worker_index, const Message& message);
   void sample_workers();
   void sample_nodes();
 
@@ -58,6 +60,8 @@ class ClusterProbe {
   bench::PartialReport& report_;
   TimePoint start_time_;
   std::size_t first_worker_node_index_;
+  std::size_t first_relay_node_index_;
+  std::vector<std::map<std::size_t, double>> frame_counts_;
   std::vector<WorkerRecord> workers_;
   std::uint64_t real_frame_count_ = 0;
   std::uint64_t canary_count_ = 0;

@@ -18,6 +18,7 @@ constexpr Duration kClientTimeout = 30s;
 constexpr Duration kAbandonedSubscriberTimeout = 75s;
 constexpr Duration kSettlingTime = 5s;
 constexpr Duration kLivenessWindow = 2s;
+constexpr Duration kMaxForceBlackTime = 2s;
 constexpr Duration kPollInterval = 100ms;
 
 std::uint32_t draw_integer(bench::Random& random, std::uint32_t minimum, std::uint32_t maximum) {
@@ -94,14 +95,12 @@ void RandomizedRun::create_creators(std::list<SimulatedCreator>& creators, doubl
   }
 }
 
-void RandomizedRun::run_all_phases(bool checks_outages) {
+void RandomizedRun::run_all_phases() {
   start_load();
   inject_faults();
   check_recovery();
   check_fault_masking();
-  if (checks_outages) {
-    check_controller_outage();
-  }
+  check_controller_outage();
   check_shutdown();
 }
 
@@ -151,7 +150,28 @@ void RandomizedRun::inject_faults() {
   const PeriodicTimer write_timer(driver, draw_log_uniform(random_, 10ms, 500ms), [this] {
     creators_.at(random_.generate_below(creators_.size()))->write_face();
   });
+  const PeriodicTimer override_timer(driver, draw_log_uniform(random_, 500ms, 10s), [this] {
+    administrator_.is_idle() ? administrator_.force_black(select_steady_creator())
+                             : administrator_.undo_override();
+  });
   network_.run_for(kFaultPhaseDuration + kPollInterval);
+}
+
+CreatorEnvironment& RandomizedRun::select_steady_creator() {
+  return creators_.at(random_.generate_below(steady_creators_.size()))->get_environment();
+}
+
+void RandomizedRun::remove_override() {
+  wait_until(
+      [this] {
+        administrator_.undo_override();
+        return administrator_.is_idle();
+      },
+      kClientTimeout, [] { return "an override is not acknowledged"; });
+  network_.run_for(kSettlingTime);
+  for (SimulatedCreator* creator : creators_) {
+    creator->get_environment().may_be_forced = false;
+  }
 }
 
 void RandomizedRun::set_fault_active(const ScheduledFault& fault, bool is_active) {
@@ -205,7 +225,7 @@ void RandomizedRun::check_recovery() {
       !wait_until_live()) {
     return;
   }
-  network_.run_for(kSettlingTime);
+  remove_override();
   spdlog::info("liveness window");
   const FrameCounts earlier_counts = context_.frame_counts;
   network_.run_for(kLivenessWindow);
@@ -225,13 +245,28 @@ void RandomizedRun::check_fault_masking() {
 void RandomizedRun::check_controller_outage() {
   const FrameCounts earlier_counts = context_.frame_counts;
   const std::vector<ScheduledFault> faults = draw_controller_outage(random_, cluster_);
-  for (const bool is_active : {true, false}) {
-    for (const ScheduledFault& fault : faults) {
-      set_fault_active(fault, is_active);
-    }
-    network_.run_for(is_active ? faults.back().duration : 2 * kSettlingTime);
+  const std::string situation = "with the controller outage " + format_fault(faults.back());
+  const TimePoint end_time = network_.now() + faults.back().duration;
+  for (const ScheduledFault& fault : faults) {
+    set_fault_active(fault, true);
   }
-  expect_intact_streams(earlier_counts, "with the controller outage " + format_fault(faults.back()));
+  network_.run_for(faults.back().duration / 2);
+  // With a running controller, an override revokes the leases of the relays that are cut off. Their streams
+  // then move, which may cost frames.
+  if (faults.back().action != FaultAction::kSplit) {
+    administrator_.force_black_at_relays(select_steady_creator());
+    if (!network_.run_until([this] { return administrator_.is_forced(); }, kMaxForceBlackTime)) {
+      violations_.record_violation(Property::kOverride, situation + ", the command did not succeed in time");
+    }
+  }
+  network_.run_until(end_time);
+  for (const ScheduledFault& fault : faults) {
+    set_fault_active(fault, false);
+  }
+  network_.run_for(2 * kSettlingTime);
+  remove_override();
+  network_.run_for(kLivenessWindow);
+  expect_intact_streams(earlier_counts, situation);
 }
 
 void RandomizedRun::expect_intact_streams(FrameCounts earlier_counts, const std::string& situation) {

@@ -7,6 +7,7 @@
 #include "simulation/admission_checker.h"
 #include "simulation/fault_schedule.h"
 #include "simulation/quarantine_checker.h"
+#include "simulation/simulated_administrator.h"
 #include "simulation/simulated_creator.h"
 
 namespace privacy_relay::simulation {
@@ -18,7 +19,7 @@ class RandomizedRun {
   ~RandomizedRun() { network_.set_send_interceptor({}); }
 
   // Runs all phases. Afterwards get_violations() is the verdict.
-  void run_all_phases(bool checks_outages = false);
+  void run_all_phases();
 
   // The phases, in order. Tests call them separately, to break a promise in between.
   void start_load();
@@ -53,6 +54,9 @@ class RandomizedRun {
                   const std::function<std::string()>& describe_state);
   // Records a liveness violation if a stream has stopped or `earlier_counts` has fewer blank frames.
   void expect_intact_streams(FrameCounts earlier_counts, const std::string& situation);
+  [[nodiscard]] CreatorEnvironment& select_steady_creator();
+  // Afterwards a forced frame counts as blank.
+  void remove_override();
   bool wait_until_idle();
   bool wait_until_live();
 
@@ -69,6 +73,7 @@ class RandomizedRun {
   std::list<SimulatedCreator> steady_creators_;
   std::list<SimulatedCreator> surge_creators_;
   std::vector<SimulatedCreator*> creators_;
+  SimulatedAdministrator administrator_{cluster_};
 };
 
 }  // namespace privacy_relay::simulation

@@ -158,8 +158,7 @@ std::vector<double> ScenarioRun::count_relay_streams() const {
 std::vector<double> ScenarioRun::get_selection_scores(const bench::Event& event) const {
   std::vector<double> scores(scenario_.get_node_count(event.target));
   if (event.selection == bench::Selection::kSameRelay) {
-    const std::vector<double> counts = count_relay_streams();
-    return probe_->count_frames_of_relay(std::ranges::max_element(counts) - counts.begin());
+    return bench::score_workers_by_relay(count_relay_streams(), probe_->get_frame_counts(), scores.size());
   }
   if (event.target == NodeKind::kRelay) {
     return count_relay_streams();

@@ -11,13 +11,11 @@ namespace privacy_relay::simulation {
 namespace {
 
 constexpr Duration kStartTimeout = 60s;
+// A large cluster starts at this rate, workers first, so that the handshakes fit the controllers' CPU time.
+constexpr Duration kStartInterval = 1ms;
 constexpr Duration kReadinessPollInterval = 100ms;
 constexpr Duration kMaxClockOffset = 1000h;
 constexpr std::size_t kKeyBytes = 32;
-
-std::string get_address(const SimulatedRuntime& runtime) {
-  return runtime.get_name() + ":1";
-}
 
 }  // namespace
 
@@ -50,15 +48,21 @@ SimulatedRuntime& SimulatedCluster::add_host(const std::string& name, Role role)
 }
 
 bool SimulatedCluster::start_data_plane() {
+  const auto get_spread = [](std::uint32_t node_count) {
+    return std::max<Duration>(1s, node_count * kStartInterval);
+  };
+  const Duration relay_delay = get_spread(scenario_.worker_count) - 1s;
   for (const NodeKind kind : {NodeKind::kRelay, NodeKind::kWorker}) {
+    const Duration delay = kind == NodeKind::kRelay ? relay_delay : 0s;
+    const Duration spread = get_spread(scenario_.get_node_count(kind));
     for (std::uint32_t index = 0; index < scenario_.get_node_count(kind); ++index) {
       // Real processes do not start at the same instant, so their periodic timers are not in phase.
-      driver_.post_task(Duration(driver_.generate_random() % Duration(1s).count()), [this, kind, index] {
+      driver_.post_task(delay + Duration(driver_.generate_random() % spread.count()), [this, kind, index] {
         start_process({kind, index});
       });
     }
   }
-  for (const TimePoint deadline = network_.now() + kStartTimeout; !is_ready();) {
+  for (const TimePoint deadline = network_.now() + relay_delay + kStartTimeout; !is_ready();) {
     if (network_.now() > deadline) {
       return false;
     }

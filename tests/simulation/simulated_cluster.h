@@ -28,6 +28,10 @@ struct NodeId {
   std::uint32_t index = 0;
 };
 
+[[nodiscard]] inline std::string get_address(const SimulatedRuntime& runtime) {
+  return runtime.get_name() + ":1";
+}
+
 // A host and its process. At most one of the state machines is set, and none while the process is down.
 struct SimulatedNode {
   SimulatedRuntime* runtime = nullptr;

@@ -11,10 +11,19 @@
 
 namespace privacy_relay::simulation {
 
-enum class Property : std::uint8_t { kNoLeak, kOrder, kQuarantine, kRegistration, kAdmission, kLiveness };
+enum class Property : std::uint8_t {
+  kNoLeak,
+  kOrder,
+  kQuarantine,
+  kRegistration,
+  kAdmission,
+  kOverride,
+  kLiveness
+};
 
-inline constexpr auto kPropertyNames = std::to_array<std::string_view>(
-    {"P1 no leak", "P2 order", "P3 quarantine", "P4 registration", "P5 admission", "liveness"});
+inline constexpr auto kPropertyNames =
+    std::to_array<std::string_view>({"P1 no leak", "P2 order", "P3 quarantine", "P4 registration",
+                                     "P5 admission", "force-black", "liveness"});
 
 // Keeps the first violation of each property; later ones usually have the same cause.
 class ViolationLog {

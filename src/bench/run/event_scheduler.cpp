@@ -40,17 +40,17 @@ std::vector<double> score_relays(const Bodies& relay_metrics) {
   return scores;
 }
 
-// Scores each worker with the number of frames that the busiest relay has sent to it.
-std::vector<double> score_workers_of_busiest_relay(const Scenario& scenario, const Bodies& relay_metrics) {
-  const std::vector<double> relay_scores = score_relays(relay_metrics);
-  const std::string& text = relay_metrics[std::ranges::max_element(relay_scores) - relay_scores.begin()];
-  std::vector<double> scores(scenario.worker_count);
-  for (const MetricSample& sample : parse_metric_samples(text)) {
-    if (sample.name == kWorkerFramesMetric) {
-      scores.at(parse_node_index(sample.labels.at("worker"))) += sample.value;
+std::vector<double> score_workers(const Scenario& scenario, const Bodies& relay_metrics) {
+  std::vector<std::map<std::size_t, double>> frame_counts;
+  for (const std::string& text : relay_metrics) {
+    std::map<std::size_t, double>& counts = frame_counts.emplace_back();
+    for (const MetricSample& sample : parse_metric_samples(text)) {
+      if (sample.name == kWorkerFramesMetric) {
+        counts[parse_node_index(sample.labels.at("worker"))] += sample.value;
+      }
     }
   }
-  return scores;
+  return score_workers_by_relay(score_relays(relay_metrics), frame_counts, scenario.worker_count);
 }
 
 }  // namespace
@@ -86,9 +86,8 @@ void EventScheduler::fetch_scores(std::size_t event_index) {
     fetch_and_score(event.target, "/v1/status",
                     [](const Bodies& bodies) { return score_nodes(bodies, "is_leader"); });
   } else if (event.selection == Selection::kSameRelay) {
-    fetch_and_score(NodeKind::kRelay, "/metrics", [this](const Bodies& bodies) {
-      return score_workers_of_busiest_relay(context_.scenario, bodies);
-    });
+    fetch_and_score(NodeKind::kRelay, "/metrics",
+                    [this](const Bodies& bodies) { return score_workers(context_.scenario, bodies); });
   } else if (event.selection != Selection::kBusiest) {
     publish_targets(event_index, {});
   } else if (event.target == NodeKind::kWorker) {

@@ -26,7 +26,6 @@ struct Arguments {
   double latency_ms = 0.1;
   std::string transform = kStandInName;
   ScenarioOptions options;
-  bool checks_outages = false;
   std::string report_path;
   std::string metrics_path;
   std::string log_level = "off";
@@ -107,7 +106,7 @@ bool run_random_seeds(const Arguments& arguments) {
     std::cout << "seed " << seed << ": " << std::flush;
     RandomizedRun run(seed);
     const ScopedLogging logging(run.get_network(), arguments.log_level);
-    run.run_all_phases(arguments.checks_outages);
+    run.run_all_phases();
     const std::string violations = run.get_violations().format_violations();
     std::cout << fmt::format("{} verified={} blank={} events={} trace={:016x}\n{}",
                              violations.empty() ? "PASSED" : "FAILED", run.get_frame_counts().verified,
@@ -148,8 +147,6 @@ int run_command(int argument_count, char** argument_values) {
                  "Each node loses up to this fraction of its busy time in stalls")
       ->check(CLI::Range(0.0, 0.99))
       ->needs(scenario);
-  app.add_flag("--outages", arguments.checks_outages, "Also requires that controller outages blank no frame")
-      ->excludes(scenario);
   app.add_option("--report", arguments.report_path, "Writes the JSON report")->needs(scenario);
   app.add_flag("--profile", arguments.is_profiling, "Logs the CPU time of each role at the info level")
       ->needs(scenario);

@@ -62,6 +62,13 @@ TEST_F(CheckerSensitivityTest, DetectsStaleReference) {
   expect_violation(Property::kRegistration);
 }
 
+TEST_F(CheckerSensitivityTest, DetectsVisibleFrameAfterForceBlack) {
+  for (SimulatedCreator& creator : run.get_steady_creators()) {
+    creator.get_environment().forced_time = run.get_network().now();
+  }
+  expect_violation(Property::kOverride);
+}
+
 TEST_F(CheckerSensitivityTest, DetectsLostWrite) {
   run.check_shutdown();
   ASSERT_EQ(run.get_violations().format_violations(), "");

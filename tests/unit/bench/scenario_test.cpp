@@ -154,6 +154,14 @@ TEST(EventSelectorTest, OverlappingEventsSelectDisjointTargets) {
               ThrowsMessage<std::runtime_error>(HasSubstr("leave 8")));
 }
 
+TEST(EventSelectorTest, SameRelaySelectsTheBusiestRelaysWorkersAndThenThoseOfTheNext) {
+  const Scenario scenario = parse_tables(format_event("at_s = 1\ncount = 4\nselect = 'same_relay'"));
+  const std::vector<double> scores = score_workers_by_relay(
+      {5, 9, 7}, {{{0, 900}}, {{1, 10}, {2, 30}, {5, 0}}, {{2, 1}, {3, 200}, {4, 500}}},
+      scenario.worker_count);
+  EXPECT_THAT(EventSelector(scenario).select_targets(0, scores), ElementsAre(2, 1, 4, 3));
+}
+
 TEST(EventSelectorTest, SameDomainSelectsOneDomainWithEnoughFreeNodes) {
   Scenario scenario = parse_tables(format_event("at_s = 1\ncount = 2") +
                                    format_event("at_s = 2\ncount = 4\nselect = 'same_domain'"));
