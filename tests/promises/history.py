@@ -11,8 +11,8 @@ from record_format import (BASE_DIMENSIONS, MIXED_DIMENSIONS, PROBE_CREATOR, WOR
 BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
                 for dimensions in (*MIXED_DIMENSIONS, BASE_DIMENSIONS, (1, 1)) for step in (1, -1)}
 # For each role, the number of faulty nodes that is an outage, and the seconds that recovery may take.
-# The longest quarantine is 16 s, and readmission takes 2 s of passed canaries.
-OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 18)}
+# A worker returns 1.2 s and three canaries after its last wrong one, and shed streams follow within 5 s.
+OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 8)}
 # Admission and writes resume within this time once the controllers and the store serve again.
 RESUMPTION_SECONDS = 5
 SHORTAGE_FAULTS = ("starve", "throttle")

@@ -55,13 +55,23 @@ def check_intermittent_faults(checker):
                                          f"{fault['fault']} kept receiving frames after a wrong canary")
 
 
+def get_earliest_evidence_time(history, event):
+    """docs/worker-health.md: a pause or partition delays verdicts, and TCP's backoff can double that."""
+    delays = history.faults["network"] + [fault for role in ("relay", "controller")
+                                          for fault in history.faults[role]
+                                          if fault["fault"] in ("pause", "partition", "outage")]
+    return min([event["start_time"]] + [
+        fault["time"] for fault in delays
+        if event["start_time"] < 2 * fault["end_time"] - fault["time"] + MAX_QUARANTINE_SECONDS])
+
+
 def check_false_quarantines(checker):
     """No other node's fault, and no overload, may quarantine a worker."""
     history = checker.history
     for event in history.events["quarantine"]:
         checker.counts["false quarantine: quarantines examined"] += 1
-        if event["worker"] not in history.list_recovering_workers(event["start_time"], event["time"],
-                                                                  MAX_QUARANTINE_SECONDS):
+        if event["worker"] not in history.list_recovering_workers(get_earliest_evidence_time(history, event),
+                                                                  event["time"], MAX_QUARANTINE_SECONDS):
             checker.report_violation("false quarantine", event["time"],
                                      f"{event['node']} quarantined {event['worker']}, but it had no fault")
 

@@ -51,6 +51,15 @@ def test_only_a_worker_with_a_fault_may_be_quarantined(worker, time, is_violatio
     assert has_failed("false quarantine", faults, [event]) == is_violation
 
 
+def test_partition_may_delay_a_verdict_only_on_a_worker_that_had_a_fault():
+    faults = create_fault_events("worker", "echo", ["worker-0"], 5, 10)
+    faults += create_fault_events("relay", "partition", ["relay-0"], 9, 15)
+    for worker, time, is_violation in (("worker-0", 16, False), ("worker-1", 16, True),
+                                       ("worker-0", 24, True)):
+        event = create_event("quarantine", time, start_time=time - 0.1, node="relay-1", worker=worker)
+        assert has_failed("false quarantine", faults, [event]) == is_violation
+
+
 def test_capacity_loss_may_cost_only_shed_frames():
     faults = create_fault_events("worker", "kill", ["worker-2", "worker-3"], 5, 20)
     assert not has_failed("capacity loss, kept streams", faults, create_stream(1, [7], "shed"))

@@ -23,7 +23,7 @@ class ScheduleGenerator {
     // Each seed uses a random subset of the kinds of fault, so that rare combinations are not diluted.
     std::vector<std::function<void(Duration)>> generators = {
         [this](Duration start) { add_host_stalls(start); },
-        [this](Duration start) { add_controller_outage(start, kMaxNodeFaultDuration * 2); }};
+        [this](Duration start) { add_controller_outage(start, kMaxNodeFaultDuration * 2, 1); }};
     for (std::size_t index = 0; index < kFaultActionCount; ++index) {
       generators.emplace_back(
           [this, index](Duration start) { add_faults(static_cast<FaultAction>(index), start); });
@@ -45,15 +45,17 @@ class ScheduleGenerator {
     return std::move(faults_);
   }
 
-  // Removes or delays every controller, or cuts some relays off from all of them.
-  void add_controller_outage(Duration start, Duration max_duration) {
+  // Removes or delays every controller, or cuts at least `min_relay_count` relays off from all of them.
+  void add_controller_outage(Duration start, Duration max_duration, std::size_t min_relay_count) {
     ScheduledFault fault{.start = start, .duration = draw_log_uniform(random_, 1s, max_duration)};
     fault.action = select_element(std::array{FaultAction::kKill, FaultAction::kLoseHost, FaultAction::kPause,
                                              FaultAction::kSlowCpu, FaultAction::kSplit});
     if (fault.action == FaultAction::kSplit) {
       const std::vector<SimulatedNode>& relays = cluster_.get_nodes(NodeKind::kRelay);
       const std::uint32_t first_index = random_.generate_below(relays.size());
-      for (std::uint32_t count = 1 + random_.generate_below(relays.size()); count > 0; --count) {
+      for (std::uint32_t count =
+               min_relay_count + random_.generate_below(relays.size() - min_relay_count + 1);
+           count > 0; --count) {
         SimulatedRuntime* const relay = relays[(first_index + count) % relays.size()].runtime;
         for (const SimulatedNode& controller : cluster_.get_nodes(NodeKind::kController)) {
           fault.cut_links.insert(fault.cut_links.end(),
@@ -212,7 +214,7 @@ std::vector<ScheduledFault> draw_controller_outage(bench::Random& random, Simula
   constexpr Duration kMaxOutageDuration = 60s;
   const std::vector<SimulatedRuntime*> clients;
   ScheduleGenerator generator(random, cluster, clients, 2 * kMaxOutageDuration);
-  generator.add_controller_outage(1ms, kMaxOutageDuration);
+  generator.add_controller_outage(1ms, kMaxOutageDuration, cluster.get_scenario().relay_count);
   return generator.take_faults();
 }
 

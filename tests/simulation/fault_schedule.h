@@ -15,7 +15,7 @@ namespace privacy_relay::simulation {
 // Returns one fault that a healthy cluster must survive without a blank frame.
 [[nodiscard]] ScheduledFault draw_maskable_fault(bench::Random& random, SimulatedCluster& cluster);
 
-// Returns faults that delay or remove all controllers for up to a minute, or cut relays off from them.
+// Returns faults that delay or remove all controllers for up to a minute, or cut all relays off from them.
 // Running streams must survive them without a blank frame.
 [[nodiscard]] std::vector<ScheduledFault> draw_controller_outage(bench::Random& random,
                                                                  SimulatedCluster& cluster);

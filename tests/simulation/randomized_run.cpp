@@ -251,13 +251,9 @@ void RandomizedRun::check_controller_outage() {
     set_fault_active(fault, true);
   }
   network_.run_for(faults.back().duration / 2);
-  // With a running controller, an override revokes the leases of the relays that are cut off. Their streams
-  // then move, which may cost frames.
-  if (faults.back().action != FaultAction::kSplit) {
-    administrator_.force_black_at_relays(select_steady_creator());
-    if (!network_.run_until([this] { return administrator_.is_forced(); }, kMaxForceBlackTime)) {
-      violations_.record_violation(Property::kOverride, situation + ", the command did not succeed in time");
-    }
+  administrator_.force_black_at_relays(select_steady_creator());
+  if (!network_.run_until([this] { return administrator_.is_forced(); }, kMaxForceBlackTime)) {
+    violations_.record_violation(Property::kOverride, situation + ", the command did not succeed in time");
   }
   network_.run_until(end_time);
   for (const ScheduledFault& fault : faults) {
