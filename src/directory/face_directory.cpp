@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kMaxRenewalPeriod = 500ms;
 constexpr int kMinRenewalsPerLease = 8;
+// A relay hands its streams over in the last quarter of a lease. Several renewals have failed by then.
+constexpr int kHandOverDivisor = 4;
 
 // Routes the controllers' messages to the components, and renews the leases.
 class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observer {
@@ -51,6 +53,10 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     return now < leases_.get_expiry() && relay_overrides_.has_record();
   }
 
+  [[nodiscard]] bool is_lease_ending(TimePoint now) const override {
+    return now + lease_duration_ / kHandOverDivisor >= leases_.get_expiry();
+  }
+
   void add_admin_connection(std::unique_ptr<Connection> connection) override {
     relay_overrides_.add_connection(std::move(connection));
   }
@@ -66,8 +72,10 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   void renew_leases() {
     const TimePoint now = runtime_.now();
     const bool has_lease = has_quorum_lease(now);
+    const Duration period =
+        std::clamp<Duration>(lease_duration_ / kMinRenewalsPerLease, 1ms, kMaxRenewalPeriod);
     // A controller that is not ready ignores the request, so a relay without a lease repeats it sooner.
-    renewal_timer_->arm_at(now + (has_lease ? renewal_period_ : renewal_period_ / 2));
+    renewal_timer_->arm_at(now + (has_lease ? period : period / 2));
     links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
     group_peer_.request_leases();
     relay_overrides_.store_direct_overrides();
@@ -144,8 +152,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     }
     leases_.apply_grant(link_index, grant);
     known_relays_.apply_grant(link_index, grant, runtime_.now());
-    const Duration duration = std::chrono::milliseconds(grant.duration_ms());
-    renewal_period_ = std::clamp<Duration>(duration / kMinRenewalsPerLease, 1ms, kMaxRenewalPeriod);
+    lease_duration_ = std::chrono::milliseconds(grant.duration_ms());
     highest_revision_ = std::max(highest_revision_, grant.revision());
     faces_.release_waiting_faces();
   }
@@ -163,7 +170,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;
   std::uint64_t highest_revision_ = 0;
-  Duration renewal_period_ = kMaxRenewalPeriod;
+  Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
   std::unique_ptr<Timer> renewal_timer_;
 };
 

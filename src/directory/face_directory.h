@@ -33,6 +33,8 @@ class FaceDirectory {
   // If true, get_overrides() and every non-null face that is current now or delivered later include all
   // writes that were acknowledged before `now`. `now` must not precede the arrival of the frame in question.
   [[nodiscard]] virtual bool has_quorum_lease(TimePoint now) const = 0;
+  // True if renewals have failed for so long that the streams should move while the lease still lasts.
+  [[nodiscard]] virtual bool is_lease_ending(TimePoint now) const = 0;
   // Takes an accepted connection whose peer has Role::kAdmin.
   virtual void add_admin_connection(std::unique_ptr<Connection> connection) = 0;
 

@@ -81,6 +81,7 @@ class FakeFaceDirectory : public FaceDirectory {
     return std::make_unique<FaceSubscription>();
   }
   [[nodiscard]] bool has_quorum_lease(TimePoint /*now*/) const override { return state_.has_lease; }
+  [[nodiscard]] bool is_lease_ending(TimePoint /*now*/) const override { return state_.is_lease_ending; }
   void add_admin_connection(std::unique_ptr<Connection> /*connection*/) override {}
 
  private:

@@ -13,6 +13,7 @@ struct FakeBackendState {
   // A frame whose service time passes its deadline fails at the deadline.
   std::function<Duration(SequenceNumber)> get_service_time = [](SequenceNumber) { return 15ms; };
   bool has_lease = true;
+  bool is_lease_ending = false;
   bool is_isolated = false;
   bool reports_deadline = true;      // If false, a late frame is verified late instead of failing.
   OverrideSet* overrides = nullptr;  // Set when the relay is created.

@@ -83,8 +83,8 @@ TEST_F(LeaseGroupTest, WritesResumeWithinFiveSecondsOfARestartAlthoughARelayHasJ
 TEST_F(LeaseGroupTest, OutageLongerThanTheOuterBoundEndsEveryLease) {
   start_relays(3);
   kill_controllers();
-  ASSERT_TRUE(keeps_all_leases(kMaxOutage - 3s));
-  network.run_for(3s);
+  ASSERT_TRUE(keeps_all_leases(kMaxOutage - 4s));
+  network.run_for(4s);
   EXPECT_TRUE(std::ranges::none_of(relays, &SubscribingRelay::has_lease));
 }
 
@@ -98,6 +98,15 @@ TEST_F(LeaseGroupTest, RelayCutOffFromTheControllersKeepsItsLeaseUntilAWriteNeed
   EXPECT_LT(delete_face(), kMaxWriteWait);
   EXPECT_EQ(std::ranges::count_if(relays, &SubscribingRelay::has_lease), relays.size() - 1);
   EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 10s));
+}
+
+TEST_F(LeaseGroupTest, FencedRelayHasTimeToHandItsStreamsOver) {
+  start_relays(3);
+  partition_from_controllers(relays[0]);
+  ASSERT_TRUE(network.run_until([&] { return relays[0].is_lease_ending(); }));
+  network.run_for(900ms);
+  EXPECT_TRUE(relays[0].has_lease());
+  EXPECT_FALSE(relays[1].is_lease_ending());
 }
 
 TEST_F(LeaseGroupTest, RestartedControllersAccountForARelayThatTheyHaveNeverSeen) {

@@ -121,28 +121,31 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
     }
   }
 
-  bool has_missed_override() {
-    return std::ranges::any_of(relays, [this](const SubscribingRelay& relay) {
-      return relay.has_lease() && !black_creators_.empty() &&
-             !relay.get_overrides().is_forced_black(black_creators_.back());
+  [[nodiscard]] bool is_stale(const SubscribingRelay& relay) const {
+    for (const auto& [creator, version] : acknowledged_versions_) {
+      const FacePointer face = relay.get_usable_face(creator);
+      if (face && (face->version < version ||
+                   (face->version == version && face->reference != acknowledged_references_.at(version)))) {
+        return true;
+      }
+    }
+    return relay.has_lease() && !black_creators_.empty() &&
+           !relay.get_overrides().is_forced_black(black_creators_.back());
+  }
+
+  // Only an acknowledgment or an event of its own can make a relay stale. A paused relay counts too: it may
+  // resume and ingest a frame before it reads any message.
+  bool has_stale_face() {
+    const std::size_t acknowledgment_count = acknowledged_references_.size() + black_creators_.size();
+    const bool has_new_acknowledgment =
+        std::exchange(checked_count_, acknowledgment_count) != acknowledgment_count;
+    return std::ranges::any_of(relays, [&](const SubscribingRelay& relay) {
+      return (has_new_acknowledgment || network.get_active_node() == &relay.node) && is_stale(relay);
     });
   }
 
-  // A paused relay counts too: it may resume and ingest a frame before it reads any message.
-  bool has_stale_face() {
-    for (const SubscribingRelay& relay : relays) {
-      for (const auto& [creator, version] : acknowledged_versions_) {
-        const FacePointer face = relay.get_usable_face(creator);
-        if (face && (face->version < version ||
-                     (face->version == version && face->reference != acknowledged_references_.at(version)))) {
-          return true;
-        }
-      }
-    }
-    return has_missed_override();
-  }
-
   std::mt19937_64 random_;
+  std::size_t checked_count_ = 0;
   std::uint64_t force_black_count_ = 0;
   std::vector<CreatorId> black_creators_;
   std::map<CreatorId, FaceVersion> seen_versions_;

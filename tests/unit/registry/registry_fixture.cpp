@@ -169,7 +169,9 @@ void RegistryCluster::start_controllers() {
 }
 
 bool RegistryCluster::keeps_all_leases(Duration duration) {
-  const auto is_black = [](const SubscribingRelay& relay) { return relay.is_alive() && !relay.has_lease(); };
+  const auto is_black = [](const SubscribingRelay& relay) {
+    return relay.is_alive() && (!relay.has_lease() || relay.is_lease_ending());
+  };
   return !network.run_until([&] { return std::ranges::any_of(relays, is_black); }, duration);
 }
 

@@ -60,6 +60,7 @@ class SubscribingRelay {
   [[nodiscard]] bool has_lease() const {
     return process_ && process_->directory->has_quorum_lease(node.now());
   }
+  [[nodiscard]] bool is_lease_ending() const { return process_->directory->is_lease_ending(node.now()); }
   // The face that a frame ingested now would use. Null means that the frame waits or is black.
   [[nodiscard]] FacePointer get_usable_face(CreatorId creator) const;
   // The usable face's reference, or "black".
@@ -104,7 +105,7 @@ class RegistryCluster {
   void partition_from_controllers(const SubscribingRelay& relay);
   void kill_controllers();
   void start_controllers();
-  // Runs for `duration`. Returns false as soon as a live relay has no lease.
+  // Runs for `duration`. Returns false as soon as a live relay's lease is ending.
   [[nodiscard]] bool keeps_all_leases(Duration duration);
   void restart_controller(std::size_t index);
   [[nodiscard]] RegistryStatus get_status(std::size_t index) const;
