@@ -248,6 +248,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
+        - {$ref: '#/components/parameters/staleConflict'}
       requestBody:
         description: The reference face, 16 to 4,096 bytes
         required: true
@@ -288,6 +289,7 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
+        - {$ref: '#/components/parameters/staleConflict'}
       responses:
         '200': {$ref: '#/components/responses/FaceAcknowledged'}
         '307': {$ref: '#/components/responses/VersionRequired'}
@@ -333,6 +335,11 @@ components:
       in: query
       description: The version that the write replaces; 0 if the creator was never registered
       schema: {$ref: '#/components/schemas/Decimal'}
+    staleConflict:
+      name: stale_conflict
+      in: query
+      description: Lets a 409 name a version that is no longer current, which is faster
+      schema: {type: boolean, default: false}
     requestId:
       name: request_id
       in: query

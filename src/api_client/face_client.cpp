@@ -70,23 +70,24 @@ class FaceClient::Implementation {
   // write can safely continue with the version that the conflict reports.
   void send_write(const std::string& token, const FaceWrite& write, bool is_unconditional, TimePoint deadline,
                   FaceResultCallback on_result) {
-    client_.send(
-        {.method = write.reference.empty() ? "DELETE" : "PUT",
-         .target = fmt::format("/v1/faces/{}?expected_version={}&request_id={}", to_integer(write.creator),
-                               to_integer(write.expected_version), write.request_id),
-         .body = write.reference,
-         .bearer_token = token,
-         .headers = {{"content-type", "application/octet-stream"}}},
-        kHedgeDelay, deadline, [=, this, on_result = std::move(on_result)](const HttpResult& response) {
-          FaceResult result = parse_face_result(response, /*is_read=*/false);
-          if (is_unconditional && result.status == FaceStatus::kConflict) {
-            FaceWrite next_write = write;
-            next_write.expected_version = result.version;
-            send_write(token, next_write, is_unconditional, deadline, on_result);
-          } else {
-            on_result(std::move(result));
-          }
-        });
+    client_.send({.method = write.reference.empty() ? "DELETE" : "PUT",
+                  .target = fmt::format("/v1/faces/{}?expected_version={}&request_id={}&stale_conflict={}",
+                                        to_integer(write.creator), to_integer(write.expected_version),
+                                        write.request_id, is_unconditional),
+                  .body = write.reference,
+                  .bearer_token = token,
+                  .headers = {{"content-type", "application/octet-stream"}}},
+                 kHedgeDelay, deadline,
+                 [=, this, on_result = std::move(on_result)](const HttpResult& response) {
+                   FaceResult result = parse_face_result(response, /*is_read=*/false);
+                   if (is_unconditional && result.status == FaceStatus::kConflict) {
+                     FaceWrite next_write = write;
+                     next_write.expected_version = result.version;
+                     send_write(token, next_write, is_unconditional, deadline, on_result);
+                   } else {
+                     on_result(std::move(result));
+                   }
+                 });
   }
 
   void send_read(const std::string& token, CreatorId creator, FaceResultCallback on_result) {

@@ -10,6 +10,7 @@
 namespace privacy_relay {
 namespace {
 
+// Members get a request in every period, and controllers in every second one.
 constexpr Duration kMaxRenewalPeriod = 500ms;
 constexpr int kMinRenewalsPerLease = 8;
 // A relay hands its streams over in the last quarter of a lease. Several renewals have failed by then.
@@ -40,6 +41,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         override_subscription_(faces_.subscribe(
             kOverridesRecordId,
             [this](const FacePointer& record) { relay_overrides_.apply_record(record->reference); })),
+        is_session_new_(links.size()),
         renewal_timer_(runtime.create_timer([this] { renew_leases(); })) {
     links.add_observer(*this);
     renew_leases();
@@ -74,9 +76,11 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     const bool has_lease = has_quorum_lease(now);
     const Duration period =
         std::clamp<Duration>(lease_duration_ / kMinRenewalsPerLease, 1ms, kMaxRenewalPeriod);
+    renewal_timer_->arm_at(now + period);
     // A controller that is not ready ignores the request, so a relay without a lease repeats it sooner.
-    renewal_timer_->arm_at(now + (has_lease ? period : period / 2));
-    links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
+    if (++renewal_count_ % 2 == 0 || !has_lease) {
+      links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
+    }
     group_peer_.request_leases();
     relay_overrides_.store_direct_overrides();
     quorum_gauge_.Set(has_lease ? 1 : 0);
@@ -106,6 +110,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       links_.send(link_index, MessageType::kDirectOverrideList, list);
     }
     faces_.open_session(link_index);
+    is_session_new_[link_index] = true;
   }
 
   void on_link_down(std::size_t link_index) override { faces_.close_session(link_index); }
@@ -127,10 +132,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         return handle_proto<wire::LeaseGrant>(message,
                                               [&](const auto& grant) { apply_grant(link_index, grant); });
       case MessageType::kFaceUpdate:
-        return handle_proto<wire::FaceUpdate>(message, [&](const auto& update) {
-          highest_revision_ = std::max(highest_revision_, update.version());
-          faces_.apply_update(link_index, update);
-        });
+        return handle_proto<wire::FaceUpdate>(message,
+                                              [&](const auto& update) { apply_update(link_index, update); });
       case MessageType::kGroupFence:
         return handle_proto<wire::GroupFence>(message, [&](const auto& fence) {
           known_relays_.apply_fence(link_index, fence);
@@ -142,6 +145,16 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
             message, [&](const auto& list) { relay_overrides_.add_direct_overrides(list); });
       default:
         return false;
+    }
+  }
+
+  void apply_update(std::size_t link_index, const wire::FaceUpdate& update) {
+    highest_revision_ = std::max(highest_revision_, update.version());
+    faces_.apply_update(link_index, update);
+    // A restarted controller soon fences the previous delegation, and only a grant from now on replaces it.
+    if (is_session_new_[link_index] && leases_.covers_all_faces(link_index)) {
+      is_session_new_[link_index] = false;
+      links_.send(link_index, MessageType::kLeaseRequest, make_lease_request());
     }
   }
 
@@ -170,6 +183,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;
   std::uint64_t highest_revision_ = 0;
+  std::uint64_t renewal_count_ = 0;
+  std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
   std::unique_ptr<Timer> renewal_timer_;
 };

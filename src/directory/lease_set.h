@@ -24,9 +24,12 @@ class LeaseSet {
   // Must be called after get_group_lease() was changed.
   void update_expiry();
 
+  [[nodiscard]] bool covers_all_faces(std::size_t link_index) const {
+    return sessions_[link_index].uncovered_face_count == 0;
+  }
   // True if the controller itself has granted a lease in the current session, and that lease counts.
   [[nodiscard]] bool has_counted_lease(std::size_t link_index, TimePoint now) const {
-    return now < sessions_[link_index].lease_expiry && sessions_[link_index].uncovered_face_count == 0;
+    return now < sessions_[link_index].lease_expiry && covers_all_faces(link_index);
   }
   // The time until which a majority of leases count.
   [[nodiscard]] TimePoint get_expiry() const { return expiry_; }

@@ -22,6 +22,8 @@ struct FaceWrite {
   std::string request_id;
   // A hint for bulk imports: skips reading the record first, at the cost of a failed commit if it exists.
   bool is_probably_new = false;
+  // A conflict may name any version above expected_version, which saves a round of the store's consensus.
+  bool allows_stale_conflict = false;
 };
 
 // Returns the limit that `write` violates, if any.

@@ -64,6 +64,15 @@ std::optional<FaceVersion> parse_expected_version(const HttpRequest& request) {
   return FaceVersion{to_integer(*number)};
 }
 
+bool parse_stale_conflict(const HttpRequest& request) {
+  const auto parameter = request.query_parameters.find("stale_conflict");
+  if (parameter != request.query_parameters.end() && parameter->second != "true" &&
+      parameter->second != "false") {
+    throw RequestError(400, "stale_conflict must be true or false");
+  }
+  return parameter != request.query_parameters.end() && parameter->second == "true";
+}
+
 std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
                                     const ReferenceCheck& find_format_error) {
   const json document = json::parse(body, nullptr, /*allow_exceptions=*/false);
@@ -153,13 +162,14 @@ class FaceRoutes {
 
   void handle_write(const HttpRequest& request, const HttpReply& reply) const {
     const CreatorId creator = authorize_creator(request);
-    check_query_parameters(request, {"expected_version", "request_id"});
+    check_query_parameters(request, {"expected_version", "request_id", "stale_conflict"});
     const std::optional<FaceVersion> expected_version = parse_expected_version(request);
     FaceWrite write{
         .creator = creator,
         .reference = request.method == "PUT" ? check_reference(request.body, find_format_error_) : "",
         .expected_version = expected_version.value_or(FaceVersion{}),
-        .request_id = get_request_id(request)};
+        .request_id = get_request_id(request),
+        .allows_stale_conflict = parse_stale_conflict(request)};
     if (expected_version) {
       execute_write(registry_, std::move(write), reply);
       return;

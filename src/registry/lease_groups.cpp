@@ -13,15 +13,16 @@ namespace {
 
 constexpr Duration kMaxPeriod = 250ms;
 constexpr int kMinPeriodsPerLease = 16;
-// A responsive relay renews its lease twice in this many periods, so no fence reaches a younger serial.
-constexpr std::uint64_t kFenceLagPeriods = 4;
+// A responsive relay gets a new serial every four periods, and presents it within two more. No fence reaches
+// a younger serial.
+constexpr std::uint64_t kFenceLagPeriods = 6;
 // The bits of a serial that count periods. The others count the controller's starts.
 constexpr unsigned kPeriodBitCount = 40;
 // The group is not changed while this many earlier ones await a fence.
 constexpr std::size_t kMaxGroupCount = 16;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
-// A fence lags by a quarter of the lease, so a write waits one lease in total for a relay that is cut off.
+// A write waits for the lag of the fence and for this, if a relay is cut off from the controllers only.
 Duration get_group_lease(Duration lease) {
   return lease * 3 / 4;
 }

@@ -218,19 +218,23 @@ void LeaseTable::remove_expired_state() {
   }
 }
 
-void LeaseTable::fill_confirmation(wire::Confirmation& confirmation) const {
+std::uint64_t LeaseTable::fill_confirmation(wire::Confirmation& confirmation) const {
   confirmation.set_confirmed_revision(reloading_creators_.empty() ? cache_.get_revision()
                                                                   : revision_before_gap_);
-  std::map<CreatorId, std::uint64_t> applied_versions;
+  std::set<std::pair<CreatorId, std::uint64_t>> blocked_writes;  // By the version that each one replaces.
   for (const auto& [push_id, push] : pending_pushes_) {
-    std::uint64_t& version = applied_versions.try_emplace(push.creator, push.previous_version).first->second;
-    version = std::min(version, push.previous_version);
+    blocked_writes.emplace(push.creator, push.previous_version);
   }
-  for (const auto& [creator, version] : applied_versions) {
-    wire::Confirmation::BlockedCreator& blocked = *confirmation.add_blocked_creators();
-    blocked.set_creator_id(to_integer(creator));
-    blocked.set_applied_version(version);
+  std::optional<CreatorId> previous_creator;
+  for (const auto& [creator, version] : blocked_writes) {
+    if (std::exchange(previous_creator, creator) != creator) {
+      wire::Confirmation::BlockedCreator& blocked = *confirmation.add_blocked_creators();
+      blocked.set_creator_id(to_integer(creator));
+      blocked.set_applied_version(version);
+    }
   }
+  return confirmation.confirmed_revision() -
+         std::min<std::uint64_t>(blocked_writes.size(), confirmation.confirmed_revision());
 }
 
 bool LeaseTable::has_lease(Connection& connection) const {

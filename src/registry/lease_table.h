@@ -37,8 +37,8 @@ class LeaseTable {
   // The cache has skipped the changes after `previous_revision`: reloads every subscribed face.
   void reload_faces(std::uint64_t previous_revision);
 
-  // Sets confirmed_revision and blocked_creators.
-  void fill_confirmation(wire::Confirmation& confirmation) const;
+  // Sets confirmed_revision and blocked_creators. Returns the number of writes that this confirms.
+  std::uint64_t fill_confirmation(wire::Confirmation& confirmation) const;
   [[nodiscard]] bool has_lease(Connection& connection) const;
   [[nodiscard]] std::size_t count_leases() const;
 

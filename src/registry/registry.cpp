@@ -239,6 +239,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void on_link_up(std::size_t /*peer_index*/) override {
     sent_confirmation_.reset();
+    is_confirmation_due_ = true;
     schedule_step();
   }
 
@@ -279,16 +280,20 @@ class Registry::Implementation : public ControllerLinks::Observer {
     wire::Confirmation confirmation;
     confirmation.set_revision(log_.get_revision());
     confirmation.set_batch_id(log_.get_batch_id());
+    std::uint64_t confirmed_count = 0;
     if (restart_guard_.can_confirm() && groups_.is_restart_complete() && log_.get_alarm().empty()) {
       confirmation.set_is_confirming(true);
-      leases_.fill_confirmation(confirmation);
+      confirmed_count = leases_.fill_confirmation(confirmation);
     }
-    std::string serialized = confirmation.SerializeAsString();
-    if (serialized != sent_confirmation_) {
-      sent_confirmation_ = std::move(serialized);
-      peers_.broadcast(MessageType::kConfirmation, confirmation);
-      quorum_.set_confirmation(controller_index_, std::move(confirmation));
+    // A change that confirms no further write waits for the next tick, which halves the messages of a write.
+    const bool is_urgent = std::exchange(confirmed_count_, confirmed_count) < confirmed_count;
+    if (std::exchange(is_confirmation_due_, false) || is_urgent) {
+      if (std::string serialized = confirmation.SerializeAsString(); serialized != sent_confirmation_) {
+        sent_confirmation_ = std::move(serialized);
+        peers_.broadcast(MessageType::kConfirmation, confirmation);
+      }
     }
+    quorum_.set_confirmation(controller_index_, std::move(confirmation));
   }
 
   void request_missing_records() {
@@ -309,6 +314,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     leases_.remove_expired_state();
     cache_.request_record(kOverridesRecordId);  // A gap in the log empties the cache.
     request_missing_records();
+    is_confirmation_due_ = true;
     schedule_step();
     revision_gauge_.Set(static_cast<double>(log_.get_revision()));
     alarm_gauge_.Set(log_.get_alarm().empty() ? 0 : 1);
@@ -341,6 +347,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::size_t last_writer_index_ = controller_index_;
   TimePoint last_batch_time_;
   std::optional<std::string> sent_confirmation_;
+  std::uint64_t confirmed_count_ = 0;
+  bool is_confirmation_due_ = false;
   PeriodicTimer tick_timer_;
 };
 

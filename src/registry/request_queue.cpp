@@ -170,7 +170,9 @@ std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& b
     return std::nullopt;
   }
   // A higher cached version already proves the conflict, but the result must name the current one.
-  if (!await_barrier(request)) {
+  const bool is_answer_final =
+      request.write.allows_stale_conflict && version > request.write.expected_version;
+  if (!is_answer_final && !await_barrier(request)) {
     return std::nullopt;
   }
   return FaceResult{.status = FaceStatus::kConflict,

@@ -35,6 +35,26 @@ TEST_F(RegistryTest, OnlySubscribedRelaysReceiveAWrite) {
   EXPECT_THAT(receivers, testing::ElementsAre(subscribed.node.get_name()));
 }
 
+// A message costs a controller about the same whatever its size, so these counts bound its CPU time.
+TEST_F(RegistryTest, ControllerReceivesFewMessagesForEachRelayAndWrite) {
+  add_relays(2, {kAlice});
+  add_relays(18, {});
+  std::size_t message_count = 0;
+  network.set_message_observer([&](const auto&, const SimulatedRuntime& receiver, const Message&) {
+    message_count += &receiver == &controllers[1].node ? 1 : 0;
+  });
+  network.run_for(10s);
+  const std::size_t lease_message_count = std::exchange(message_count, 0);
+  EXPECT_LE(lease_message_count, 10 * relays.size());
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint start_time = network.now();
+    replace_face(0, kAlice, make_reference(std::to_string(index)));
+    network.run_until(start_time + 100ms);
+  }
+  // The batch, two FaceApplied and a confirmation from each other controller.
+  EXPECT_LE(message_count - lease_message_count, 100 * 5 + 20);
+}
+
 TEST_F(RegistryTest, UnreachableRelayDelaysOnlyItsCreatorsUntilItsLeaseExpires) {
   SubscribingRelay& relay = add_relay({kAlice});
   network.set_isolated(relay.node, true);
@@ -82,7 +102,7 @@ TEST_F(RegistryTest, PausedControllerDelaysNothing) {
   const TimePoint start_time = network.now();
   relay.subscribe(kBob);
   replace_face(0, kAlice, make_reference("first"));
-  EXPECT_EQ(relay.get_reference(kBob), "");
+  EXPECT_TRUE(network.run_until([&] { return relay.get_reference(kBob).empty(); }));
   EXPECT_LT(network.now() - start_time, 20ms);
   EXPECT_FALSE(network.run_until([&] { return !relay.has_lease(); }, 2 * kLease));
   controllers[1].node.pause();

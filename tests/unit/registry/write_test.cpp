@@ -199,6 +199,17 @@ TEST(RegistryCacheTest, EvictedFacesAreReadAgain) {
   EXPECT_EQ(cluster.execute_read(0, CreatorId{7}).reference, make_reference("7"));
 }
 
+TEST_F(RegistryTest, StaleConflictNeedsNoStoreUnlessTheControllerIsBehindTheClient) {
+  const FaceVersion version = replace_face(0, kAlice, make_reference("first"));
+  backend.faults.is_unavailable = true;
+  FaceWrite write{.creator = kAlice, .request_id = "request", .allows_stale_conflict = true};
+  const FaceResult result = execute_write(0, write);
+  EXPECT_EQ(result.status, FaceStatus::kConflict);
+  EXPECT_EQ(result.version, version);
+  write.expected_version = FaceVersion{to_integer(version) + 1};
+  EXPECT_EQ(execute_write(0, write).status, FaceStatus::kUnavailable);
+}
+
 TEST_F(RegistryTest, RequestsOfOneCreatorCannotFillTheQueue) {
   std::size_t refusal_count = 0;
   const auto count_refusal = [&](const FaceResult& result) {
