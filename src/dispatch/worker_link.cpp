@@ -17,6 +17,8 @@ constexpr Duration kMaxBatchDuration = 4ms;
 constexpr std::size_t kMaxSharedWriteBytes = std::size_t{64} << 10U;
 constexpr Duration kMinConnectBackoff = 50ms;
 constexpr std::uint32_t kMaxBackoffDoublings = 4;
+// The directory may list a restarted worker's previous process for this long.
+constexpr Duration kReplacedWorkerBackoff = 10s;
 constexpr Duration kRampDuration = 1s;
 
 }  // namespace
@@ -162,7 +164,13 @@ void WorkerLink::cancel_attempt(std::uint64_t attempt_id) {
 }
 
 void WorkerLink::on_message(Connection& connection, const Message& message) {
-  if (!handle_message(message)) {
+  if (handle_message(message)) {
+    return;
+  }
+  if (!is_ready_ && message.type == MessageType::kWorkerGreeting) {
+    on_closed(connection, "another process or transform version answers at this address");
+    connect_time_ += kReplacedWorkerBackoff;
+  } else {
     send_malformed_error(connection, message);
     on_closed(connection, fmt::format("unexpected message of type {:#06x}", to_integer(message.type)));
   }

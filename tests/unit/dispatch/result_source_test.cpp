@@ -34,6 +34,10 @@ class ResultSourceTest : public DispatchTest {
     network.run_for(3s);
   }
 
+  [[nodiscard]] std::size_t count_connections(std::size_t worker_index) {
+    return peers_[worker_index].get_connections().size();
+  }
+
  private:
   void answer_message(Connection& connection, const Message& message, std::size_t responder_index) {
     if (message.type == MessageType::kLoadFace) {
@@ -74,6 +78,11 @@ TEST_F(ResultSourceTest, AnotherProcessAtAWorkersAddressGetsNoFrame) {
   replace_workers({get_greeting(1).incarnation + 1, get_greeting(1).transform_version}, {0, 1});
   stream_frames(1);
   EXPECT_EQ(verified_count, 0U);
+}
+
+TEST_F(ResultSourceTest, AnotherProcessAtAWorkersAddressGetsOneConnection) {
+  replace_workers({get_greeting(1).incarnation + 1, get_greeting(1).transform_version}, {0, 1});
+  EXPECT_EQ(count_connections(1), 1U);
 }
 
 TEST_F(ResultSourceTest, AWorkerThatGreetsWithAnotherTransformVersionGetsNoFrame) {
