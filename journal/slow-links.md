@@ -52,7 +52,12 @@ during a backoff was unnecessary, and was removed.
 ## Joining
 
 A join needs three round trips to a controller and three to a relay. The rest was the search for the leader, one
-controller every 500 ms. A request now goes to all controllers if the first handshake takes over 100 ms. The leader gets
-one handshake from each client either way. A join with `--from 0` took one more round trip, probably because the first
+controller every 500 ms. The first fix sent the request to all controllers when the first handshake took over 100 ms, on the theory
+that the leader needs one handshake from each client anyway. On 64 hosts that was a congestion collapse: at 1,600 admissions a
+second all three controllers saturated, every handshake became slow, and only 15,751 of 40,000 streams were admitted. The
+leader's handshakes were the limit in the first place. Now a client picks a random controller, and a follower forwards the
+request over one standing connection, so each controller does a third of the handshakes.
+
+A join with `--from 0` took one more round trip, probably because the first
 TLS record, which holds the update and 16 KiB of retained frames, exceeds TCP's initial window. Session resumption would
 save no round trip without early data, which can be replayed.

@@ -14,10 +14,6 @@ namespace {
 
 // A request goes to the next controller after this much silence. A late answer is still accepted.
 constexpr Duration kAttemptTimeout = 500ms;
-// A handshake that takes longer than this means a long round trip or an overloaded controller. The request
-// then goes to all controllers at once, which costs the leader nothing, because it needs one handshake
-// anyway.
-constexpr Duration kFanOutDelay = 100ms;
 // The pause after each round over all controllers doubles, so that retries cannot keep them overloaded.
 constexpr Duration kMinRoundDelay = 50ms;
 constexpr Duration kMaxRoundDelay = 1s;
@@ -43,7 +39,6 @@ class ControllerSession::Link : private ConnectionHandler {
     if (!connection_ || now - unanswered_since_.value_or(now) > kLinkTimeout) {
       connection_ = session_.runtime_.connect(address_, Role::kController, *this);
       unanswered_since_.reset();
-      is_connected_ = false;
     }
     unanswered_since_ = unanswered_since_.value_or(now);
     connection_->send(type, {}, body);
@@ -51,8 +46,6 @@ class ControllerSession::Link : private ConnectionHandler {
   }
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
-
-  [[nodiscard]] bool is_connecting() const { return connection_ && !is_connected_; }
 
  private:
   void close_if_idle() {
@@ -63,7 +56,6 @@ class ControllerSession::Link : private ConnectionHandler {
     }
   }
 
-  void on_connected(Connection& /*connection*/) override { is_connected_ = true; }
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
 
@@ -72,7 +64,6 @@ class ControllerSession::Link : private ConnectionHandler {
   std::string address_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> idle_timer_;
-  bool is_connected_ = false;
   std::optional<TimePoint> unanswered_since_;
 };
 
@@ -87,13 +78,9 @@ class ControllerSession::PendingRequest : public PlacementRequest {
         deadline_(session.runtime_.now() + timeout),
         on_response_(std::move(on_response)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
-        controller_index_(session.leader_index_) {
+        controller_index_(session.preferred_index_) {
     session_.requests_[request_id_] = this;
     send_attempt();
-    if (session_.links_[controller_index_]->is_connecting()) {
-      fan_out_timer_ = session.runtime_.create_timer([this] { fan_out(); });
-      fan_out_timer_->arm_at(session.runtime_.now() + kFanOutDelay);
-    }
   }
   ~PendingRequest() override { session_.requests_.erase(request_id_); }
 
@@ -106,7 +93,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
       fail_attempt(controller_index, error.description(), std::chrono::milliseconds(error.retry_after_ms()));
     } else {
       if (!response.has_error()) {
-        session_.leader_index_ = controller_index;
+        session_.preferred_index_ = controller_index;
       }
       complete(response);
     }
@@ -119,8 +106,8 @@ class ControllerSession::PendingRequest : public PlacementRequest {
     is_waiting_ = false;
     last_cause_ = fmt::format("{}: {}", session_.links_[controller_index]->get_address(), cause);
     controller_index_ = (controller_index + 1) % session_.links_.size();
-    if (session_.leader_index_ == controller_index && retry_delay == Duration{}) {
-      session_.leader_index_ = controller_index_;
+    if (session_.preferred_index_ == controller_index && retry_delay == Duration{}) {
+      session_.preferred_index_ = controller_index_;
     }
     if (++failure_count_ % session_.links_.size() == 0) {
       const Duration jitter(session_.runtime_.generate_random() % (round_delay_ / 2).count());
@@ -135,17 +122,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
     is_waiting_ = true;
     session_.links_[controller_index_]->send(type_, body_);
     timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
-  }
-
-  void fan_out() {
-    if (!session_.links_[controller_index_]->is_connecting()) {
-      return;
-    }
-    for (std::size_t index = 0; index < session_.links_.size(); ++index) {
-      if (index != controller_index_) {
-        session_.links_[index]->send(type_, body_);
-      }
-    }
   }
 
   void on_timer() {
@@ -165,7 +141,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   void complete(const wire::PlacementResponse& response) {
     session_.requests_.erase(request_id_);
     timer_->cancel();
-    fan_out_timer_.reset();
     // The callback may destroy this object.
     std::exchange(on_response_, nullptr)(response);
   }
@@ -177,7 +152,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   TimePoint deadline_;
   ResponseCallback on_response_;
   std::unique_ptr<Timer> timer_;
-  std::unique_ptr<Timer> fan_out_timer_;
   std::size_t controller_index_;
   bool is_waiting_ = false;
   std::size_t failure_count_ = 0;
@@ -206,7 +180,8 @@ void ControllerSession::Link::on_closed(Connection& /*connection*/, const std::s
   connection_.reset();
 }
 
-ControllerSession::ControllerSession(Runtime& runtime, const std::vector<std::string>& addresses)
+ControllerSession::ControllerSession(Runtime& runtime, const std::vector<std::string>& addresses,
+                                     std::optional<std::size_t> first_index)
     : runtime_(runtime) {
   if (addresses.empty()) {
     throw std::invalid_argument("addresses is empty; a ControllerSession needs at least one controller");
@@ -214,6 +189,7 @@ ControllerSession::ControllerSession(Runtime& runtime, const std::vector<std::st
   for (const std::string& address : addresses) {
     links_.push_back(std::make_unique<Link>(*this, links_.size(), address));
   }
+  preferred_index_ = (first_index ? *first_index : runtime.generate_random()) % links_.size();
 }
 
 ControllerSession::~ControllerSession() = default;

@@ -21,15 +21,18 @@ class PlacementRequest {
   virtual ~PlacementRequest() = default;
 };
 
-// Sends placement requests to the leading controller. Any number of Publishers and Subscribers on the same
-// Runtime may share one session, which must outlive them. It connects on first use.
+// Sends placement requests to any controller, which passes them to the leader. Any number of Publishers and
+// Subscribers on the same Runtime may share one session, which must outlive them. It connects on first use.
 class ControllerSession {
  public:
   // Runs once, never from inside send_request(), and may destroy the request. The error is UNAVAILABLE if
   // no leader answered within the timeout.
   using ResponseCallback = std::function<void(const wire::PlacementResponse&)>;
 
-  ControllerSession(Runtime& runtime, const std::vector<std::string>& addresses);
+  // The first request goes to `first_index`; by default that is random, so that clients spread their
+  // handshakes.
+  ControllerSession(Runtime& runtime, const std::vector<std::string>& addresses,
+                    std::optional<std::size_t> first_index = std::nullopt);
   ~ControllerSession();
 
   // Sets request_id, and retries on other controllers after NOT_LEADER, UNAVAILABLE, a reset or silence.
@@ -43,7 +46,7 @@ class ControllerSession {
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
   // leader that is cut off from the others keeps answering from its old state.
-  void rotate_controller() { leader_index_ = (leader_index_ + 1) % links_.size(); }
+  void rotate_controller() { preferred_index_ = (preferred_index_ + 1) % links_.size(); }
 
  private:
   class Link;
@@ -56,8 +59,8 @@ class ControllerSession {
   Runtime& runtime_;
   std::vector<std::unique_ptr<Link>> links_;
   std::map<std::uint64_t, PendingRequest*> requests_;
-  // The controller that answered last as the leader, or the next one to try.
-  std::size_t leader_index_ = 0;
+  // The controller that gave the last placement, or the next one to try.
+  std::size_t preferred_index_ = 0;
 };
 
 }  // namespace privacy_relay

@@ -44,12 +44,18 @@ class Controller::Implementation {
         placement_service_(runtime, leader_, registry_, stream_ends_, authorizer,
                            get_frame_format(config.verifier), options.ticket_key, metrics),
         election_(runtime, store, options.index, create_election_callbacks()),
+        forwarder_(runtime,
+                   [this, addresses = config.get_controller_addresses()] {
+                     const std::size_t index = election_.find_other_leader().value_or(addresses.size());
+                     return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;
+                   }),
         context_{
             runtime,
             health_,
             election_,
             leader_,
             placement_service_,
+            forwarder_,
             stream_ends_,
             registry_,
             [this](Session& session) { sessions_.erase(session.get_id()); },
@@ -123,6 +129,7 @@ class Controller::Implementation {
   Leader::Context leader_context_;
   PlacementService placement_service_;
   Election election_;
+  RequestForwarder forwarder_;
   SessionContext context_;
   std::unique_ptr<Listener> listener_;
   PeriodicTimer housekeeping_timer_;

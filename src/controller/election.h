@@ -38,6 +38,11 @@ class Election {
 
   // The highest term known.
   [[nodiscard]] std::uint64_t get_term() const { return highest_term_; }
+  // The other controller that the store last named as the leader.
+  [[nodiscard]] std::optional<std::size_t> find_other_leader() const {
+    const bool is_known = record_.term() > 0 && record_.controller_index() != controller_index_;
+    return is_known && !is_leader_ ? std::optional<std::size_t>(record_.controller_index()) : std::nullopt;
+  }
 
  private:
   void run_round();

@@ -155,28 +155,56 @@ void Session::record_ends(const wire::StreamEnds& ends) {
 
 // A controller's status page subscribes to streams like a client.
 bool Session::handle_client_message(const Message& message) {
+  if (message.type == MessageType::kForwardedRequest) {
+    return connection_->get_peer_role() == Role::kController && handle_forwarded_request(message);
+  }
+  const auto respond = [weak_session = weak_from_this()](const wire::PlacementResponse& response) {
+    if (const std::shared_ptr<Session> session = weak_session.lock()) {
+      session->send_proto(MessageType::kPlacementResponse, response);
+    }
+  };
+  return route_placement_request(
+      message, [&forwarder = context_.forwarder, message, respond](const wire::PlacementResponse& response) {
+        if (response.error().code() == wire::NOT_LEADER) {
+          forwarder.forward_request(message, response, respond);
+        } else {
+          respond(response);
+        }
+      });
+}
+
+bool Session::handle_forwarded_request(const Message& message) {
+  const auto header = parse_header<ForwardHeader>(message);
+  return header &&
+         route_placement_request(
+             {header->type, message.body.slice(sizeof(ForwardHeader))},
+             [weak_session = weak_from_this(), header = *header](const wire::PlacementResponse& response) {
+               if (const std::shared_ptr<Session> session = weak_session.lock()) {
+                 send_header(*session->connection_, MessageType::kForwardedResponse, header,
+                             serialize_proto(response));
+               }
+             });
+}
+
+bool Session::route_placement_request(const Message& message, const PlacementService::Respond& respond) {
   switch (message.type) {
     case MessageType::kAdmitRequest:
-      return handle_placement_request<wire::AdmitRequest>(message);
+      return handle_placement_request<wire::AdmitRequest>(message, respond);
     case MessageType::kResumeRequest:
-      return handle_placement_request<wire::ResumeRequest>(message);
+      return handle_placement_request<wire::ResumeRequest>(message, respond);
     case MessageType::kLocateRequest:
-      return handle_placement_request<wire::LocateRequest>(message);
+      return handle_placement_request<wire::LocateRequest>(message, respond);
     default:
       return false;
   }
 }
 
 template <typename Request>
-bool Session::handle_placement_request(const Message& message) {
-  return handle_proto<Request>(message, [this](const Request& request) {
-    const bool is_paid = context_.placement_service.handle_request(
-        request, [weak_session = weak_from_this()](const wire::PlacementResponse& response) {
-          if (const std::shared_ptr<Session> session = weak_session.lock()) {
-            session->send_proto(MessageType::kPlacementResponse, response);
-          }
-        });
-    refusal_limiter_.consume_tokens(is_paid ? 0 : 1, 0);
+bool Session::handle_placement_request(const Message& message, const PlacementService::Respond& respond) {
+  return handle_proto<Request>(message, [&](const Request& request) {
+    const bool is_paid = context_.placement_service.handle_request(request, respond);
+    // A follower's connection carries the requests of many clients, and it has limited each of them.
+    refusal_limiter_.consume_tokens(is_paid || connection_->get_peer_role() == Role::kController ? 0 : 1, 0);
     if (!may_read_requests()) {
       is_throttled_ = true;
       connection_->set_reading_enabled(false);

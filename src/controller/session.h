@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/admission/placement_service.h"
+#include "controller/admission/request_forwarder.h"
 
 namespace privacy_relay {
 
@@ -17,6 +18,7 @@ struct SessionContext {
   Election& election;
   const std::unique_ptr<Leader>& leader;
   PlacementService& placement_service;
+  RequestForwarder& forwarder;
   StreamEndLog& stream_ends;
   Registry& registry;
   std::function<void(Session&)> destroy_session;
@@ -44,8 +46,12 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   [[nodiscard]] bool handle_relay_message(const Message& message);
   [[nodiscard]] bool handle_worker_message(const Message& message);
   [[nodiscard]] bool handle_client_message(const Message& message);
+  [[nodiscard]] bool handle_forwarded_request(const Message& message);
+  [[nodiscard]] bool route_placement_request(const Message& message,
+                                             const PlacementService::Respond& respond);
   template <typename Request>
-  [[nodiscard]] bool handle_placement_request(const Message& message);
+  [[nodiscard]] bool handle_placement_request(const Message& message,
+                                              const PlacementService::Respond& respond);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
   [[nodiscard]] bool may_read_requests();

@@ -62,6 +62,8 @@ enum class MessageType : std::uint16_t {
   kRelayLoad = 0x040a,
   kStreamEnd = 0x040b,
   kStreamEnds = 0x040c,
+  kForwardedRequest = 0x0411,  // controller/admission/request_forwarder.h
+  kForwardedResponse = 0x0412,
 
   // Face registry and leases: registry.proto
   kLeaseRequest = 0x0501,

@@ -15,7 +15,6 @@ from .timing import Backoff, Clock
 Token = str | Callable[[], str]
 
 _RESPONSE_TIMEOUT = 0.5
-_FAN_OUT_DELAY = 0.1
 _RETRIED_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE)
 
 
@@ -49,7 +48,7 @@ class Cluster:
         self.tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.tls_context.check_hostname = False  # verify_role() replaces it.
         self.tls_context.load_verify_locations(cadata=Path(ca_path).read_text(encoding="utf-8-sig"))
-        self._leader_index = 0
+        self._preferred_index = secrets.randbelow(len(controller_addresses))
 
     @classmethod
     def from_config(cls, config_path: str | os.PathLike[str]) -> "Cluster":
@@ -65,7 +64,7 @@ class Cluster:
 
     def skip_controller(self) -> None:
         """Start the next request at another controller, because a deposed leader may still answer."""
-        self._leader_index = (self._leader_index + 1) % len(self.controller_addresses)
+        self._preferred_index = (self._preferred_index + 1) % len(self.controller_addresses)
 
     async def request_placement(self, request: AdmitRequest | ResumeRequest | LocateRequest,
                                 timeout: float) -> PlacementResponse:
@@ -93,23 +92,20 @@ class Cluster:
             return connections[index].error
 
         clock, backoff = Clock(), Backoff(0.05, 1)
-        first_index = current_index = self._leader_index
+        first_index = current_index = self._preferred_index
         retry_time, is_waiting = _RESPONSE_TIMEOUT, True
         causes: dict[int, str] = {}
         try:
             send_request(current_index)
             while clock.now < timeout:
                 await clock.wait_for_tick()
-                if clock.now >= _FAN_OUT_DELAY and not connections[current_index].is_established():
-                    for index in set(range(controller_count)) - connections.keys():
-                        send_request(index)
                 for index in connections:
                     error = get_error(index)
                     if error and error.code not in _RETRIED_CODES:
-                        self._leader_index = index
+                        self._preferred_index = index
                         raise error
                     if not error and index in responses:
-                        self._leader_index = index
+                        self._preferred_index = index
                         return responses[index]
                 error = get_error(current_index)
                 if is_waiting and (error or clock.now >= retry_time):

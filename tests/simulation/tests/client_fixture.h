@@ -116,7 +116,7 @@ class ClientFixture : public testing::Test {
   SimulatedCluster cluster{network, scenario};
   SimulatedRuntime& publisher_host = cluster.add_host("publisher", Role::kClient);
   SimulatedRuntime& subscriber_host = cluster.add_host("subscriber", Role::kClient);
-  ControllerSession publisher_session{publisher_host, cluster.get_config().get_controller_addresses()};
+  ControllerSession publisher_session{publisher_host, cluster.get_config().get_controller_addresses(), 0};
   ControllerSession subscriber_session{subscriber_host, cluster.get_config().get_controller_addresses()};
   PublisherEvents publisher_events;
   SubscriberEvents subscriber_events;

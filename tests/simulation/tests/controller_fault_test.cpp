@@ -41,6 +41,10 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
                                                    [](const auto&) {});
       publisher_session.rotate_controller();
     }
+    // The first request goes to the leader itself, so that its response waits on that connection.
+    for (std::size_t index = 0; index < find_leader().index; ++index) {
+      publisher_session.rotate_controller();
+    }
     network.run_for(10ms);
     for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {
       network.partition_one_way(*controller.runtime, publisher_host);

@@ -52,7 +52,7 @@ class ControllerSessionTest : public testing::Test {
   ScriptedController second{network, "second:1"};
   ScriptedController third{network, "third:1"};
   SimulatedRuntime& client = network.add_node("client", Role::kClient);
-  ControllerSession session{client, {"first:1", "second:1", "third:1"}};
+  ControllerSession session{client, {"first:1", "second:1", "third:1"}, 0};
   Duration latency{};
 };
 
@@ -71,19 +71,6 @@ TEST_F(ControllerSessionTest, SkipsPausedAndKilledControllers) {
   third.code = wire::ERROR_UNSPECIFIED;
   EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
   EXPECT_LT(latency, 600ms);
-}
-
-TEST_F(ControllerSessionTest, FindsTheLeaderWithOneHandshakeOverALongRoundTrip) {
-  client.set_extra_latency(200ms);
-  first.code = wire::ERROR_UNSPECIFIED;
-  EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
-  const Duration direct_latency = latency;
-  client.reset_connections();
-  network.run_for(1s);
-  first.code = wire::NOT_LEADER;
-  third.code = wire::ERROR_UNSPECIFIED;
-  EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
-  EXPECT_LT(latency, direct_latency + 110ms);
 }
 
 TEST_F(ControllerSessionTest, RefusalIsFinal) {

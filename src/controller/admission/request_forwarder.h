@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/admission.pb.h"
+#include "protocol/runtime.h"
+
+namespace privacy_relay {
+
+// The header of kForwardedRequest, which the client's message body follows, and of kForwardedResponse, which
+// a PlacementResponse follows. Clients choose their request IDs, so those cannot identify the receiver.
+struct ForwardHeader {
+  std::uint32_t forward_id = 0;
+  MessageType type{};
+  std::uint16_t reserved = 0;
+};
+
+// Passes a follower's placement requests to the leader over one connection. A client then needs one TLS
+// handshake instead of one for each controller that it tries, and the controllers share those handshakes.
+class RequestForwarder : private ConnectionHandler {
+ public:
+  using Respond = std::function<void(const wire::PlacementResponse&)>;
+
+  // `get_leader_address` returns nullopt while no other controller is known to lead.
+  RequestForwarder(Runtime& runtime, std::function<std::optional<std::string>()> get_leader_address);
+
+  // Passes the leader's response to `respond`, or `refusal` if there is none in time.
+  void forward_request(const Message& request, const wire::PlacementResponse& refusal, Respond respond);
+
+ private:
+  struct PendingRequest {
+    TimePoint deadline;
+    wire::PlacementResponse refusal;
+    Respond respond;
+  };
+
+  void on_connected(Connection& connection) override;
+  void on_message(Connection& connection, const Message& message) override;
+  void on_closed(Connection& connection, const std::string& reason) override;
+  void expire_requests();
+  void follow_leader();
+  void disconnect();
+
+  Runtime& runtime_;
+  std::function<std::optional<std::string>()> get_leader_address_;
+  std::string address_;
+  std::unique_ptr<Connection> connection_;
+  bool is_connected_ = false;
+  absl::btree_map<std::uint32_t, PendingRequest> requests_;
+  std::uint32_t last_forward_id_ = 0;
+  PeriodicTimer timer_;
+};
+
+}  // namespace privacy_relay
