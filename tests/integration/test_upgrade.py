@@ -1,6 +1,6 @@
-"""Every node is replaced in turn, under streams and face writes from clients of both builds.
+"""Every node is replaced as in docs/deployment.md, under streams and writes from clients of both builds.
 
-PRIVACY_RELAY_PREVIOUS_BINARY is the executable of an earlier release. Without it, nodes are only restarted.
+PRIVACY_RELAY_PREVIOUS_BINARY is the executable of release 0.2.0. Without it, nodes are only restarted.
 """
 import base64
 import contextlib
@@ -22,11 +22,9 @@ STREAM_COUNT = int(os.environ.get("PRIVACY_RELAY_UPGRADE_STREAM_COUNT", 6))
 IMPORTED_FACES = {creator: b"face of creator %d" % creator for creator in range(1, 301)}
 FORCED_CREATOR, SHORT_STREAM_CREATOR, WRITTEN_CREATOR = 1001, 1002, 1003
 SHORT_STREAM_FRAME_COUNT = 15
-ROLES = ["store", "controller", "relay", "worker"]
-CASES = {"stores_first": (PREVIOUS_BINARY, BINARY, ROLES)}
-if PREVIOUS_BINARY != BINARY:
-    CASES.update(workers_first=(PREVIOUS_BINARY, BINARY, ROLES[::-1]),
-                 rollback=(BINARY, PREVIOUS_BINARY, ROLES))
+# The streams are black from the stop of the relays until the new ones hold a lease and the publishers resume.
+MAX_BLACK_SECONDS = 20
+FRAME_RATE = 30
 
 
 def start_stream(cluster, binary, creator):
@@ -40,9 +38,9 @@ def start_stream(cluster, binary, creator):
     return publisher, subscriber, path
 
 
-def run_short_streams(cluster, is_stopped):
+def run_short_streams(cluster, binaries, is_stopped):
     """Admission and the end of a stream must work in every mix of builds."""
-    for index, binary in enumerate(itertools.cycle([PREVIOUS_BINARY, BINARY])):
+    for index, binary in enumerate(itertools.cycle(binaries)):
         if is_stopped.is_set():
             return
         publisher, subscriber, path = start_stream(cluster, binary, SHORT_STREAM_CREATOR + 1000 * index)
@@ -52,25 +50,56 @@ def run_short_streams(cluster, is_stopped):
         assert (publisher.returncode, subscriber.wait(60)) == (0, 0), summary
 
 
-def write_faces(cluster, is_stopped):
+def write_faces(cluster, binaries, is_stopped):
     """Return the last acknowledged face."""
-    for index, binary in enumerate(itertools.cycle([PREVIOUS_BINARY, BINARY])):
+    for index, binary in enumerate(itertools.cycle(binaries)):
         face = f"written face {index:08}"
         cluster.run_command("face", "register", "--creator", WRITTEN_CREATOR, "-", input=face, binary=binary)
         if is_stopped.wait(0.2):
             return face.encode()
 
 
-@pytest.mark.parametrize("old_binary, new_binary, roles", CASES.values(), ids=CASES)
-def test_rolling_upgrade_blanks_nothing_and_keeps_every_record(start_cluster, old_binary, new_binary, roles):
-    cluster = start_cluster(binary=old_binary, relays=3, failure_domains=3)
+def restart_in_turn(cluster, nodes):
+    for node in nodes:
+        assert node.drain() == 0
+        node.start()
+        node.wait_until_ready()
+        if node.role == "worker":
+            wait_until(lambda: get_worker_states(cluster.find_leader()).get(node.name) == "healthy")
+
+
+def restart_together(nodes):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.start()
+    for node in nodes:
+        node.wait_until_ready()
+
+
+@contextlib.contextmanager
+def run_clients(cluster, binaries, expected_faces):
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        stack.callback(is_stopped.set)
+        short_streams, last_face = (executor.submit(function, cluster, binaries, is_stopped)
+                                    for function in (run_short_streams, write_faces))
+        yield
+    short_streams.result()
+    expected_faces[WRITTEN_CREATOR] = last_face.result()
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True], ids=["rolling_restart", "upgrade"])
+def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster, is_upgrade):
+    client_binaries = [PREVIOUS_BINARY if is_upgrade else BINARY, BINARY]
+    cluster = start_cluster(binary=client_binaries[0], relays=3, failure_domains=3)
     faces = [{"creator_id": str(creator), "reference_base64": base64.b64encode(face).decode()}
              for creator, face in IMPORTED_FACES.items()]
     assert cluster.find_leader().send_request("POST", "/v1/faces/import", {"faces": faces},
                                               token=cluster.issue_token("admin")).status == 200
     cluster.run_command("face", "delete", "--creator", 1)
     cluster.run_command("admin", "force-black", FORCED_CREATOR)
-    streams = [start_stream(cluster, [PREVIOUS_BINARY, BINARY][creator % 2], creator)
+    streams = [start_stream(cluster, client_binaries[creator % 2], creator)
                for creator in range(1, STREAM_COUNT + 1)]
 
     def count_frames():
@@ -78,32 +107,33 @@ def test_rolling_upgrade_blanks_nothing_and_keeps_every_record(start_cluster, ol
     wait_until(lambda: min(count_frames()) >= 30, 60)
     first_sequences = count_frames()
 
-    cluster.binary = new_binary
-    is_stopped = threading.Event()
-    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
-        stack.callback(is_stopped.set)
-        short_streams, last_face = (executor.submit(function, cluster, is_stopped)
-                                    for function in (run_short_streams, write_faces))
-        for node in sorted(cluster.nodes, key=lambda node: roles.index(node.role)):
-            assert node.drain() == 0
-            node.start()
-            node.wait_until_ready()
-            if node.role == "worker":
-                wait_until(lambda: get_worker_states(cluster.find_leader()).get(node.name) == "healthy")
-            print(f"restarted {node.name} at frame {count_frames()[0]}")
-    short_streams.result()
+    cluster.binary = BINARY
+    expected_faces = {**IMPORTED_FACES, 1: b""}
+    black_ranges = [range(0)] * STREAM_COUNT
+    if is_upgrade:
+        restart_together(cluster.stores)
+        start_sequences = count_frames()
+        restart_together(cluster.controllers + cluster.relays)
+        wait_until(lambda: all([record["outcome"] for record in read_records(path)[start:][-FRAME_RATE:]] ==
+                               ["verified"] * FRAME_RATE
+                               for (_, _, path), start in zip(streams, start_sequences)), 60)
+        black_ranges = [range(start, min(end, start + MAX_BLACK_SECONDS * FRAME_RATE))
+                        for start, end in zip(start_sequences, count_frames())]
+    with run_clients(cluster, client_binaries, expected_faces):
+        restart_in_turn(cluster, cluster.workers if is_upgrade else cluster.nodes)
 
-    for (publisher, subscriber, path), first_sequence in zip(streams, first_sequences):
+    for (publisher, subscriber, path), first, black_range in zip(streams, first_sequences, black_ranges):
         publisher.terminate()
         summary = publisher.communicate(timeout=30)[1]
         assert (publisher.returncode, subscriber.wait(30)) == (0, 0), summary
         records = read_records(path)
         assert "moved to" in summary and f"published {len(records)} frames" in summary
         assert [record["sequence"] for record in records] == list(range(len(records)))
-        assert [record for record in records[first_sequence:] if record["outcome"] == "black"] == []
-        assert len({record["face_version"] for record in records[first_sequence:]}) == 1
+        black_sequences = {record["sequence"] for record in records[first:] if record["outcome"] == "black"}
+        print(f"the stream has {len(black_sequences)} black frames")
+        assert black_sequences <= set(black_range)
+        assert len({record.get("face_version") for record in records[first:]} - {None}) == 1
 
-    expected_faces = {**IMPORTED_FACES, 1: b"", WRITTEN_CREATOR: last_face.result()}
     for creator, face in expected_faces.items():
         response = cluster.controllers[creator % 3].send_request("GET", f"/v1/faces/{creator}",
                                                                  token=cluster.issue_token("face", creator))

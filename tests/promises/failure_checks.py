@@ -8,7 +8,8 @@ from override_checks import list_capacity_losses
 from quarantine_checks import DETECTION_SECONDS
 
 SUDDEN_FAULTS = ("kill", "pause", "partition")
-MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10, "cut_some_relays": 10, "isolate_relays": 10}
+MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10,
+                             "cut_some_relays": 10, "isolate_relays": 10}
 LEASE_SECONDS = 5
 SHED_BUCKET_SECONDS = 0.25
 
