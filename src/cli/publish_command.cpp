@@ -175,6 +175,7 @@ class PublishJob : private PublisherHandler {
                                         ? get_picture_bytes({flags_.max_height * 16 / 9, flags_.max_height})
                                         : next_frame_.size();
     options.zone = flags_.zone;
+    options.end_timeout = 20s;  // A person or a script waits for the command.
     options.bytes_per_second = flags_.bytes_per_second > 0
                                    ? static_cast<double>(flags_.bytes_per_second)
                                    : std::max(options.bytes_per_second,

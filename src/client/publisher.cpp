@@ -17,8 +17,6 @@ namespace {
 constexpr Duration kIdlePingPeriod = 1s;
 // While the publisher waits for the confirmation of the end, which takes a frame deadline and a store write.
 constexpr Duration kEndPingPeriod = kFrameDeadline;
-// How long finish() waits for a responsive relay's confirmation, which needs the leader and the store.
-constexpr Duration kEndTimeout = 70s;
 // For the report of an end that no relay has received. It outlasts a restart of the controllers.
 constexpr Duration kEndReportTimeout = 8s;
 constexpr Duration kMovePollPeriod = 50ms;
@@ -40,6 +38,7 @@ class Publisher::Session : private ConnectionHandler {
         controllers_(controllers),
         grant_{options.creator, std::move(options.get_token)},
         handler_(handler),
+        end_timeout_(options.end_timeout),
         frames_(options.bytes_per_second),
         timer_(runtime.create_timer([this] { update_state(); })),
         standby_(runtime, grant_) {
@@ -68,7 +67,7 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void finish() {
-    end_deadline_ = std::min(end_deadline_, runtime_.now() + kEndTimeout);
+    end_deadline_ = std::min(end_deadline_, runtime_.now() + end_timeout_);
     if (!std::exchange(is_ending_, true) && connection_) {
       send_end();
       schedule_update();
@@ -146,6 +145,7 @@ class Publisher::Session : private ConnectionHandler {
     adopt_newer_placement(grant_.placement, update.placement());
     redirect_ = update.redirect();
     frames_.set_omits_payloads(update.omit_payloads());
+    silence_.set_stall_allowance(std::chrono::milliseconds(update.stall_allowance_ms()));
     schedule_update();
     if (update.is_ended()) {
       stop(std::nullopt);
@@ -177,7 +177,7 @@ class Publisher::Session : private ConnectionHandler {
     if (now >= end_deadline_ && is_relay_responsive()) {
       stop(make_error(wire::UNAVAILABLE,
                       fmt::format("the cluster has not stored the end of stream {} within {} s",
-                                  grant_.placement.stream_id(), to_seconds(kEndTimeout))));
+                                  grant_.placement.stream_id(), to_seconds(end_timeout_))));
       return;
     }
     if (connection_ && frames_.get_uplink().has_excessive_queue()) {
@@ -330,6 +330,7 @@ class Publisher::Session : private ConnectionHandler {
   ControllerSession& controllers_;
   StreamGrant grant_;
   PublisherHandler& handler_;
+  Duration end_timeout_;
   ResendQueue frames_;
   std::unique_ptr<Timer> timer_;
   bool is_update_due_ = false;

@@ -25,9 +25,12 @@ class PoolMeter {
     sums_.canary_count += is_canary ? 1 : 0;
     sums_.backlogged_count +=
         wait > kBacklogWait && header.queued_count + header.queued_burst_count == 0 ? 1 : 0;
-    const double service_seconds = to_seconds(std::min(latency - wait, kFrameDeadline));
+    const double service_seconds =
+        std::min(to_seconds(latency - wait), kMaxMeanRatio * std::max(mean_seconds_, kMinMeanSeconds));
+    mean_seconds_ += (service_seconds - mean_seconds_) * std::max(1.0 / ++total_count_, kMeanGain);
     sums_.service_seconds += service_seconds;
     sums_.squared_service_seconds += service_seconds * service_seconds;
+    sums_.queue_wait += header.queued_count > 0 ? wait : Duration{};
     sums_.worker_share += 1 / (header.busy_slot_count + 1.0);
   }
 
@@ -40,11 +43,17 @@ class PoolMeter {
     report.set_backlogged_count(sums.backlogged_count);
     report.set_service_seconds(sums.service_seconds);
     report.set_squared_service_seconds(sums.squared_service_seconds);
+    report.set_queue_wait_seconds(to_seconds(sums.queue_wait));
     report.set_worker_share(sums.worker_share);
   }
 
  private:
   static constexpr Duration kBacklogWait = kFrameDeadline / 4;
+  // One result counts as at most this multiple of the recent mean, so that a stall of a host is not taken
+  // for a loss of capacity. A lasting slowdown raises the mean within a few results.
+  static constexpr double kMaxMeanRatio = 3;
+  static constexpr double kMinMeanSeconds = 0.001;
+  static constexpr double kMeanGain = 1.0 / 16;
 
   struct Sums {
     std::uint32_t result_count = 0;
@@ -52,10 +61,13 @@ class PoolMeter {
     std::uint32_t backlogged_count = 0;
     double service_seconds = 0;
     double squared_service_seconds = 0;
+    Duration queue_wait{};
     double worker_share = 0;
   };
 
   Sums sums_;
+  double mean_seconds_ = to_seconds(kFrameDeadline) / kMaxMeanRatio;
+  double total_count_ = 0;
   TimePoint report_time_;
 };
 

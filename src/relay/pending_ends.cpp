@@ -11,15 +11,21 @@ constexpr Duration kResendPeriod = 500ms;
 
 }  // namespace
 
-PendingEnds::PendingEnds(Runtime& runtime, ControllerLinks& links, std::function<void(StreamId)> on_stored)
+PendingEnds::PendingEnds(Runtime& runtime, ControllerLinks& links, std::optional<EndFile> file,
+                         std::function<void(StreamId)> on_stored)
     : links_(links),
+      file_(std::move(file)),
       on_stored_(std::move(on_stored)),
       resend_timer_(runtime, kResendPeriod, [this] { resend_ends(); }) {
   links_.add_observer(*this);
+  const wire::StreamEnds saved = file_ ? file_->read_ends() : wire::StreamEnds{};
+  for (const wire::StreamEnd& end : saved.ends()) {
+    overdue_ends_[StreamId{end.stream_id()}] = end;
+  }
 }
 
 void PendingEnds::add_end(const wire::StreamEnd& end) {
-  ends_[StreamId{end.stream_id()}] = end;
+  new_ends_[StreamId{end.stream_id()}] = end;
   wire::StreamEnds message;
   *message.add_ends() = end;
   links_.broadcast(MessageType::kStreamEnds, message);
@@ -28,19 +34,28 @@ void PendingEnds::add_end(const wire::StreamEnd& end) {
 void PendingEnds::on_link_message(std::size_t /*controller_index*/, const Message& message) {
   const auto end =
       message.type == MessageType::kStreamEnd ? parse_proto<wire::StreamEnd>(message) : std::nullopt;
-  if (end && ends_.erase(StreamId{end->stream_id()}) > 0) {
-    on_stored_(StreamId{end->stream_id()});
+  if (!end) {
+    return;
   }
+  const StreamId stream{end->stream_id()};
+  new_ends_.erase(stream);
+  is_file_outdated_ |= overdue_ends_.erase(stream) > 0;
+  on_stored_(stream);
 }
 
 void PendingEnds::resend_ends() {
   wire::StreamEnds message;
-  for (const auto& [id, end] : ends_) {
+  for (const auto& [id, end] : overdue_ends_) {
     *message.add_ends() = end;
   }
-  if (!ends_.empty()) {
+  if (!overdue_ends_.empty()) {
     links_.broadcast(MessageType::kStreamEnds, message);
   }
+  if (is_file_outdated_ && file_) {
+    is_file_outdated_ = !file_->start_write(message);
+  }
+  is_file_outdated_ |= !new_ends_.empty();
+  overdue_ends_.merge(std::exchange(new_ends_, {}));
 }
 
 }  // namespace privacy_relay

@@ -2,16 +2,20 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "protocol/admission.pb.h"
 #include "protocol/controller_links.h"
+#include "relay/end_file.h"
 
 namespace privacy_relay {
 
 // Owns the ends of this relay's streams until the store holds them, by repeating them to every controller.
 class PendingEnds : private ControllerLinks::Observer {
  public:
-  PendingEnds(Runtime& runtime, ControllerLinks& links, std::function<void(StreamId)> on_stored);
+  // `file` receives the ends that the store has not confirmed promptly.
+  PendingEnds(Runtime& runtime, ControllerLinks& links, std::optional<EndFile> file,
+              std::function<void(StreamId)> on_stored);
 
   void add_end(const wire::StreamEnd& end);
 
@@ -20,8 +24,11 @@ class PendingEnds : private ControllerLinks::Observer {
   void resend_ends();
 
   ControllerLinks& links_;
+  std::optional<EndFile> file_;
   std::function<void(StreamId)> on_stored_;
-  std::map<StreamId, wire::StreamEnd> ends_;
+  std::map<StreamId, wire::StreamEnd> new_ends_;      // Since the last resend.
+  std::map<StreamId, wire::StreamEnd> overdue_ends_;  // The older ones.
+  bool is_file_outdated_ = false;
   PeriodicTimer resend_timer_;
 };
 

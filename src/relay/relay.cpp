@@ -11,6 +11,7 @@
 #include "protocol/relay_links.h"
 #include "relay/client_session.h"
 #include "relay/overload_guard.h"
+#include "relay/stall_monitor.h"
 #include "verify/create_verifiers.h"
 
 namespace privacy_relay {
@@ -128,8 +129,10 @@ class Relay::Server : private ControllerLinks::Observer {
       return wire::REDIRECT_IMMEDIATE;
     }
     const bool is_drained = faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
-    return is_stopping_ || is_drained || !draining_controllers_.empty() ? wire::REDIRECT_GRACEFUL
-                                                                        : wire::REDIRECT_NONE;
+    return is_stopping_ || faces_->is_lease_ending(context_.runtime.now()) || is_drained ||
+                   !draining_controllers_.empty()
+               ? wire::REDIRECT_GRACEFUL
+               : wire::REDIRECT_NONE;
   }
 
   // Relays notice the loss or return of a majority of controllers at different times. Streams that followed
@@ -137,7 +140,7 @@ class Relay::Server : private ControllerLinks::Observer {
   void update_readiness() {
     const wire::Redirect redirect = select_redirect();
     const TimePoint now = context_.runtime.now();
-    context_.poll_time = now;
+    stall_monitor_.record_gap(now, now - std::exchange(context_.poll_time, now));
     has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
     if (has_been_ready_ && redirect == wire::REDIRECT_IMMEDIATE) {
       recovery_end_time_ = now + kRecoveryDuration;
@@ -185,6 +188,7 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_is_ready(is_ready());
     load_.set_is_readiness_unstable(context_.is_readiness_unstable);
     load_.set_subscriber_count(context_.receiver_count);
+    load_.set_has_stalled_recently(stall_monitor_.has_stalled_recently(context_.runtime.now()));
     overload_guard_.fill_load(load_);
     const PoolSize pool_size = dispatcher_->get_pool_size();
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);
@@ -208,6 +212,7 @@ class Relay::Server : private ControllerLinks::Observer {
   PeriodicTimer sweep_timer_;
   PeriodicTimer load_timer_;
 
+  StallMonitor stall_monitor_;
   wire::RelayLoad load_;
   std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
   bool has_been_ready_ = false;

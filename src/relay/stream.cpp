@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/codec.h"
+#include "relay/stall_monitor.h"
 
 namespace privacy_relay {
 namespace {
@@ -256,6 +257,9 @@ void Stream::update_publisher() {
   update.set_is_ended(phase_ == Phase::kEnded);
   update.set_is_end_recorded(phase_ == Phase::kEnded);
   update.set_omit_payloads(pipeline_.is_shed_for_cpu());
+  if (context_.are_stalls_common) {
+    update.set_stall_allowance_ms(StallMonitor::kMaxStall / 1ms);
+  }
   publisher_->send_publish_update(update);
 }
 
@@ -319,7 +323,8 @@ void Stream::sweep(TimePoint now) {
     detach_publisher(true);
   } else if (has_stale_publisher() && stale_epoch_duration_ > kStaleEpochTimeout) {
     stale_epoch_duration_ = kStaleEpochTimeout;
-    evict_publisher(wire::STALE_EPOCH,
+    // With an equal epoch the leader may have chosen another primary, to which the publisher can still move.
+    evict_publisher(epoch_ < Epoch{assignment_.epoch()} ? wire::STALE_EPOCH : wire::UNKNOWN_STREAM,
                     fmt::format("was opened on another relay with epoch {}", assignment_.epoch()));
     detach_publisher(true);
   }
@@ -341,7 +346,7 @@ Stream::Wait Stream::get_wait() const {
 bool Stream::has_stale_publisher() const {
   const Epoch primary_epoch{assignment_.epoch()};
   return publisher_ != nullptr && phase_ == Phase::kActive &&
-         (epoch_ < primary_epoch || (epoch_ == primary_epoch && !is_primary()));
+         (epoch_ < primary_epoch || (epoch_ == primary_epoch && !is_primary() && !is_released_));
 }
 
 wire::StreamState Stream::get_state() const {

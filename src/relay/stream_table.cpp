@@ -11,6 +11,13 @@
 namespace privacy_relay {
 namespace {
 
+std::optional<EndFile> create_end_file(const RelayOptions& options) {
+  if (options.state_directory.empty()) {
+    return std::nullopt;
+  }
+  return EndFile(options.state_directory / "stream-ends" / options.file_name);
+}
+
 bool is_valid_rate(double rate) {
   return std::isfinite(rate) && rate > 0;
 }
@@ -23,7 +30,9 @@ wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t cre
 }
 
 StreamTable::StreamTable(RelayContext& context, ControllerLinks& links)
-    : context_(context), links_(links), pending_ends_(context.runtime, links, [this](StreamId id) {
+    : context_(context),
+      links_(links),
+      pending_ends_(context.runtime, links, create_end_file(context.options), [this](StreamId id) {
         if (Stream* stream = find_stream(id)) {
           stream->confirm_end();
         }
@@ -95,6 +104,10 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
   if (message.type == MessageType::kLeaderAnnouncement) {
     if (const auto announcement =
             accept_leader_message<wire::LeaderAnnouncement>(controller_index, message)) {
+      if (std::exchange(context_.are_stalls_common, announcement->are_stalls_common()) !=
+          announcement->are_stalls_common()) {
+        update_publishers();
+      }
       if (!announcement->keeps_shedding()) {
         context_.shed_from_stream = StreamId{announcement->shed_from_stream_id()};
       }

@@ -23,6 +23,7 @@ class PublisherLink:
         self._open_time: float | None = clock.now
         self.redirect = REDIRECT_NONE
         self.omits_payloads = False
+        self.stall_allowance = 0.0
         self.silence_start_time = math.inf
         self._clock = clock
         self._on_message = on_message
@@ -45,12 +46,15 @@ class PublisherLink:
             if now >= min(self._unanswered_send_time + _REPLY_TIMEOUT, self._receive_time + interval):
                 self._ping_time = now
                 self.connection.send_message(Ping())
-        elif self.is_answering() and now - self._ping_time >= max(self.pong_timeout, 1.5 * self.round_trip):
+        elif self.is_answering() and now - self._ping_time >= self._get_pong_timeout():
             self.silence_start_time = self._decay_time = now
             self.pong_timeout = min(2 * self.pong_timeout, _MAX_PONG_TIMEOUT)
         if self.is_answering() and now - self._decay_time >= _DECAY_INTERVAL:
             self._decay_time = now
             self.pong_timeout = max(self.pong_timeout / 2, _MIN_PONG_TIMEOUT)
+
+    def _get_pong_timeout(self) -> float:
+        return max(self.pong_timeout, 1.5 * self.round_trip, min(self.stall_allowance, _MAX_PONG_TIMEOUT))
 
     def _receive_message(self, message: object) -> None:
         self._receive_time = self._clock.now

@@ -27,7 +27,8 @@ struct StreamRecord {
   RelayPair relays;
   Installation on_primary;
   Installation on_standby;
-  std::uint32_t epoch = 0;  // The highest with which a publisher has opened it.
+  std::uint32_t epoch = 0;              // The highest with which a publisher has opened it.
+  std::uint32_t epoch_relay_index = 0;  // The RelayAllocation::index of the relay that reported it first.
   // The Rebalancer tries once per epoch. Each try restarts the primary's absence timeout, so repeating it
   // would keep a stream without a publisher reserved forever.
   std::uint32_t rebalanced_epoch = 0;

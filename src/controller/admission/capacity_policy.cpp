@@ -10,6 +10,8 @@ constexpr double kTargetUtilization = 0.84;
 // While shedding, the threshold moves only when the kept streams are this far from the target. It exceeds the
 // noise of the capacity estimate, which prevents oscillation.
 constexpr double kHysteresis = 0.04;
+// Below this, the measurement may be wrong, and queues grow slowly enough to wait for their report.
+constexpr double kCertainOverload = 1.15;
 // An overload leaves queued frames, retries and face loads behind. To clear them before they cost the kept
 // streams a frame, the pool runs briefly as far below its target as it was above its capacity.
 constexpr Duration kRecoveryDuration = 250ms;
@@ -17,13 +19,14 @@ constexpr double kMinRecoveryUtilization = 0.5;
 
 }  // namespace
 
-void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double capacity) {
+void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue) {
   const double total = table.get_total_load().frames_per_second;
   const double kept = table.get_kept_frames_per_second();
   const double target = kTargetUtilization * capacity;
   // A new leader's table sheds nothing yet, although the relays still apply its predecessor's threshold.
   const bool is_overloaded = std::exchange(has_decided_, true) && kept > capacity;
-  if (!table.get_first_shed_id() && total <= kSheddingUtilization * capacity) {
+  const bool may_shed_more = has_queue || kept > kCertainOverload * capacity;
+  if (!table.get_first_shed_id() && (total <= kSheddingUtilization * capacity || !may_shed_more)) {
     return;
   }
   if (total <= target + kHysteresis * capacity) {
@@ -34,11 +37,11 @@ void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double
   if (recovery_ && now >= recovery_->end_time) {
     recovery_.reset();
     table.shed_down_to(target);
-  } else if (recovery_ || is_overloaded) {
+  } else if (recovery_ || (is_overloaded && may_shed_more)) {
     recovery_ = recovery_.value_or(Recovery{now + kRecoveryDuration, kept});
     const double excess = std::max(recovery_->frames_per_second - capacity, 0.0);
     table.shed_down_to(std::min(kept, std::max(target - excess, kMinRecoveryUtilization * capacity)));
-  } else if (std::abs(kept - target) > kHysteresis * capacity) {
+  } else if (std::abs(kept - target) > kHysteresis * capacity && (kept < target || may_shed_more)) {
     table.shed_down_to(target);
   }
 }

@@ -8,13 +8,16 @@
 
 namespace privacy_relay {
 
-// Leaves the pool at about 86% after the loss of a tenth of its workers.
-inline constexpr double kAdmissionUtilization = 0.78;
+// The rest is the reserve for the loss of a tenth of the workers, and for errors of the measurement.
+inline constexpr double kAdmissionUtilization = 0.8;
+inline constexpr double kMinRemainingFraction = 0.9;
 inline constexpr double kSheddingUtilization = 0.92;
 
-// In dispatches per second.
+// In dispatches per second. The loss that the reserve exists for does not lower it, so that streams which end
+// meanwhile can be replaced.
 [[nodiscard]] inline double get_admission_limit(const PoolCapacity& pool) {
-  return kAdmissionUtilization * pool.get_usable_fraction(true) * pool.get_total();
+  return kAdmissionUtilization * pool.get_usable_fraction(true) * pool.get_total() /
+         std::max(pool.get_remaining_fraction(), kMinRemainingFraction);
 }
 
 // The capacity that LoadShedder gets, in dispatches per second. Shedding cures no delay of the network or the
@@ -26,8 +29,8 @@ inline constexpr double kSheddingUtilization = 0.92;
 
 class LoadShedder {
  public:
-  // Moves the table's shedding threshold. `capacity` is in frames per second.
-  void update_threshold(TimePoint now, AdmittedStreams& table, double capacity);
+  // Moves the table's shedding threshold. `capacity` is in frames per second. See PoolCapacity::has_queue().
+  void update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue);
 
   [[nodiscard]] bool has_decided() const { return has_decided_; }
 

@@ -22,6 +22,9 @@ constexpr Duration kReservationDuration = 5s;
 // Each new stream brings a burst allowance and face loads, so one creator cannot start them without limit.
 constexpr double kGrantsPerCreatorPerSecond = 1;
 constexpr Duration kGrantBurst = 20s;
+// Stalls are common once this many relays, and this share of them, have had one recently.
+constexpr std::size_t kMinStalledRelayCount = 3;
+constexpr double kMinStalledRelayFraction = 0.02;
 // Stands for the mean stream while there is none.
 constexpr StreamLoad kTypicalLoad{30, 375'000, 1};
 
@@ -156,16 +159,14 @@ void Leader::on_tick() {
   rebalancer_.run_round();
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
-  shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity());
+  shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity(), capacity_.has_queue());
   const bool has_changed = table_.get_first_shed_id() != previous_threshold;
   if (has_changed) {
     spdlog::warn("shedding {} of {} streams at a capacity of {:.0f} frames/s",
                  table_.get_shed_load().stream_count, table_.get_streams().size(), get_frame_capacity());
   }
   if (is_first_decision || has_changed) {
-    for (const auto& [address, node] : health_.get_membership().relays) {
-      announce_to(node);
-    }
+    announce_to_all();
   }
 }
 
@@ -174,6 +175,27 @@ void Leader::on_slow_tick() {
   reconciler_.get_ended_streams().expire_streams(runtime_.now());
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
+    update_stall_state();
+  }
+}
+
+void Leader::update_stall_state() {
+  const auto& relays = health_.get_membership().relays;
+  const std::size_t count = std::ranges::count_if(
+      relays, [](const auto& entry) { return entry.second.load.has_stalled_recently(); });
+  const bool are_common =
+      count >= kMinStalledRelayCount &&
+      static_cast<double>(count) >= kMinStalledRelayFraction * static_cast<double>(relays.size());
+  if (std::exchange(are_stalls_common_, are_common) != are_common) {
+    spdlog::warn("{} of {} relays have stalled recently, so publishers wait {} for a silent relay", count,
+                 relays.size(), are_common ? "longer" : "only briefly again");
+    announce_to_all();
+  }
+}
+
+void Leader::announce_to_all() const {
+  for (const auto& [address, node] : health_.get_membership().relays) {
+    announce_to(node);
   }
 }
 
@@ -205,6 +227,7 @@ void Leader::announce_to(const RelayMember& node) const {
   announcement.set_term(term_.number);
   announcement.set_shed_from_stream_id(to_integer(table_.get_first_shed_id().value_or(StreamId{0})));
   announcement.set_keeps_shedding(!shedder_.has_decided());
+  announcement.set_are_stalls_common(are_stalls_common_);
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);
 }
 

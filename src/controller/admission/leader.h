@@ -78,6 +78,8 @@ class Leader {
     return get_shedding_capacity(capacity_) / dispatches_per_frame_;
   }
   [[nodiscard]] StreamRoom estimate_room() const;
+  void update_stall_state();
+  void announce_to_all() const;
   void announce_to(const RelayMember& node) const;
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
   void reply_when_installed(StreamRecord& stream, const Reply& reply);
@@ -93,6 +95,7 @@ class Leader {
   TimePoint announced_at_;
   std::optional<TimePoint> rebuilt_at_;
   std::uint64_t last_stream_id_;
+  bool are_stalls_common_ = false;
 
   AdmittedStreams table_;
   RelayAllocations allocations_;

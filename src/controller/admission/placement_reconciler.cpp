@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kMaxRepairCount = 125;
 // As long as a relay waits for an absent publisher.
 constexpr Duration kOrphanTimeout = 10s;
-// As long as a relay can keep its registry lease without the controllers.
-constexpr Duration kOrphanReservationDuration = 120s;
+// As long as a relay can keep its registry lease without the controllers, by default.
+constexpr Duration kOrphanReservationDuration = 180s;
 
 using Cause = EndedStreams::Cause;
 
@@ -192,8 +192,11 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
       remove_stream(stream, get_timeout_cause(status.is_abandoned() || status.epoch() < stream.epoch));
       return;
     }
-  } else if (status.state() == wire::STREAM_ACTIVE && status.epoch() > stream.epoch) {
+  } else if (status.state() == wire::STREAM_ACTIVE &&
+             (status.epoch() > stream.epoch ||
+              (status.epoch() == stream.epoch && relay.index == stream.epoch_relay_index))) {
     stream.epoch = status.epoch();
+    stream.epoch_relay_index = relay.index;
     if (&relay == stream.relays.standby) {
       // The previous primary has the face and the worker connections, so it is the best standby if it works.
       failover_counter_.Increment();

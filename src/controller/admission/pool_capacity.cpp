@@ -13,12 +13,18 @@ namespace {
 constexpr Duration kAveragingDuration = 200ms;
 constexpr double kMinSampleCount = 200;
 constexpr Duration kMaxAveragingDuration = 2s;
+// The newest reports replace that longer history if they exceed it by this many standard errors.
+constexpr double kChangeThreshold = 4;
 // CoDel's interval: a backlog that clears sooner is a burst or a stall.
 constexpr Duration kBacklogInterval = 1s;
 // A bottleneck that only a backlog reveals is probed again at this rate.
 constexpr double kBacklogDecayPerSecond = 0.03;
-// The occupancy that results report is up to this factor too low if slot times hardly vary.
-constexpr double kOccupancyMargin = 1.1;
+// Little's law needs slot times that vary. With constant ones the reported occupancy is this much too low.
+constexpr double kConstantTimeBias = 0.09;
+constexpr double kMinUnbiasedVariation = 0.25;  // The deviation over the mean.
+// The mean wait for a slot of a pool that is within a few percent of its capacity.
+constexpr Duration kQueueTarget = kFrameDeadline / 10;
+constexpr Duration kPeakSlotMemory = 1h;
 // The utilization for which the thresholds of admission and shedding are chosen.
 constexpr double kReferenceUtilization = 0.867;
 constexpr double kMinUsableFraction = 0.3;
@@ -39,22 +45,30 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
       to_seconds(std::min(now - std::exchange(update_time_, now), kAveragingDuration));
   const Rates rates = read_reports(membership);
   peak_worker_count_ = std::max(worker_count_, peak_worker_count_ * (1 - elapsed_seconds));
+  peak_slot_count_ =
+      std::max(slot_count_, peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)));
+  has_queue_ = rates.queue_wait_seconds > to_seconds(kQueueTarget) * rates.results ||
+               2 * rates.backlogged_results > rates.results;
   backlog_slot_seconds_ *= 1 - kBacklogDecayPerSecond * elapsed_seconds;
   const double new_count = rates.results * elapsed_seconds;
-  if (new_count <= 0 || worker_count_ == 0) {
+  if (new_count <= 0 || rates.service_seconds <= 0 || worker_count_ == 0) {
     backlog_start_time_.reset();
     return;
   }
+  const double recent_count = rates.results * to_seconds(kAveragingDuration);
+  const bool has_slowed = rates.service_seconds / rates.results - service_seconds_ >
+                          kChangeThreshold * get_service_deviation() / std::sqrt(recent_count);
   sample_count_ =
       std::min(sample_count_ * (1 - elapsed_seconds / to_seconds(kMaxAveragingDuration)) + new_count,
-               std::max(rates.results * to_seconds(kAveragingDuration), kMinSampleCount));
+               has_slowed ? recent_count : std::max(recent_count, kMinSampleCount));
   const auto update_average = [gain = new_count / sample_count_](double& average, double value) {
     average += (value - average) * gain;
   };
   update_average(service_seconds_, rates.service_seconds / rates.results);
   update_average(squared_service_seconds_, rates.squared_service_seconds / rates.results);
   update_average(share_per_worker_, rates.worker_share / peak_worker_count_);
-  update_average(canaries_per_second_, rates.canaries);
+  canaries_per_second_ +=
+      (rates.canaries - canaries_per_second_) * elapsed_seconds / to_seconds(kAveragingDuration) / 2;
 
   // While most results wait for something other than a slot, such as their worker's event loop, the
   // throughput is the capacity.
@@ -81,6 +95,7 @@ PoolCapacity::Rates PoolCapacity::read_reports(const Membership& membership) {
     rates.backlogged_results += frequency * report.backlogged_count();
     rates.service_seconds += frequency * report.service_seconds();
     rates.squared_service_seconds += frequency * report.squared_service_seconds();
+    rates.queue_wait_seconds += frequency * report.queue_wait_seconds();
     rates.worker_share += frequency * report.worker_share();
     if (relay.load.is_ready()) {
       worker_counts.push_back(report.worker_count());
@@ -96,12 +111,18 @@ PoolCapacity::Rates PoolCapacity::read_reports(const Membership& membership) {
   return rates;
 }
 
-// Two upper bounds, which err for different reasons. The round trip includes the network and the stalls of
-// hosts. The other is Little's law: a result that shares its worker with n - 1 others stands for 1/n of a
+// Two estimates, which are too high for different reasons. The round trip includes the network and the stalls
+// of hosts. The other is Little's law: a result that shares its worker with n - 1 others stands for 1/n of a
 // slot time in which the worker was not idle. It includes idle time and face loads. Only slow workers raise
 // both.
 double PoolCapacity::get_slot_seconds() const {
-  return std::max(std::min(service_seconds_, kOccupancyMargin / share_per_worker_), backlog_slot_seconds_);
+  const double variation = get_service_deviation() / service_seconds_;
+  const double correction = 1 + kConstantTimeBias * std::max(1 - variation / kMinUnbiasedVariation, 0.0);
+  return std::max(std::min(service_seconds_, correction / share_per_worker_), backlog_slot_seconds_);
+}
+
+double PoolCapacity::get_service_deviation() const {
+  return std::sqrt(std::max(squared_service_seconds_ - service_seconds_ * service_seconds_, 0.0));
 }
 
 double PoolCapacity::get_total() const {
@@ -122,10 +143,9 @@ double PoolCapacity::get_usable_fraction(bool includes_network_delay) const {
   }
   const double slot_seconds = std::min(get_slot_seconds(), service_seconds_);
   const double network_seconds = includes_network_delay ? service_seconds_ - slot_seconds : 0;
-  const double deviation = std::sqrt(std::max(squared_service_seconds_ - std::pow(service_seconds_, 2), 0.0));
   // A longer tail is that of stalled hosts or a few slow workers, which hedges avoid.
-  const double slack_seconds =
-      to_seconds(kFrameDeadline) - network_seconds - slot_seconds - std::min(3 * deviation, slot_seconds);
+  const double slack_seconds = to_seconds(kFrameDeadline) - network_seconds - slot_seconds -
+                               std::min(3 * get_service_deviation(), slot_seconds);
   if (slack_seconds <= 0) {
     return kMinUsableFraction;
   }

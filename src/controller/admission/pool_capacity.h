@@ -16,6 +16,12 @@ class PoolCapacity {
   // Without the share that canaries take.
   [[nodiscard]] double get_total() const;
   [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / get_slot_seconds() : 0; }
+  // True if frames wait for slots, or for their workers' event loops. Shedding would cure that.
+  [[nodiscard]] bool has_queue() const { return has_queue_; }
+  // The share of the pool's recent slots that is usable.
+  [[nodiscard]] double get_remaining_fraction() const {
+    return slot_count_ > 0 ? slot_count_ / peak_slot_count_ : 1;
+  }
   // False while there are workers and no result.
   [[nodiscard]] bool is_known() const { return is_measured() || slot_count_ == 0; }
   // Below 1 while the slot time rests on so few results that it may be far too low.
@@ -35,11 +41,13 @@ class PoolCapacity {
     double service_seconds = 0;
     double squared_service_seconds = 0;
     double worker_share = 0;
+    double queue_wait_seconds = 0;
   };
 
   [[nodiscard]] Rates read_reports(const Membership& membership);
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
   [[nodiscard]] double get_slot_seconds() const;
+  [[nodiscard]] double get_service_deviation() const;
 
   TimePoint update_time_;
   // These three are medians over the ready relays, and keep their values while there is none.
@@ -47,6 +55,8 @@ class PoolCapacity {
   double slot_count_ = 0;
   double face_load_seconds_ = 0;
   double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
+  double peak_slot_count_ = 0;    // Falls within minutes, by which time a loss is the pool's new size.
+  bool has_queue_ = false;
 
   // Moving averages over sample_count_ results.
   double sample_count_ = 0;

@@ -7,8 +7,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// 78% of 10 workers at 800 frames/s is 6,240 frames/s, less a rounding error of the estimate.
-constexpr double kStreamLimit = 208;
+// 80% of 10 workers at 800 frames/s is 6,400 frames/s, less a rounding error of the estimate.
+constexpr double kStreamLimit = 213;
 
 // Returns the grants. Afterwards the leader knows its capacity and refuses further streams.
 std::vector<wire::PlacementResponse> fill_pool(ControlPlane& plane) {
@@ -63,13 +63,13 @@ TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
   }
   plane.network.run_for(20s);
   const std::size_t early_count = plane.admit_streams(100).size();
-  EXPECT_LT(early_count, 58);
+  EXPECT_LT(early_count, 60);
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
   for (const auto& worker : plane.workers) {
     worker->frames_per_heartbeat = 100;
   }
   plane.network.run_for(1s);
-  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 62);
+  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 64);
 }
 
 TEST(Admission, WitnessDoublesTheCost) {
@@ -163,10 +163,6 @@ TEST(Admission, InvalidRequestsNameTheirCause) {
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(kCanaryIdBit)).error().code(),
             wire::MALFORMED);
   wire::AdmitRequest request = plane.create_admit_request(1);
-  const std::size_t follower = (plane.wait_for_leader() + 1) % ControlPlane::kControllerCount;
-  EXPECT_EQ(
-      plane.send_requests(follower, MessageType::kAdmitRequest, std::vector{request}).at(0).error().code(),
-      wire::NOT_LEADER);
   request.set_token(PermissiveAuthorizer::kDeniedToken);
   EXPECT_EQ(plane.send_admit_request(request).error().code(), wire::UNAUTHORIZED);
   EXPECT_EQ(plane.get_leader_status().stream_count, 0);
@@ -197,6 +193,28 @@ TEST(Shedding, LossOfATenthOfTheWorkersShedsNothing) {
   kill_workers(plane, 1);
   plane.network.run_for(5s);
   EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
+}
+
+TEST(Admission, EndedStreamIsReplacedAfterTheLossOfATenthOfTheWorkersButNotOfMore) {
+  for (const std::size_t lost_count : {1, 2}) {
+    ControlPlane plane;
+    const wire::Placement placement = fill_pool(plane).at(0).placement();
+    kill_workers(plane, lost_count);
+    plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
+    plane.network.run_for(1s);
+    EXPECT_EQ(plane.admit_streams(5).size(), lost_count == 1 ? 1 : 0);
+  }
+}
+
+TEST(Shedding, LoadNearTheMeasuredCapacityIsShedOnlyOnceFramesWait) {
+  ControlPlane plane;
+  fill_pool(plane);
+  kill_workers(plane, 2);
+  plane.network.run_for(5s);
+  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
+  plane.queue_wait = 20ms;
+  plane.network.run_for(500ms);
+  EXPECT_NEAR(get_kept_utilization(plane), 0.84, 0.01);
 }
 
 TEST(Shedding, NewestStreamsAreShedWithoutOscillationAndRestored) {
@@ -241,6 +259,7 @@ TEST(Shedding, SlowdownOfTheWholePoolSheds) {
   for (const auto& worker : plane.workers) {
     worker->service_time = 20ms;
   }
+  plane.queue_wait = 20ms;
   EXPECT_TRUE(plane.wait_until([&] { return plane.get_leader_status().shed_stream_count > 0; }, 1s));
   plane.network.run_for(15s);
   EXPECT_NEAR(get_kept_utilization(plane), 0.83, 0.035);

@@ -68,6 +68,7 @@ class ControlPlane {
   SimulatedNetwork network;
   MemoryStoreBackend store;
   std::optional<std::size_t> controller_without_store;  // The index of one that cannot reach the store.
+  Duration queue_wait{};                                // Of every result.
   std::vector<SimulatedRuntime*> controller_hosts;
 
  private:

@@ -55,6 +55,7 @@ void FakeLeader::handle_status(const std::string& relay, const wire::StreamStatu
   } else if (status.state() == wire::STREAM_ACTIVE) {
     stream.epoch = status.epoch();
     if (relay != stream.assignment.placement().primary().address()) {
+      stream.assignment.set_epoch(stream.epoch);
       place_stream(stream, relay, select_relay(relay));
     }
   }

@@ -1,0 +1,115 @@
+// What one token can take from a relay.
+#include <gmock/gmock.h>
+
+#include "protocol/client.pb.h"
+#include "unit/relay/relay_cluster.h"
+
+namespace privacy_relay {
+namespace {
+
+class ClientLimitTest : public testing::Test {
+ protected:
+  ClientLimitTest() { cluster.network.run_for(1s); }
+
+  RecordingConnection& connect(std::size_t relay_index = 0) {
+    return client.connect(cluster.relays[relay_index].address, Role::kRelay);
+  }
+
+  // Returns the number of accepted watches. A flood is refused slowly, so the others may have no answer.
+  std::size_t open_watches(RecordingConnection& connection, const TestPublisher& source,
+                           const std::string& token, std::uint32_t count) {
+    wire::Subscribe request;
+    request.set_token(token);
+    request.set_creator_id(source.publisher->get_placement().creator_id());
+    request.set_stream_id(source.publisher->get_placement().stream_id());
+    request.set_is_watch(true);
+    for (std::uint32_t id = 1; id <= count; ++id) {
+      request.set_subscription_id(id);
+      send_proto(*connection.connection, MessageType::kSubscribe, request);
+    }
+    cluster.network.run_for(100ms);
+    return std::ranges::count(
+        connection.get_protos<wire::SubscriptionUpdate>(MessageType::kSubscriptionUpdate), false,
+        &wire::SubscriptionUpdate::has_error);
+  }
+
+  RecordingConnection& open_stream(std::size_t relay_index, const wire::Placement& placement,
+                                   std::uint32_t epoch) {
+    RecordingConnection& connection = connect(relay_index);
+    wire::PublishOpen open;
+    open.set_creator_id(placement.creator_id());
+    open.set_stream_id(placement.stream_id());
+    open.set_epoch(epoch);
+    send_proto(*connection.connection, MessageType::kPublishOpen, open);
+    return connection;
+  }
+
+  RelayCluster cluster;
+  TestPublisher first_publisher{cluster, 1};
+  TestPublisher second_publisher{cluster, 2};
+  RecordingPeer client{cluster.network.add_node("client", Role::kClient)};
+};
+
+TEST_F(ClientLimitTest, OneTokenHoldsALimitedNumberOfWatches) {
+  RecordingConnection& flooder = connect();
+  EXPECT_EQ(open_watches(flooder, first_publisher, "a", 100'000), 10'000);
+  EXPECT_LT(flooder.messages.size(), 22'000);
+  EXPECT_EQ(open_watches(connect(), first_publisher, "a", 1), 0);
+  EXPECT_EQ(open_watches(connect(), first_publisher, "b", 1), 1);
+  EXPECT_EQ(open_watches(connect(), second_publisher, "a", 1), 1);
+}
+
+TEST_F(ClientLimitTest, TokensOfOneStreamLeaveRoomForOthersAndAreTornDownInSlices) {
+  std::size_t accepted_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    accepted_count += open_watches(connect(), first_publisher, std::to_string(index), 10'000);
+  }
+  EXPECT_EQ(accepted_count, 50'000);
+  client.get_connections().clear();
+  cluster.network.run_for(250ms);
+  const auto get_connection_count = [&] {
+    return cluster.relays[0].metrics.add_gauge("relay_client_connections", "").Value();
+  };
+  EXPECT_GT(get_connection_count(), 2);
+  cluster.network.run_for(1s);
+  EXPECT_EQ(get_connection_count(), 2);
+  EXPECT_EQ(open_watches(connect(), second_publisher, "other", 10'000), 10'000);
+}
+
+TEST_F(ClientLimitTest, OnlyTheNewestStandbyConnectionsStayOpen) {
+  wire::Ping ping;
+  ping.set_stream_id(first_publisher.publisher->get_placement().stream_id());
+  ping.set_token("token");
+  for (int index = 0; index < 20; ++index) {
+    connect();
+  }
+  for (int round = 0; round < 4; ++round) {
+    for (RecordingConnection& connection : client.get_connections()) {
+      send_proto(*connection.connection, MessageType::kPing, ping);
+    }
+    cluster.network.run_for(4s);
+  }
+  EXPECT_EQ(
+      std::ranges::count_if(client.get_connections(), [](const auto& entry) { return !entry.close_reason; }),
+      4);
+}
+
+TEST_F(ClientLimitTest, PublisherCannotKeepBothRelaysByAlternatingBetweenThem) {
+  wire::AdmitRequest request;
+  request.set_creator_id(3);
+  request.set_frames_per_second(30);
+  request.set_bytes_per_second(375'000);
+  const wire::Placement placement = cluster.leader.admit_stream(request);
+  cluster.network.run_for(10ms);
+  const RecordingConnection* previous = &open_stream(0, placement, 1);
+  std::size_t overlap_count = 0;
+  for (std::uint32_t epoch = 2; epoch < 22; ++epoch) {
+    const RecordingConnection& next = open_stream((epoch + 1) % 2, placement, epoch);
+    cluster.network.run_for(900ms);
+    overlap_count += std::exchange(previous, &next)->get_messages(MessageType::kError).empty() ? 1 : 0;
+  }
+  EXPECT_LE(overlap_count, 4);
+}
+
+}  // namespace
+}  // namespace privacy_relay
