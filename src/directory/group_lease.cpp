@@ -4,8 +4,14 @@
 
 namespace privacy_relay {
 
-void GroupLease::set_delegation(std::size_t link_index, const wire::LeaseGrant& grant) {
+bool GroupLease::set_delegation(std::size_t link_index, const wire::LeaseGrant& grant) {
   const TimePoint now = runtime_.now();
+  // A new group's first grants take up to half of the controller's lease, which must last until then.
+  const Duration age = now - TimePoint(Duration(grant.request_time()));
+  if (age > std::chrono::milliseconds(grant.duration_ms()) / 4 &&
+      !std::ranges::equal(grant.delegation().members(), delegations_[link_index].terms.members())) {
+    return false;
+  }
   delegations_[link_index] = {
       .terms = grant.delegation(),
       .expiry = get_holder_expiry(grant.request_time(), grant.delegation().duration_ms(), now)};
@@ -14,9 +20,10 @@ void GroupLease::set_delegation(std::size_t link_index, const wire::LeaseGrant& 
       // Every relay connects to a new member. Their handshakes are spread over half of the controller's
       // lease, so that they do not delay that member's frames.
       const std::chrono::milliseconds delay(runtime_.generate_random() % (grant.duration_ms() / 2 + 1));
-      members_[address].first_request_time = now + delay;
+      members_[address].first_request_time = now - age + delay;
     }
   }
+  return true;
 }
 
 void GroupLease::apply_grant(const std::string& member_address, const wire::GroupLeaseGrant& grant) {

@@ -15,7 +15,8 @@ class GroupLease {
   GroupLease(Runtime& runtime, std::size_t link_count) : runtime_(runtime), delegations_(link_count) {}
 
   // Requires that the grant's session covers every face in use, and that its controller index is valid.
-  void set_delegation(std::size_t link_index, const wire::LeaseGrant& grant);
+  // Returns false if it keeps the previous delegation.
+  [[nodiscard]] bool set_delegation(std::size_t link_index, const wire::LeaseGrant& grant);
   void remove_delegation(std::size_t link_index) { delegations_[link_index] = {}; }
   void apply_grant(const std::string& member_address, const wire::GroupLeaseGrant& grant);
 

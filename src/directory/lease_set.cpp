@@ -8,8 +8,8 @@ void LeaseSet::apply_grant(std::size_t link_index, const wire::LeaseGrant& grant
   Session& session = sessions_[link_index];
   session.lease_expiry = get_holder_expiry(grant.request_time(), grant.duration_ms(), runtime_.now());
   // Presenting a serial tells the members that the relay has every change that was pushed before it.
-  if (grant.has_delegation() && session.uncovered_face_count == 0) {
-    group_lease_.set_delegation(link_index, grant);
+  if (grant.has_delegation() && covers_all_faces(link_index) &&
+      group_lease_.set_delegation(link_index, grant)) {
     session.is_delegation_closed = false;
   }
   update_expiry();

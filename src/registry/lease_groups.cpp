@@ -37,6 +37,7 @@ LeaseGroups::LeaseGroups(Runtime& runtime, Store& store, const RegistryOptions& 
       fence_counter_(metrics.add_counter("registry_fences_total", "Revocations of group leases.")),
       member_gauge_(metrics.add_gauge("registry_group_members", "Relays in the current lease group.")),
       group_gauge_(metrics.add_gauge("registry_groups", "Lease groups: the current one and unfenced ones.")),
+      relays_(2 * kFenceLagPeriods),
       stored_groups_(
           runtime, store, options.controller_index, [this](const auto& record) { load_groups(record); },
           [this] { is_delegating_ = true; }),
@@ -118,16 +119,7 @@ void LeaseGroups::advance_serial() {
     return;
   }
   ++serial_;
-  if (selected_members_ != get_members() && stored_groups_.is_stored()) {
-    spdlog::info("the lease group is now [{}]", fmt::join(selected_members_, ", "));
-    history_.start_group(selected_members_, serial_);
-    sent_fences_.clear();
-  }
-  // Relays reconnect to a restarted controller at different times; the first ones must not form the group.
-  if (serial_ > first_serial_ + kFenceLagPeriods && history_.get_groups().size() < kMaxGroupCount) {
-    selected_members_ = select_group_members(relays_.list_responsive_relays(serial_ - 2 * kFenceLagPeriods));
-  }
-  store_groups();
+  select_group();
   // An earlier group is fenced at once, while enough of its members can still answer.
   for (const GroupHistory::Group& group : history_.get_groups()) {
     if (group.end_serial <= serial_) {
@@ -141,6 +133,23 @@ void LeaseGroups::advance_serial() {
   update();
   member_gauge_.Set(static_cast<double>(get_members().size()));
   group_gauge_.Set(static_cast<double>(history_.get_groups().size()));
+}
+
+void LeaseGroups::select_group() {
+  GroupMembers members = select_group_members(relays_.list_responsive_relays(serial_));
+  // Relays reconnect to a restarted controller at different times, and the first ones must not form the
+  // group. A controller that hears no relay may be the one that is cut off.
+  if (serial_ <= first_serial_ + kFenceLagPeriods || members.empty() ||
+      history_.get_groups().size() >= kMaxGroupCount) {
+    members = get_members();
+  }
+  if (members != get_members() && members == selected_members_ && stored_groups_.is_stored()) {
+    spdlog::info("the lease group is now [{}]", fmt::join(members, ", "));
+    history_.start_group(members, serial_);
+    sent_fences_.clear();
+  }
+  selected_members_ = std::move(members);
+  store_groups();
 }
 
 void LeaseGroups::store_groups() {
@@ -186,13 +195,16 @@ void LeaseGroups::send_fence(const std::string& member) {
   SentFence& sent = entry->second;
   const bool needs_relay_list =
       sent.relay_list_version != relays_.get_version() && std::ranges::binary_search(get_members(), member);
-  if (!is_first && sent.min_serial >= min_serial_ && !needs_relay_list) {
+  // When a partition heals, the other relays get time to reconnect before a member refuses their serials.
+  const std::uint64_t min_serial =
+      relays_.count_responsive_periods(member, serial_) >= kFenceLagPeriods ? min_serial_ : 0;
+  if (!is_first && sent.min_serial >= min_serial && !needs_relay_list) {
     return;
   }
-  sent = {.min_serial = min_serial_, .relay_list_version = relays_.get_version()};
+  sent = {.min_serial = min_serial, .relay_list_version = relays_.get_version()};
   wire::GroupFence fence;
   fence.set_controller_index(static_cast<std::uint32_t>(options_.controller_index));
-  fence.set_min_serial(min_serial_);
+  fence.set_min_serial(min_serial);
   fence.set_serial(serial_);
   fence.set_group_lease_ms(to_wire_milliseconds(get_group_lease(options_.lease)));
   fence.set_longest_group_lease_ms(to_wire_milliseconds(get_longest_group_lease()));

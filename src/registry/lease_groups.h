@@ -45,6 +45,7 @@ class LeaseGroups {
 
   void load_groups(const wire::StoredLeaseGroups& record);
   void advance_serial();
+  void select_group();
   void store_groups();
   void send_fences();
   void send_fence(const std::string& member);

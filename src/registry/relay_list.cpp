@@ -8,6 +8,7 @@ void RelayList::add_connection(Connection& connection, const wire::RelayEndpoint
   relays_by_connection_.erase(relay.connection);
   relay.endpoint = endpoint;
   relay.connection = &connection;
+  relay.first_serial.reset();
   relays_by_connection_[&connection] = &relay;
 }
 
@@ -21,6 +22,9 @@ void RelayList::record_request(const Connection& connection, std::uint64_t seria
   if (const auto entry = relays_by_connection_.find(&connection); entry != relays_by_connection_.end()) {
     Relay& relay = *entry->second;
     version_ += relay.lease_expiry ? 0 : 1;
+    if (!is_responsive(relay, serial)) {
+      relay.first_serial = serial;
+    }
     relay.last_serial = serial;
     relay.lease_expiry = lease_expiry;
   }
@@ -47,14 +51,21 @@ Connection* RelayList::find_connection(const std::string& address) const {
   return entry == relays_.end() ? nullptr : entry->second.connection;
 }
 
-std::vector<const wire::RelayEndpoint*> RelayList::list_responsive_relays(std::uint64_t min_serial) const {
+std::vector<const wire::RelayEndpoint*> RelayList::list_responsive_relays(std::uint64_t serial) const {
   std::vector<const wire::RelayEndpoint*> endpoints;
   for (const auto& [address, relay] : relays_) {
-    if (relay.connection != nullptr && relay.last_serial >= min_serial) {
+    if (is_responsive(relay, serial)) {
       endpoints.push_back(&relay.endpoint);
     }
   }
   return endpoints;
+}
+
+std::uint64_t RelayList::count_responsive_periods(const std::string& address, std::uint64_t serial) const {
+  const auto entry = relays_.find(address);
+  return entry != relays_.end() && is_responsive(entry->second, serial)
+             ? serial - entry->second.first_serial.value_or(serial)
+             : 0;
 }
 
 std::vector<std::string> RelayList::list_leased_addresses() const {

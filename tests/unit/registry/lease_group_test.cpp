@@ -178,6 +178,26 @@ TEST_F(LeaseGroupTest, GroupFollowsARollingReplacementOfEveryRelay) {
   EXPECT_LT(delete_face(), kMaxWriteWait);
 }
 
+// The held messages arrive first: requests that are too old for a useful grant, and fences.
+TEST_F(LeaseGroupTest, HealingOfAPartitionOfAllRelaysEndsNoLease) {
+  start_relays(8);
+  for (const SubscribingRelay& relay : relays) {
+    partition_from_controllers(relay);
+  }
+  ASSERT_TRUE(keeps_all_leases(5s));
+  const PendingResult pending = start_write(0, {kAlice, "", version_, "deletion"});
+  ASSERT_TRUE(keeps_all_leases(20s));
+  for (const bool is_member : {true, false}) {
+    for (const SubscribingRelay* relay : list_relays(is_member)) {
+      for (const RegistryController& controller : controllers) {
+        network.heal(controller.node, relay->node);
+      }
+    }
+    ASSERT_TRUE(keeps_all_leases(is_member ? 2800ms : 10s));
+  }
+  EXPECT_LT(delete_face(), 20ms);
+}
+
 TEST_F(LeaseGroupTest, ControllersThatResumeBrieflyFenceNobody) {
   start_relays(8);
   for (int round = 0; round < 5; ++round) {
