@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinReconnectDelay = 50ms;
 constexpr Duration kMaxReconnectDelay = 500ms;
+// TCP's retransmissions back off, so after a longer partition a new connection delivers sooner. The host of a
+// paused or slow controller still acknowledges.
+constexpr Duration kRetransmissionTimeout = 3s;
 // A controller that has stopped reading is disconnected, which bounds the send queue.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20U;
 
@@ -48,6 +51,7 @@ class ControllerLinks::Link : public ConnectionHandler {
  private:
   void on_connected(Connection& connection) override {
     is_reported_up_ = true;
+    connection.limit_retransmission(kRetransmissionTimeout);
     connection.send(owner_.hello_.type, {}, owner_.hello_.body);
     for (Observer* observer : owner_.observers_) {
       observer->on_link_up(index_);
