@@ -20,4 +20,4 @@ A node that stops cleanly is reported as missing too. The controllers cannot tel
 finished, so the operator says which.
 
 Rows are reused by key, because rebuilding a table every second takes the focus from a keyboard user. Screenshots at 380 pixels
-showed two faults that the tests had passed: legend colors wrapped away from their labels, and names broke after three letters.
+showed two faults that the tests had passed: legend colors wrapped away from their labels, and short names broke across lines.
