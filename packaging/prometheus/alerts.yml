@@ -20,6 +20,12 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has no lease from a majority of controllers"}
+      - alert: AuditLogIncomplete
+        expr: |
+          increase(privacy_relay_audit_dropped_records_total[10m]) > 0
+            or increase(privacy_relay_audit_uncopied_blocks_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its audit log, or copy it to another relay"}
 
   - name: privacy-relay-control
     rules:

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "backup/database.h"
+#include "database/database.h"
 
 namespace privacy_relay::backup {
 

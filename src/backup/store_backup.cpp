@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "backup/database.h"
+#include "database/database.h"
 #include "process/system_call.h"
 #include "registry/store_format.h"
 

@@ -1,30 +1,25 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
-#include <cstring>
-#include <nlohmann/json.hpp>
 
+#include "audit/http_messages.h"
+#include "audit/sources.h"
 #include "cli/command.h"
 #include "cli/stream_client.h"
-#include "frame/frame.h"
-#include "relay/audit_log.h"
+#include "security/keys.h"
 
 namespace privacy_relay {
 namespace {
 
-constexpr const char* kTimeFormat = "%Y-%m-%dT%H:%M:%E6SZ";
+constexpr int kUnconfirmedExitCode = 2;
 
 struct AuditFlags {
+  std::filesystem::path config_path;
   std::vector<std::filesystem::path> directories;
   std::optional<std::uint64_t> stream_id;
   std::string creator;
   std::string time;
   std::uint32_t window_milliseconds = 100;
-};
-
-struct AuditMatch {
-  AuditRecord record;
-  std::string relay_name;
 };
 
 absl::Time parse_time(const std::string& text) {
@@ -38,77 +33,97 @@ absl::Time parse_time(const std::string& text) {
   return time;
 }
 
-std::string format_match(const AuditMatch& match) {
-  const AuditRecord& record = match.record;
-  nlohmann::ordered_json line = {
-      {"time",
-       absl::FormatTime(kTimeFormat, absl::FromUnixNanos(record.unix_nanoseconds), absl::UTCTimeZone())},
-      {"relay", match.relay_name},
-      {"stream_id", std::to_string(to_integer(record.stream))},
-      {"creator_id", std::to_string(to_integer(record.creator))},
-      {"sequence", to_integer(record.sequence)},
-      {"column_count", record.dimensions.column_count},
-      {"row_count", record.dimensions.row_count},
-      {"delay_us", record.delay_microseconds},
-      {"outcome", record.is_black != 0 ? "black" : "verified"}};
-  if (record.is_black != 0) {
-    line["reason"] = get_name(record.black_reason);
+audit::Query make_query(const AuditFlags& flags) {
+  audit::Query query;
+  if (flags.stream_id) {
+    query.set_stream_id(*flags.stream_id);
   } else {
-    line["worker"] =
-        std::string(record.worker_name.data(), strnlen(record.worker_name.data(), record.worker_name.size()));
-    line["face_version"] = std::to_string(to_integer(record.face_version));
-    line["input_hash"] = format_hash(record.input_hash);
-    line["output_hash"] = format_hash(record.output_hash);
+    query.set_creator_id(to_integer(require_creator_id(flags.creator)));
   }
-  return line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-void print_matches(const AuditFlags& flags) {
-  const CreatorId creator = flags.stream_id ? CreatorId{} : require_creator_id(flags.creator);
   const absl::Time time = flags.time.empty() ? absl::UnixEpoch() : parse_time(flags.time);
   const absl::Duration window =
       flags.time.empty() ? absl::InfiniteDuration() : absl::Milliseconds(flags.window_milliseconds);
-  std::vector<AuditMatch> matches;
-  absl::Time first_time = absl::InfiniteFuture();
-  absl::Time last_time = absl::InfinitePast();
-  for (const std::filesystem::path& directory : flags.directories) {
-    const std::uint64_t damaged_count =
-        read_audit_records(directory, [&](const auto& path, const AuditRecord& record) {
-          const absl::Time record_time = absl::FromUnixNanos(record.unix_nanoseconds);
-          first_time = std::min(first_time, record_time);
-          last_time = std::max(last_time, record_time);
-          const bool is_selected =
-              flags.stream_id ? record.stream == StreamId{*flags.stream_id} : record.creator == creator;
-          if (is_selected && absl::AbsDuration(record_time - time) <= window) {
-            matches.push_back({record, path.parent_path().filename().string()});
-          }
-        });
-    if (damaged_count > 0) {
-      fmt::print(stderr, "skipped {} damaged records in {}\n", damaged_count, directory.string());
+  query.set_first_unix_nanoseconds(std::max<std::int64_t>(0, absl::ToUnixNanos(time - window)));
+  query.set_last_unix_nanoseconds(std::max<std::int64_t>(0, absl::ToUnixNanos(time + window)));
+  return query;
+}
+
+// Returns the reasons why the records do not settle the question.
+std::vector<std::string> list_doubts(const audit::Report::Summary& summary) {
+  std::vector<std::string> doubts = summary.alterations;
+  if (summary.missing_count > 0) {
+    doubts.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
+  }
+  if (summary.unsealed_count > 0) {
+    doubts.push_back(
+        fmt::format("{} records have no seal that this host can check, or none yet", summary.unsealed_count));
+  }
+  return doubts;
+}
+
+// A directory can be read without a configuration or the admin key; its records are then unsealed.
+std::optional<audit::SealKey> find_seal_key(const AuditFlags& flags) {
+  try {
+    return audit::SealKey(load_token_key(load_config(flags.config_path).key_directory, Action::kAdmin));
+  } catch (const std::runtime_error&) {
+    if (flags.directories.empty()) {
+      throw;
     }
+    return std::nullopt;
   }
-  if (matches.empty()) {
+}
+
+void run_audit(const AuditFlags& flags) {
+  const bool asks_cluster = flags.directories.empty();
+  const auto max_window_milliseconds = audit::kMaxQueryPeriod / 2ms;
+  if (asks_cluster && (flags.config_path.empty() || flags.time.empty() ||
+                       flags.window_milliseconds > max_window_milliseconds)) {
+    throw std::invalid_argument(
+        fmt::format("without --directory, pass --config, --time and a --window-ms of at most {}",
+                    max_window_milliseconds));
+  }
+  audit::Report report(make_query(flags), find_seal_key(flags));
+  std::vector<std::string> failures = asks_cluster
+                                          ? audit::query_cluster(load_config(flags.config_path), report)
+                                          : std::vector<std::string>();
+  for (const std::filesystem::path& directory : flags.directories) {
+    std::ranges::move(audit::query_directory(directory, report), std::back_inserter(failures));
+  }
+  for (const std::string& line : report.format_frames()) {
+    fmt::print("{}\n", line);
+  }
+  std::fflush(stdout);
+  for (const std::string& failure : failures) {
+    fmt::print(stderr, "{}\n", failure);
+  }
+
+  const audit::Report::Summary summary = report.summarize_frames();
+  const std::vector<std::string> doubts = list_doubts(summary);
+  if (summary.frame_count == 0 && doubts.empty()) {
     throw std::runtime_error(
-        first_time > last_time ? "the directories contain no audit records"
-                               : fmt::format("no record matches; the log covers {} to {}",
-                                             absl::FormatTime(kTimeFormat, first_time, absl::UTCTimeZone()),
-                                             absl::FormatTime(kTimeFormat, last_time, absl::UTCTimeZone())));
+        "no record matches: the stream emitted nothing then, or its records have been deleted");
   }
-  std::stable_sort(matches.begin(), matches.end(), [](const AuditMatch& first, const AuditMatch& second) {
-    return first.record.unix_nanoseconds < second.record.unix_nanoseconds;
-  });
-  for (const AuditMatch& match : matches) {
-    fmt::print("{}\n", format_match(match));
+  fmt::print(stderr, "{}{}: {} frames were verified, {} of them with nothing to obscure, and {} were black\n",
+             doubts.empty() ? "no leak" : "not confirmed", summary.period,
+             summary.frame_count - summary.black_count, summary.unchanged_count, summary.black_count);
+  for (const std::string& doubt : doubts) {
+    fmt::print(stderr, "  - {}\n", doubt);
+  }
+  // A directory is expected to lack other hosts' records.
+  if (asks_cluster ? !doubts.empty() : !summary.alterations.empty()) {
+    throw CLI::RuntimeError(kUnconfirmedExitCode);
   }
 }
 
 void add_audit_command(CLI::App& app) {
   const auto flags = std::make_shared<AuditFlags>();
   CLI::App& command =
-      *app.add_subcommand("audit", "Print what a stream emitted, from the relays' audit logs");
+      *app.add_subcommand("audit", "Print what a stream emitted, and whether any of it was unverified");
+  add_config_flag(command, flags->config_path);
+  command.get_option("--config")->required(false);
   command
-      .add_option("--directory", flags->directories, "A relay's audit_directory, or a copy; may be repeated")
-      ->required()
+      .add_option("--directory", flags->directories,
+                  "Read this audit directory instead of asking the relays; may be repeated")
       ->check(CLI::ExistingDirectory);
   CLI::Option_group& subject = *command.add_option_group("Subject");
   subject.add_option("--stream", flags->stream_id, "Stream ID")->type_name("ID");
@@ -119,7 +134,7 @@ void add_audit_command(CLI::App& app) {
   command.add_option("--window-ms", flags->window_milliseconds, "Largest distance from --time")
       ->capture_default_str()
       ->needs(time);
-  command.callback([flags] { print_matches(*flags); });
+  command.callback([flags] { run_audit(*flags); });
 }
 
 const CommandRegistration kRegistration("audit", add_audit_command);

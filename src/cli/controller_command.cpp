@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "audit/seal_service.h"
 #include "backup/change_recorder.h"
 #include "cli/command.h"
 #include "controller/api/admin_routes.h"
@@ -58,6 +59,8 @@ void run_controller(const IndexedNodeFlags& flags) {
       [&config](std::string_view reference) { return find_reference_format_error(config, reference); });
   overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store, config,
                                              flags.index, authority, node.get_metrics());
+  audit::SealService seal_service(loop, node.get_http_server(),
+                                  audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));
   StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 

@@ -6,11 +6,11 @@
 #include <future>
 #include <thread>
 
+#include "audit/recorder.h"
 #include "base/address.h"
 #include "cli/command.h"
 #include "node/node.h"
 #include "node/node_flags.h"
-#include "relay/audit_log.h"
 #include "relay/relay.h"
 #include "security/tokens.h"
 #include "verify/create_verifiers.h"
@@ -36,7 +36,7 @@ struct RelayFlags : PoolNodeFlags {
 class RelayThread {
  public:
   RelayThread(Node& node, const Config& config, const RelayFlags& flags, std::uint32_t loop_index,
-              const Authorizer& authorizer)
+              const Authorizer& authorizer, audit::Recorder* recorder)
       : loop_(node.create_loop()) {
     loop_.set_coalescing_interval(config.relay.coalescing_interval);
     loop_.set_cipher_library(config.relay.use_openssl_cipher ? CipherLibrary::kOpenSsl
@@ -56,11 +56,7 @@ class RelayThread {
     options.state_directory = config.state_directory;
     options.file_name = fmt::format("{}.{}", flags.name, loop_index);
     std::ranges::replace(options.file_name, '/', '_');
-    if (!config.relay.audit_directory.empty()) {
-      audit_log_ = std::make_unique<AuditLog>(config.relay.audit_directory / options.file_name,
-                                              config.relay.audit_max_bytes / loop_count, metrics);
-      options.audit_sink = audit_log_.get();
-    }
+    options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {
         Relay relay(loop_, options, create_verifiers(config.verifier, config.transforms, config.video),
@@ -93,11 +89,27 @@ class RelayThread {
 
  private:
   EventLoop& loop_;
-  std::unique_ptr<AuditLog> audit_log_;
   Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
   std::atomic<bool> is_ready_ = false;
   std::future<void> result_;  // Its destructor joins the thread.
 };
+
+std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config& config,
+                                                       const RelayFlags& flags) {
+  if (config.relay.audit_max_bytes == 0) {
+    return nullptr;
+  }
+  HostPort http_address = parse_address(flags.http_listen_address);
+  if (http_address.host == "0.0.0.0" || http_address.host == "::") {
+    http_address.host = parse_address(flags.get_advertised_address()).host;
+  }
+  audit::RelayAddress relay;
+  relay.set_name(flags.name);
+  relay.set_failure_domain(flags.failure_domain);
+  relay.set_http_address(format_address(http_address));
+  return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
+                                           config, std::move(relay), node.get_metrics());
+}
 
 void run_relay(const RelayFlags& flags) {
   const Config config = load_config(flags.config_path);
@@ -107,10 +119,11 @@ void run_relay(const RelayFlags& flags) {
              .http_listen_address = flags.http_listen_address,
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
   const TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
+  const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(node, config, flags);
   std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
   std::vector<std::unique_ptr<RelayThread>> threads;
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
-    threads.push_back(std::make_unique<RelayThread>(node, config, flags, index, authorizer));
+    threads.push_back(std::make_unique<RelayThread>(node, config, flags, index, authorizer, recorder.get()));
   }
   node.set_readiness_check([&] {
     return std::all_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_ready(); });

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
-constexpr auto kVerifierKindNames = std::to_array<std::string_view>({"checker", "witness", "regions"});
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
@@ -40,7 +39,7 @@ void visit_config(auto& root, auto& config) {
     table.visit_boolean("use_openssl_cipher", relay.use_openssl_cipher);
     table.visit_milliseconds("retention_ms", relay.retention, 0, 60'000);
     table.visit_path("audit_directory", relay.audit_directory);
-    table.visit_number("audit_max_bytes", relay.audit_max_bytes, 4096, 1e15);
+    table.visit_number("audit_max_bytes", relay.audit_max_bytes, 0, 1e15);
   });
   root.visit_table("worker", [&worker = config.worker](auto& table) {
     table.visit_number("slot_count", worker.slot_count, 1, 65'535);

@@ -1,6 +1,7 @@
 // The TOML configuration that all nodes and command-line clients of a cluster share.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -12,6 +13,7 @@
 namespace privacy_relay {
 
 enum class VerifierKind : std::uint8_t { kChecker, kWitness, kRegions };
+inline constexpr auto kVerifierKindNames = std::to_array<std::string_view>({"checker", "witness", "regions"});
 
 // The format of every stream in a cluster with this verifier.
 [[nodiscard]] constexpr FrameFormat get_frame_format(VerifierKind kind) {
@@ -54,9 +56,9 @@ struct RelayConfig {
   bool use_openssl_cipher = false;
   // How long verified output is kept for subscribers that resume (retention_ms).
   Duration retention = 500ms;
-  // Empty disables the audit log.
+  // Empty selects "audit" in the state directory.
   std::filesystem::path audit_directory;
-  std::uint64_t audit_max_bytes = std::uint64_t{1} << 30U;
+  std::uint64_t audit_max_bytes = std::uint64_t{8} << 30U;  // 0 disables the audit log.
 };
 
 // [worker]

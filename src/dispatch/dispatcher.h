@@ -21,7 +21,8 @@ namespace privacy_relay {
 class OutcomeSink {
  public:
   virtual ~OutcomeSink() = default;
-  virtual void on_frame_verified(VerifiedFrame frame, const std::string& worker_name) = 0;
+  // `worker_names` has the workers whose results agreed, separated by zero bytes.
+  virtual void on_frame_verified(VerifiedFrame frame, const std::string& worker_names) = 0;
   virtual void on_frame_failed(SequenceNumber sequence, BlackReason reason) = 0;
   // Optional: adds the objects that the outcome of the last submitted frame will access.
   virtual void list_outcome_working_set(WorkingSet& /*working_set*/) const {}

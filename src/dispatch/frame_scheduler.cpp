@@ -180,13 +180,19 @@ void FrameScheduler::send_canary_if_needed(PendingFrame& frame, TimePoint now) {
 
 void FrameScheduler::complete_frame(PendingFrame& frame, VerifiedFrame verified) {
   StreamContext& stream = *frame.stream;
-  const SentAttempt& attempt = *std::ranges::find_if(frame.attempts, &SentAttempt::has_vote);
-  const WorkerLink* link = context_.pool.find_link(attempt.source.worker_incarnation);
+  std::string worker_names;
+  for (const SentAttempt& attempt : frame.attempts) {
+    if (attempt.has_vote()) {
+      const WorkerLink* link = context_.pool.find_link(attempt.source.worker_incarnation);
+      // c_str() ends a name at a zero byte, so that a worker cannot pose as two.
+      worker_names.append(worker_names.empty() ? 0 : 1, '\0')
+          .append(link != nullptr ? link->get_name().c_str() : "?");
+    }
+  }
   result_handler_.report_wrong_workers(frame);
   stream.is_input_suspect = false;
   frame.finish();
-  static const std::string kUnknownName;
-  stream.sink.on_frame_verified(std::move(verified), link != nullptr ? link->get_name() : kUnknownName);
+  stream.sink.on_frame_verified(std::move(verified), worker_names);
 }
 
 void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {

@@ -142,7 +142,7 @@ void FramePipeline::sweep(TimePoint now) {
   }
 }
 
-void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& worker_name) {
+void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& worker_names) {
   const Binding& binding = frame.get_binding();
   OutputSlot* slot = binding.stream == stream_ ? window_.find_unresolved_slot(binding.sequence) : nullptr;
   if (slot == nullptr) {
@@ -158,7 +158,7 @@ void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& wo
   } else {
     slot->output = std::move(frame);
     if (context_.options.audit_sink != nullptr) {
-      slot->worker_name = worker_name;
+      slot->worker_names = worker_names;
     }
   }
   emit_resolved_slots(now);
@@ -188,25 +188,9 @@ void FramePipeline::record_emission(const OutputSlot& slot) {
   const auto* black = std::get_if<BlackFrame>(&slot.output);
   const Duration delay = slot.emission_time - slot.arrival_time;
   context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt, delay);
-  if (context_.options.audit_sink == nullptr) {
-    return;
+  if (context_.options.audit_sink != nullptr) {
+    append_audit_record(*context_.options.audit_sink, stream_, creator_, slot);
   }
-  AuditRecord record{.stream = stream_,
-                     .creator = creator_,
-                     .sequence = slot.sequence,
-                     .delay_microseconds = to_wire_microseconds(delay),
-                     .dimensions = slot.dimensions};
-  if (black != nullptr) {
-    record.is_black = 1;
-    record.black_reason = black->reason;
-  } else {
-    const auto& frame = std::get<VerifiedFrame>(slot.output);
-    record.face_version = frame.get_binding().face_version;
-    record.input_hash = frame.get_binding().input_hash;
-    record.output_hash = compute_hash(frame.get_payload().view());
-    slot.worker_name.copy(record.worker_name.data(), record.worker_name.size());
-  }
-  context_.options.audit_sink->append_record(record);
 }
 
 }  // namespace privacy_relay

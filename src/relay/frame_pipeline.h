@@ -51,7 +51,7 @@ class FramePipeline : private OutcomeSink {
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
 
  private:
-  void on_frame_verified(VerifiedFrame frame, const std::string& worker_name) override;
+  void on_frame_verified(VerifiedFrame frame, const std::string& worker_names) override;
   void on_frame_failed(SequenceNumber sequence, BlackReason reason) override;
   void list_outcome_working_set(WorkingSet& working_set) const override;
 

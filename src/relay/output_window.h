@@ -17,7 +17,7 @@ struct OutputSlot {
   TimePoint deadline;
   TimePoint emission_time;
   std::variant<std::monostate, VerifiedFrame, BlackFrame> output;  // std::monostate until it is resolved.
-  std::string worker_name;                                         // Only with an audit log.
+  std::string worker_names;                                        // Only with an audit log.
 
   [[nodiscard]] bool is_resolved() const { return output.index() != 0; }
 };

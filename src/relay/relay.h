@@ -14,7 +14,9 @@
 
 namespace privacy_relay {
 
-class AuditSink;
+namespace audit {
+class Sink;
+}
 
 struct RelayOptions {
   wire::RelayEndpoint endpoint;  // What clients and controllers see.
@@ -24,7 +26,7 @@ struct RelayOptions {
   RelayConfig config;
   std::filesystem::path state_directory;  // See FaceDirectoryOptions.
   std::string file_name;
-  AuditSink* audit_sink = nullptr;  // Optional; must outlive the relay.
+  audit::Sink* audit_sink = nullptr;  // Optional; must outlive the relay.
 };
 
 // Creates the parts of a relay that talk to workers and to the registry.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "http/send_calls.h"
 #include "store/etcd_transaction.h"
 
 namespace privacy_relay {
@@ -41,7 +42,7 @@ std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses()
     calls.push_back({.address = store.http_address, .target = "/v1/status", .timeout = kStatusTimeout});
   }
   std::vector<std::optional<MemberStatus>> statuses;
-  for (const HttpResult& result : send_calls(client_, std::move(calls))) {
+  for (const HttpResult& result : send_calls(loop_, client_, std::move(calls))) {
     statuses.push_back(result.response.status == 200 ? decode_member_status(result.response.body)
                                                      : std::nullopt);
   }
@@ -50,7 +51,7 @@ std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses()
 
 std::optional<EtcdStatus> MemberClient::get_etcd_status(std::size_t index) {
   const HttpResult result =
-      send_calls(client_, {make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
+      send_calls(loop_, client_, {make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
   return result.response.status == 200 ? std::optional(decode_status(result)) : std::nullopt;
 }
 
@@ -94,7 +95,7 @@ std::int64_t MemberClient::execute_transactions(std::size_t index, const StoreTr
   const HttpCall call =
       make_transaction_call(stores_[index].client_address, transaction, kTransactionTimeout);
   std::int64_t revision = 0;
-  for (const HttpResult& result : send_calls(grpc_client_, std::vector(count, call))) {
+  for (const HttpResult& result : send_calls(loop_, grpc_client_, std::vector(count, call))) {
     revision = decode_transaction_result(result, transaction.reads.size()).revision;
   }
   return revision;
@@ -108,24 +109,11 @@ void MemberClient::defragment_database(std::size_t index) {
   call_etcd(index, "maintenance/defragment", json::object(), kMaintenanceTimeout);
 }
 
-std::vector<HttpResult> MemberClient::send_calls(HttpClient& client, std::vector<HttpCall> calls) {
-  std::vector<HttpResult> results(calls.size());
-  std::size_t pending_count = calls.size();
-  for (std::size_t index = 0; index < calls.size(); ++index) {
-    client.send(std::move(calls[index]), [&, index](HttpResult result) {
-      results[index] = std::move(result);
-      --pending_count;
-    });
-  }
-  loop_.run_until([&] { return pending_count == 0; });
-  return results;
-}
-
 json MemberClient::call_etcd(std::size_t index, const std::string& method_path, const json& request,
                              Duration timeout) {
   try {
     return decode_json_response(send_calls(
-        client_, {make_etcd_call(stores_[index].client_address, method_path, request, timeout)})[0]);
+        loop_, client_, {make_etcd_call(stores_[index].client_address, method_path, request, timeout)})[0]);
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{} on member {} failed: {}", method_path, index, error.what()));
   }

@@ -49,7 +49,6 @@ class MemberClient {
   void defragment_database(std::size_t index);
 
  private:
-  [[nodiscard]] std::vector<HttpResult> send_calls(HttpClient& client, std::vector<HttpCall> calls);
   nlohmann::json call_etcd(std::size_t index, const std::string& method_path, const nlohmann::json& request,
                            Duration timeout = 1s);
 

@@ -2,8 +2,9 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "audit/report.h"
+#include "audit/segment_reader.h"
 #include "client/frame_reader.h"
-#include "relay/audit_log.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {
@@ -29,11 +30,24 @@ void check_frame_reader(const std::filesystem::path& path, std::string_view cont
   }
 }
 
-void check_audit_reader(const std::filesystem::path& directory, std::size_t byte_count) {
+void check_audit_reader(const std::filesystem::path& path, std::size_t byte_count) {
   std::size_t intact_count = 0;
-  const std::uint64_t damaged_count = read_audit_records(
-      directory, [&](const auto& /*path*/, const AuditRecord& /*record*/) { ++intact_count; });
-  if (intact_count + damaged_count != byte_count / sizeof(AuditRecord)) {
+  const std::uint64_t damaged_count =
+      audit::read_segment(path, [&](const audit::Record& /*record*/) { ++intact_count; });
+  if (intact_count + damaged_count != byte_count / audit::kSegmentRecordBytes) {
+    std::abort();
+  }
+}
+
+// A relay's answer may hold anything.
+void format_audit_evidence(std::string_view content) {
+  audit::Query query;
+  query.set_last_unix_nanoseconds(UINT64_MAX);
+  audit::Report report(query, audit::SealKey("key"));
+  if (audit::Evidence evidence; evidence.ParseFromString(std::string(content))) {
+    report.add_evidence(evidence, "relay");
+  }
+  if (report.format_frames().size() != report.summarize_frames().frame_count) {
     std::abort();
   }
 }
@@ -48,6 +62,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view content = to_string_view({data, size});
   std::ofstream(path, std::ios::binary) << content;
   check_frame_reader(path, content);
-  check_audit_reader(directory.get_path(), size);
+  check_audit_reader(path, size);
+  format_audit_evidence(content);
   return 0;
 }

@@ -95,7 +95,7 @@ def test_no_stranger_is_in_egress_logs_responses_or_files_after_sigkill(start_cl
 
     for node in cluster.nodes:
         node.kill()
-    assert any(path.stat().st_size for path in tmp_path.glob("audit/*/*.audit"))
+    assert any(path.stat().st_size for path in tmp_path.glob("audit/*.sqlite*"))
     assert find_files(cluster.directory, STRANGER_TEXT) == []
     # The control file shows that the search finds a tile in base64 at an unaligned offset.
     (tmp_path / "control").write_bytes(base64.b64encode(b"x" + stranger_tile))

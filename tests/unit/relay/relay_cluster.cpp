@@ -10,7 +10,7 @@
 
 namespace privacy_relay {
 
-RelayCluster::RelayCluster(std::uint64_t seed, const RelayConfig& relay_config, AuditSink* audit_sink)
+RelayCluster::RelayCluster(std::uint64_t seed, const RelayConfig& relay_config, audit::Sink* audit_sink)
     : network(seed),
       leader(network.add_node("controller", Role::kController), kLeaderAddress),
       options{.controller_addresses = {kLeaderAddress}, .config = relay_config, .audit_sink = audit_sink} {

@@ -36,7 +36,7 @@ class RelayCluster {
 
   // Returns when the relays are ready. New streams have relay 0 as primary and relay 1 as standby.
   explicit RelayCluster(std::uint64_t seed = 1, const RelayConfig& relay_config = {},
-                        AuditSink* audit_sink = nullptr);
+                        audit::Sink* audit_sink = nullptr);
 
   // Starts a new process on the relay's host.
   void start_relay(RelayHost& node);

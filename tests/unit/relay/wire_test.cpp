@@ -17,9 +17,9 @@ using testing::HasSubstr;
 using Reasons = std::vector<std::optional<BlackReason>>;
 constexpr std::nullopt_t kVerified = std::nullopt;
 
-struct RecordingAuditSink : AuditSink {
-  void append_record(const AuditRecord& record) override { records.push_back(record); }
-  std::vector<AuditRecord> records;
+struct RecordingAuditSink : audit::Sink {
+  void append_record(audit::Record& record) override { records.push_back(record); }
+  std::vector<audit::Record> records;
 };
 
 class WireTest : public testing::Test {
@@ -403,10 +403,13 @@ TEST_F(WireTest, AuditRecordsDescribeEachOutput) {
   send_frame(1, {});
   collect_reasons();
   ASSERT_EQ(audit.records.size(), 2);
-  EXPECT_EQ(audit.records[0].input_hash, compute_hash(create_test_input(0).view()));
-  EXPECT_EQ(audit.records[0].output_hash, compute_hash(create_test_output(0).view()));
-  EXPECT_STREQ(audit.records[0].worker_name.data(), "fake-worker");
-  EXPECT_TRUE(audit.records[1].is_black && audit.records[1].black_reason == BlackReason::kInvalidInput);
+  const std::array hashes = {compute_hash(create_test_input(0).view()),
+                             compute_hash(create_test_output(0).view())};
+  EXPECT_EQ(audit.records[0].hashes(),
+            std::string(reinterpret_cast<const char*>(hashes.data()), sizeof(hashes)));
+  EXPECT_EQ(audit.records[0].worker_names(), "fake-worker");
+  EXPECT_FALSE(audit.records[0].has_black_reason());
+  EXPECT_EQ(audit.records[1].black_reason(), to_integer(BlackReason::kInvalidInput));
 }
 
 }  // namespace

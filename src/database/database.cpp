@@ -1,4 +1,4 @@
-#include "backup/database.h"
+#include "database/database.h"
 
 #include <fmt/format.h>
 #include <sqlite3.h>

@@ -1,0 +1,120 @@
+#include "audit/archive.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "audit/evidence.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+// A block spans 100 ms unless the writer stalled or the clock stepped. The bound lets a query use the index.
+constexpr std::uint64_t kMaxBlockNanoseconds = std::uint64_t{600} * 1'000'000'000;
+constexpr std::size_t kMaxUnsealedBlocks = 1024;
+// More than a chain has within kMaxSealDelaySeconds.
+constexpr std::uint64_t kMaxLinkedHeaders = 10'000;
+
+void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index, Evidence& evidence) {
+  for (std::uint64_t offset = 0; offset < kMaxLinkedHeaders && !evidence.has_seal(); ++offset) {
+    bool is_found = false;
+    archive.execute(
+        "SELECT header, seal FROM blocks LEFT JOIN seals USING (chain_id, block_index) "
+        "WHERE chain_id = ? AND block_index = ?",
+        {chain_id, index + offset}, [&](const Database::Row& row) {
+          is_found = true;
+          if (offset > 0) {
+            evidence.add_later_headers(row.get_bytes(0));
+          }
+          if (const std::string seal = row.get_bytes(1); !seal.empty()) {
+            evidence.mutable_seal()->ParseFromString(seal);
+          }
+        });
+    if (!is_found) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes)
+    : database_(Database::create_file(path)), max_bytes_(max_bytes) {
+  for (const char* sql :
+       {"PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL", "PRAGMA secure_delete = OFF",
+        "PRAGMA journal_size_limit = 8388608",
+        "CREATE TABLE IF NOT EXISTS blocks (chain_id, block_index, first_time, last_time, header, records, "
+        "UNIQUE (chain_id, block_index))",
+        "CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (first_time)",
+        "CREATE TABLE IF NOT EXISTS seals (chain_id, block_index, seal, PRIMARY KEY (chain_id, block_index)) "
+        "WITHOUT ROWID",
+        "CREATE TRIGGER IF NOT EXISTS delete_seal AFTER DELETE ON blocks BEGIN "
+        "DELETE FROM seals WHERE chain_id = old.chain_id AND block_index = old.block_index; END"}) {
+    database_.execute(sql);
+  }
+}
+
+void Archive::add_block(const Block& block) {
+  BlockHeader header;
+  if (!header.ParseFromString(block.header())) {
+    throw std::runtime_error("the block's header is malformed");
+  }
+  delete_oldest_blocks();
+  database_.execute("INSERT OR IGNORE INTO blocks VALUES (?, ?, ?, ?, ?, ?)",
+                    {header.chain_id(), header.index(), header.first_unix_nanoseconds(),
+                     header.last_unix_nanoseconds(), block.header(), block.records()});
+  unsealed_blocks_.erase(header.previous_hash());
+  if (unsealed_blocks_.size() < kMaxUnsealedBlocks) {
+    unsealed_blocks_[compute_sha256(block.header())] = {header.chain_id(), header.index()};
+  }
+}
+
+void Archive::add_seal(const std::string& block_hash, BlockId block, const Seal& seal) {
+  const std::string bytes = seal.SerializeAsString();
+  database_.execute(
+      "INSERT OR IGNORE INTO seals SELECT chain_id, block_index, ? FROM blocks "
+      "WHERE chain_id = ? AND block_index = ?",
+      {bytes, block.chain_id, block.index});
+  unsealed_blocks_.erase(block_hash);
+}
+
+void Archive::delete_oldest_blocks() {
+  const auto read_pragma = [this](const char* sql) {
+    std::uint64_t value = 0;
+    database_.execute(sql, {}, [&value](const Database::Row& row) { value = row.get_integer(0); });
+    return value;
+  };
+  const auto get_used_bytes = [&] {
+    return (read_pragma("PRAGMA page_count") - read_pragma("PRAGMA freelist_count")) *
+           read_pragma("PRAGMA page_size");
+  };
+  for (bool has_deleted = true; has_deleted && get_used_bytes() > max_bytes_;) {
+    has_deleted = false;
+    database_.execute("DELETE FROM blocks WHERE rowid = (SELECT min(rowid) FROM blocks) RETURNING 1", {},
+                      [&has_deleted](const Database::Row&) { has_deleted = true; });
+  }
+}
+
+void find_evidence(Database& archive, const Query& query, const std::function<void(Evidence)>& on_evidence) {
+  const std::uint64_t first_time = query.first_unix_nanoseconds();
+  archive.execute(
+      "SELECT chain_id, block_index, header, records FROM blocks WHERE first_time BETWEEN ? AND ? AND "
+      "last_time >= ?",
+      {first_time - std::min(first_time, kMaxBlockNanoseconds), query.last_unix_nanoseconds(), first_time},
+      [&](const Database::Row& row) {
+        Evidence evidence;
+        Block& block = *evidence.mutable_block();
+        block.set_header(row.get_bytes(2));
+        block.set_records(row.get_bytes(3));
+        Records records;
+        const auto is_match = [&query](const Record& record) { return matches_query(record, query); };
+        // An edit may have removed the matching records, so a block that contradicts its header is returned
+        // too.
+        if (!records.ParseFromString(block.records()) || std::ranges::any_of(records.records(), is_match) ||
+            check_evidence(evidence, nullptr) == Integrity::kAltered) {
+          link_to_seal(archive, row.get_integer(0), row.get_integer(1), evidence);
+          on_evidence(std::move(evidence));
+        }
+      });
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "audit/audit.pb.h"
+#include "database/database.h"
+
+namespace privacy_relay::audit {
+
+inline constexpr std::string_view kArchiveExtension = ".sqlite";
+
+// The blocks that one relay holds, its own and copies, in one SQLite file. Methods throw std::runtime_error.
+class Archive {
+ public:
+  struct BlockId {
+    std::uint64_t chain_id = 0;
+    std::uint64_t index = 0;
+  };
+
+  // Creates the file if it is missing. The oldest blocks are deleted to keep it near `max_bytes`.
+  Archive(const std::filesystem::path& path, std::uint64_t max_bytes);
+
+  // A block that it already has is never replaced.
+  void add_block(const Block& block);
+  void add_seal(const std::string& block_hash, BlockId block, const Seal& seal);
+
+  // The added blocks that have neither a seal nor a successor, by their hash.
+  [[nodiscard]] const std::map<std::string, BlockId>& get_unsealed_blocks() const { return unsealed_blocks_; }
+  [[nodiscard]] Database& get_database() { return database_; }
+
+ private:
+  void delete_oldest_blocks();
+
+  Database database_;
+  std::uint64_t max_bytes_;
+  std::map<std::string, BlockId> unsealed_blocks_;
+};
+
+// Invokes `on_evidence` for each block of an archive that has a record matching `query`, or that is
+// unreadable.
+void find_evidence(Database& archive, const Query& query, const std::function<void(Evidence)>& on_evidence);
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,65 @@
+#include "audit/copy_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "audit/http_messages.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr Duration kCopyTimeout = 2s;
+constexpr std::size_t kMaxQueuedBlocks = 200;
+
+}  // namespace
+
+CopySender::CopySender(EventLoop& loop, const Metrics& metrics)
+    : dropped_counter_(
+          metrics.add_counter("audit_uncopied_blocks_total", "Audit blocks that no other relay accepted.")),
+      client_(loop, Role::kRelay) {}
+
+// The present holder is kept while it is a candidate, because controllers' lists differ briefly.
+void CopySender::set_candidates(std::vector<std::string> http_addresses) {
+  if (http_addresses.empty()) {
+    return;  // A restarted controller knows no other relay yet.
+  }
+  const auto holder =
+      std::ranges::find(http_addresses, candidates_.empty() ? "" : candidates_[candidate_index_]);
+  candidate_index_ = static_cast<std::size_t>(holder - http_addresses.begin()) % http_addresses.size();
+  candidates_ = std::move(http_addresses);
+  send_next_block();
+}
+
+void CopySender::add_block(Block block) {
+  if (queue_.size() >= kMaxQueuedBlocks) {
+    queue_.pop_front();
+    dropped_counter_.Increment();
+  }
+  queue_.push_back(std::move(block));
+  send_next_block();
+}
+
+void CopySender::send_next_block() {
+  if (is_sending_ || queue_.empty() || candidates_.empty()) {
+    return;
+  }
+  is_sending_ = true;
+  client_.send(make_call(candidates_[candidate_index_], kBlocksPath, queue_.front(), kCopyTimeout),
+               [this, header = queue_.front().header()](const HttpResult& result) {
+                 is_sending_ = false;
+                 // The next block or list of candidates causes the retry, which spaces the attempts.
+                 if (result.response.status != 200) {
+                   spdlog::debug("an audit block was not copied: {} {}", result.response.status,
+                                 result.error);
+                   candidate_index_ = (candidate_index_ + 1) % candidates_.size();
+                   return;
+                 }
+                 if (queue_.front().header() == header) {
+                   queue_.pop_front();
+                 }
+                 send_next_block();
+               });
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "audit/audit.pb.h"
+#include "base/metrics.h"
+#include "http/http_client.h"
+
+namespace privacy_relay::audit {
+
+// Sends this relay's blocks, in order, to one other relay, and to the next candidate if that one fails.
+class CopySender {
+ public:
+  CopySender(EventLoop& loop, const Metrics& metrics);
+
+  void set_candidates(std::vector<std::string> http_addresses);
+  // Drops the oldest queued block if no relay has accepted one for a long time.
+  void add_block(Block block);
+  [[nodiscard]] bool is_idle() const { return !is_sending_; }
+
+ private:
+  void send_next_block();
+
+  prometheus::Counter& dropped_counter_;
+  std::vector<std::string> candidates_;
+  std::size_t candidate_index_ = 0;
+  std::deque<Block> queue_;
+  bool is_sending_ = false;
+  HttpClient client_;
+};
+
+}  // namespace privacy_relay::audit

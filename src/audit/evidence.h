@@ -1,0 +1,40 @@
+// What makes audit records tamper-evident: hash chains, and seals under a key that no relay has.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "audit/audit.pb.h"
+
+namespace privacy_relay::audit {
+
+inline constexpr std::size_t kHashBytes = 32;
+// A seal proves nothing about changes before its own time, so a later one does not count.
+inline constexpr std::uint64_t kMaxSealDelaySeconds = 300;
+
+[[nodiscard]] std::string compute_sha256(std::string_view bytes);
+
+class SealKey {
+ public:
+  // Controllers and administrators pass the admin token key.
+  explicit SealKey(std::string_view secret);
+
+  [[nodiscard]] Seal create_seal(std::string_view block_hash, std::uint64_t unix_seconds) const;
+
+ private:
+  std::string key_;
+};
+
+// In order of preference among copies of one record.
+enum class Integrity : std::uint8_t {
+  kSealed,
+  kUnsealed,  // Consistent, but without a timely seal under the given key.
+  kAltered,
+};
+
+// `key` may be null.
+[[nodiscard]] Integrity check_evidence(const Evidence& evidence, const SealKey* key);
+
+[[nodiscard]] bool matches_query(const Record& record, const Query& query);
+
+}  // namespace privacy_relay::audit

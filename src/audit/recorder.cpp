@@ -1,0 +1,174 @@
+#include "audit/recorder.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "audit/http_messages.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr Duration kBlockPeriod = 100ms;
+constexpr Duration kSealPeriod = 1s;
+constexpr Duration kExitTimeout = 300ms;
+constexpr std::size_t kMaxWaitingTasks = 64;
+
+// Returns false after an error, such as a full disk, which must not stop the relay.
+bool try_archive_operation(const auto& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the audit log is incomplete: {}", error.what());
+    return false;
+  }
+}
+
+std::filesystem::path get_archive_path(const Config& config, const RelayAddress& relay) {
+  const std::filesystem::path& directory = config.relay.audit_directory;
+  return (directory.empty() ? config.state_directory / "audit" : directory) /
+         (relay.name() + std::string(kArchiveExtension));
+}
+
+}  // namespace
+
+Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& server, const Config& config,
+                   RelayAddress relay, const Metrics& metrics)
+    : loop_(own_loop),
+      relay_(std::move(relay)),
+      controllers_(config.controllers),
+      written_counter_(metrics.add_counter("audit_records_total", "Audit records written.")),
+      dropped_counter_(get_dropped_record_counter(metrics)),
+      archive_(get_archive_path(config, relay_), config.relay.audit_max_bytes),
+      copy_sender_(loop_, metrics),
+      controller_client_(loop_, Role::kController) {
+  for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
+    BlockHeader identity;
+    identity.set_log_name(fmt::format("{}.{}", relay_.name(), index));
+    identity.set_verifier(std::string(kVerifierKindNames.at(to_integer(config.verifier))));
+    identity.set_chain_id(loop_.generate_random());
+    builders_.emplace_back(std::move(identity), metrics);
+  }
+  add_routes(server_loop, server);
+  thread_ = std::thread([this] { run_loop(); });
+}
+
+Recorder::~Recorder() {
+  loop_.stop();
+  thread_.join();
+}
+
+void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
+  static const HttpResponse kBusy = make_error_response(503, "the audit log's disk is too slow");
+  server.add_route("POST", kBlocksPath, [this](const HttpRequest& request) {
+    Block block;
+    if (std::optional<HttpResponse> refusal = find_refusal(request, Role::kRelay, block)) {
+      return *refusal;
+    }
+    if (!BlockHeader().ParseFromString(block.header())) {
+      return make_error_response(400, "the block's header is malformed");
+    }
+    const bool is_queued = post_task([this, block = std::move(block)] {
+      is_archive_writable_ = try_archive_operation([&] { archive_.add_block(block); });
+    });
+    // A refusal sends the later blocks to another relay.
+    return is_queued && is_archive_writable_ ? HttpResponse{} : kBusy;
+  });
+  server.add_deferred_route(
+      "POST", kQueryPath, [this, &server_loop](const HttpRequest& request, HttpReply reply) {
+        Query query;
+        if (const std::optional<HttpResponse> refusal = find_refusal(request, Role::kAdmin, query)) {
+          reply(*refusal);
+          return;
+        }
+        // The reply stays on the server's thread, because destroying it also sends a response.
+        const std::uint64_t id = ++last_query_id_;
+        pending_replies_[id] = std::move(reply);
+        const auto finish_query = [this, id](const HttpResponse& response) {
+          pending_replies_.extract(id).mapped()(response);
+        };
+        if (!post_task([this, &server_loop, query, finish_query] {
+              server_loop.post([finish_query, response = answer_query(query)] { finish_query(response); });
+            })) {
+          finish_query(kBusy);
+        }
+      });
+}
+
+bool Recorder::post_task(std::function<void()> task) {
+  if (waiting_task_count_ >= kMaxWaitingTasks) {
+    return false;
+  }
+  ++waiting_task_count_;
+  loop_.post([this, task = std::move(task)] {
+    task();
+    --waiting_task_count_;
+  });
+  return true;
+}
+
+void Recorder::run_loop() {
+  const PeriodicTimer block_timer(loop_, kBlockPeriod, [this] { archive_own_blocks(); });
+  const PeriodicTimer seal_timer(loop_, kSealPeriod, [this] { request_seals(); });
+  for (std::size_t index = 0; index < controllers_.size(); ++index) {
+    request_seals();  // Makes this relay known to every controller at once.
+  }
+  loop_.run();
+  archive_own_blocks();
+  request_seals();
+  loop_.run_until([this] { return copy_sender_.is_idle() && archive_.get_unsealed_blocks().empty(); },
+                  kExitTimeout);
+}
+
+void Recorder::archive_own_blocks() {
+  for (BlockBuilder& builder : builders_) {
+    for (BlockBuilder::FinishedBlock& finished : builder.take_blocks()) {
+      is_archive_writable_ = try_archive_operation([&] { archive_.add_block(finished.block); });
+      (is_archive_writable_ ? written_counter_ : dropped_counter_)
+          .Increment(static_cast<double>(finished.record_count));
+      copy_sender_.add_block(std::move(finished.block));
+    }
+  }
+}
+
+// The holder of a copy has it sealed too, so the last blocks of a relay that crashes still get a seal.
+void Recorder::request_seals() {
+  SealRequest request;
+  *request.mutable_relay() = relay_;
+  for (const auto& [hash, block] : archive_.get_unsealed_blocks()) {
+    request.add_block_hashes(hash);
+  }
+  const std::string& address = controllers_[seal_request_count_++ % controllers_.size()].http_address;
+  controller_client_.send(
+      make_call(address, kSealsPath, request, kSealPeriod),
+      [this, blocks = archive_.get_unsealed_blocks()](const HttpResult& result) {
+        SealResponse response;
+        if (!parse_response(result, response) || std::cmp_not_equal(response.seals_size(), blocks.size())) {
+          return;
+        }
+        copy_sender_.set_candidates({response.copy_addresses().begin(), response.copy_addresses().end()});
+        try_archive_operation([&] {
+          auto seal = response.seals().begin();
+          for (const auto& [hash, block] : blocks) {
+            archive_.add_seal(hash, block, *seal++);
+          }
+        });
+      });
+}
+
+HttpResponse Recorder::answer_query(const Query& query) {
+  if (query.last_unix_nanoseconds() - query.first_unix_nanoseconds() >
+      static_cast<std::uint64_t>(kMaxQueryPeriod / 1ns)) {
+    return make_error_response(400, fmt::format("a query may cover at most {} s", kMaxQueryPeriod / 1s));
+  }
+  try {
+    EvidenceList list;
+    find_evidence(archive_.get_database(), query,
+                  [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
+    return make_response(list);
+  } catch (const std::runtime_error& error) {
+    return make_error_response(500, error.what());
+  }
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <thread>
+
+#include "audit/archive.h"
+#include "audit/block_builder.h"
+#include "audit/copy_sender.h"
+#include "config/config.h"
+#include "http/http_server.h"
+
+namespace privacy_relay::audit {
+
+// A relay's audit log. On a thread of its own it archives the blocks of every event loop, copies them to
+// another relay, has them sealed, stores other relays' copies and answers queries.
+class Recorder {
+ public:
+  // `server` runs on `server_loop`, which must have stopped before the destruction. Only the recorder may use
+  // `own_loop`. Throws std::runtime_error if the archive cannot be opened.
+  Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& server, const Config& config,
+           RelayAddress relay, const Metrics& metrics);
+  Recorder(const Recorder&) = delete;
+  Recorder& operator=(const Recorder&) = delete;
+  // Archives the remaining records, and waits briefly for their copy and seal.
+  ~Recorder();
+
+  [[nodiscard]] Sink& get_sink(std::size_t loop_index) { return builders_[loop_index]; }
+
+ private:
+  void add_routes(EventLoop& server_loop, HttpServer& server);
+  // Returns false, and does nothing, while too many tasks are waiting.
+  [[nodiscard]] bool post_task(std::function<void()> task);
+  void run_loop();
+  void archive_own_blocks();
+  void request_seals();
+  [[nodiscard]] HttpResponse answer_query(const Query& query);
+
+  EventLoop& loop_;
+  RelayAddress relay_;
+  std::vector<ControllerAddresses> controllers_;
+  std::size_t seal_request_count_ = 0;
+  prometheus::Counter& written_counter_;
+  prometheus::Counter& dropped_counter_;
+  std::deque<BlockBuilder> builders_;
+  Archive archive_;
+  CopySender copy_sender_;
+  HttpClient controller_client_;
+  std::atomic<std::size_t> waiting_task_count_ = 0;
+  std::atomic<bool> is_archive_writable_ = true;
+  // Used on the server's thread.
+  std::map<std::uint64_t, HttpReply> pending_replies_;
+  std::uint64_t last_query_id_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace privacy_relay::audit

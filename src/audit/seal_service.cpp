@@ -1,0 +1,83 @@
+#include "audit/seal_service.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "audit/http_messages.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr Duration kRingPeriod = 500ms;
+// A relay asks one controller a second, in turn.
+constexpr Duration kMaxSilence = 20s;
+constexpr Duration kContactLifetime = std::chrono::hours(24);
+constexpr std::size_t kMaxContactCount = 20'000;
+constexpr std::size_t kMaxContactBytes = 1024;
+constexpr int kMaxHashCount = 1024;
+constexpr std::size_t kCopyCandidateCount = 3;
+
+}  // namespace
+
+SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key)
+    : runtime_(runtime), key_(std::move(key)), ring_timer_(runtime, kRingPeriod, [this] { update_ring(); }) {
+  server.add_route("POST", kSealsPath, [this](const HttpRequest& http_request) {
+    SealRequest request;
+    if (std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kRelay, request)) {
+      return *refusal;
+    }
+    if (request.block_hashes_size() > kMaxHashCount || request.relay().ByteSizeLong() > kMaxContactBytes) {
+      return make_error_response(400, "the request has too many hashes, or too long a name");
+    }
+    return make_response(handle_request(request));
+  });
+  server.add_route("POST", kRelaysPath, [this](const HttpRequest& http_request) {
+    if (RelayList body;
+        std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kAdmin, body)) {
+      return *refusal;
+    }
+    RelayList list;
+    for (const auto& [name, contact] : contacts_) {
+      *list.add_relays() = contact.relay;
+    }
+    return make_response(list);
+  });
+}
+
+SealResponse SealService::handle_request(const SealRequest& request) {
+  const RelayAddress& relay = request.relay();
+  if (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name())) {
+    contacts_[relay.name()] = {relay, runtime_.now()};
+  }
+  SealResponse response;
+  for (const std::string& hash : request.block_hashes()) {
+    *response.add_seals() = key_.create_seal(hash, static_cast<std::uint64_t>(std::time(nullptr)));
+  }
+  // The opposite relay of the ring is in another failure domain unless one domain has most relays, and every
+  // relay is opposite to one other.
+  const auto position = static_cast<std::size_t>(
+      std::ranges::lower_bound(ring_, std::array{relay.failure_domain(), relay.name(), std::string()}) -
+      ring_.begin());
+  for (std::size_t offset = 0; offset < std::min(ring_.size(), kCopyCandidateCount); ++offset) {
+    const auto& [failure_domain, name, address] =
+        ring_[(position + ring_.size() / 2 + offset) % ring_.size()];
+    if (name != relay.name()) {
+      response.add_copy_addresses(address);
+    }
+  }
+  return response;
+}
+
+void SealService::update_ring() {
+  const TimePoint now = runtime_.now();
+  std::erase_if(contacts_, [now](const auto& entry) { return now - entry.second.time > kContactLifetime; });
+  ring_.clear();
+  for (const auto& [name, contact] : contacts_) {
+    if (now - contact.time <= kMaxSilence) {
+      ring_.push_back({contact.relay.failure_domain(), name, contact.relay.http_address()});
+    }
+  }
+  std::ranges::sort(ring_);
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "audit/evidence.h"
+#include "http/http_server.h"
+
+namespace privacy_relay::audit {
+
+// The controller's part: it seals block hashes, names the relay that holds each relay's copy, and lists the
+// relays for `privacy-relay audit`. It sees no record, and its state is rebuilt from the relays' requests.
+class SealService {
+ public:
+  SealService(Runtime& runtime, HttpServer& server, SealKey key);
+
+ private:
+  struct Contact {
+    RelayAddress relay;
+    TimePoint time;
+  };
+
+  [[nodiscard]] SealResponse handle_request(const SealRequest& request);
+  void update_ring();
+
+  Runtime& runtime_;
+  SealKey key_;
+  std::map<std::string, Contact> contacts_;  // By relay name.
+  // The failure domain, name and address of each relay that is running, sorted.
+  std::vector<std::array<std::string, 3>> ring_;
+  PeriodicTimer ring_timer_;
+};
+
+}  // namespace privacy_relay::audit

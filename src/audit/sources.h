@@ -1,0 +1,18 @@
+// Adds the records that match a report's query. Both return a description of each source that was unusable.
+#pragma once
+
+#include <filesystem>
+
+#include "audit/report.h"
+#include "config/config.h"
+
+namespace privacy_relay::audit {
+
+// Asks every relay that a controller knows, with the admin certificate. Throws std::runtime_error if no
+// controller answers.
+std::vector<std::string> query_cluster(const Config& config, Report& report);
+
+// Reads every archive and segment below `directory`.
+std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report);
+
+}  // namespace privacy_relay::audit

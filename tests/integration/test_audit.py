@@ -1,0 +1,102 @@
+"""`privacy-relay audit` for a whole cluster."""
+import contextlib
+import json
+import sqlite3
+import time
+from datetime import datetime, timezone
+
+import pytest
+
+from cluster import wait_until
+from controller_support import list_admin_records, start_admitted_publisher
+
+
+def watch_frames(cluster, frame_count):
+    """Return the stream's next outputs, and a time in their middle."""
+    result = cluster.run_command("subscribe", "--creator", 1, "--format", "json", "--frames", frame_count)
+    middle_time = datetime.fromtimestamp(time.time() - frame_count / 60, timezone.utc).isoformat()
+    return [json.loads(line) for line in result.stdout.splitlines()], middle_time
+
+
+def run_audit(cluster, middle_time, expected_exit_code=0):
+    def run_query():
+        result = cluster.run_command("audit", "--creator", 1, "--time", middle_time, "--window-ms", 300,
+                                     check=False)
+        return result.returncode == expected_exit_code and result
+    result = wait_until(run_query, description=f"exit code {expected_exit_code} of audit")
+    return [json.loads(line) for line in result.stdout.splitlines()], result.stderr
+
+
+def get_archive_path(cluster, relay_name):
+    return cluster.directory / "data/audit" / f"{relay_name}.sqlite"
+
+
+def execute_sql(path, statement):
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        return connection.execute(statement).fetchall()
+
+
+def start_stream(cluster):
+    """Return the stream's primary relay, once the other relay receives its copies."""
+    start_admitted_publisher(cluster, 1)
+    primary = cluster.get_node(list_admin_records(cluster, "streams")[0]["primary"])
+    other = next(relay for relay in cluster.relays if relay is not primary)
+    wait_until(lambda: execute_sql(get_archive_path(cluster, other.name), "SELECT 1 FROM blocks"))
+    return primary
+
+
+@pytest.mark.sanitized
+def test_cluster_answers_by_default_after_the_relay_and_its_disk_are_gone(start_cluster):
+    cluster = start_cluster(settings='verifier = "witness"')
+    primary = start_stream(cluster)
+    outputs, middle_time = watch_frames(cluster, 60)
+    primary.kill()
+    for path in cluster.directory.glob(f"data/audit/{primary.name}.*"):
+        path.unlink()
+
+    records, verdict = run_audit(cluster, middle_time)
+    assert "no leak" in verdict and f'"{primary.name}" did not answer' in verdict
+    outputs = {output["sequence"]: output for output in outputs}
+    verified_records = [record for record in records if record["outcome"] == "verified"]
+    assert len(verified_records) > 5
+    for record in records:
+        output = outputs[record["sequence"]]
+        del output["timestamp_microseconds"]
+        assert output.items() <= record.items()
+        assert (record["relay"], record["integrity"]) == (f"{primary.name}.0", "sealed")
+    domains = {worker.name: worker.failure_domain for worker in cluster.workers}
+    for record in verified_records:
+        assert len({domains[name] for name in [record["worker"], *record["confirming_workers"]]}) == 2
+        assert record["verifier"] == "witness" and int(record["transform_version"]) > 0
+        assert bool(record["regions"]) == (record["input_hash"] != record["output_hash"])
+    assert any(record["regions"] for record in verified_records)
+
+
+def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster):
+    primary = start_stream(cluster)
+    _, middle_time = watch_frames(cluster, 30)
+    records, _ = run_audit(cluster, middle_time)
+    execute_sql(get_archive_path(cluster, primary.name), "UPDATE blocks SET records = x''")
+    later_records, verdict = run_audit(cluster, middle_time, expected_exit_code=2)
+    assert later_records == records
+    assert "not confirmed" in verdict and f'in relay "{primary.name}" does not match' in verdict
+
+
+def test_only_the_expected_certificates_reach_the_log(shared_cluster):
+    relay, controller = shared_cluster.relays[0], shared_cluster.controllers[0]
+    for node, path, expected_role in [(relay, "query", "admin"), (relay, "blocks", "relay"),
+                                      (controller, "relays", "admin"), (controller, "seals", "relay")]:
+        for role in (None, "worker", "relay", "admin"):
+            response = node.send_request("POST", f"/audit/{path}", b"\xff", role=role)
+            assert response.status == (400 if role == expected_role else 403), (path, role)
+
+
+@pytest.mark.parametrize("arguments, expected", [
+    ([], "--time"),
+    (["--time", "0", "--window-ms", 10_001], "at most 10000"),
+    (["--time", "yesterday"], "neither RFC 3339"),
+    (["--time", "2030-01-31T20:15:00Z"], "no record matches"),
+])
+def test_query_without_an_answer_names_the_cause(shared_cluster, arguments, expected):
+    result = shared_cluster.run_command("audit", "--creator", 1, *arguments, check=False)
+    assert result.returncode == 1 and expected in result.stderr

@@ -1,0 +1,169 @@
+#include "audit/archive.h"
+
+#include <gmock/gmock.h>
+
+#include <ctime>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "audit/block_builder.h"
+#include "audit/sources.h"
+#include "support/temporary_directory.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr std::uint64_t kStreamId = 7;
+
+class ArchiveTest : public testing::Test {
+ protected:
+  static BlockHeader make_identity(std::uint64_t chain_id) {
+    BlockHeader identity;
+    identity.set_log_name("relay.0");
+    identity.set_verifier("checker");
+    identity.set_chain_id(chain_id);
+    return identity;
+  }
+
+  // Each frame gets a block of its own.
+  void add_frames(BlockBuilder& builder, std::uint64_t first_sequence, std::uint64_t end_sequence) {
+    for (std::uint64_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
+      Record record;
+      record.set_stream_id(kStreamId);
+      record.set_sequence(sequence);
+      record.set_worker_names(std::string(1000, 'w'));
+      builder.append_record(record);
+      archive_->add_block(builder.take_blocks().at(0).block);
+    }
+  }
+
+  void seal_blocks(const SealKey& key, std::uint64_t delay_seconds = 0) {
+    for (const auto& [hash, block] : std::map(archive_->get_unsealed_blocks())) {
+      archive_->add_seal(hash, block, key.create_seal(hash, std::time(nullptr) + delay_seconds));
+    }
+  }
+
+  Report run_query() {
+    Query query;
+    query.set_stream_id(kStreamId);
+    query.set_last_unix_nanoseconds(INT64_MAX);
+    Report report(query, key_);
+    EXPECT_THAT(query_directory(directory_.get_path(), report), testing::IsEmpty());
+    return report;
+  }
+
+  template <typename Value>
+  std::vector<Value> read_field(const char* name) {
+    std::vector<Value> values;
+    for (const std::string& line : run_query().format_frames()) {
+      values.push_back(nlohmann::json::parse(line).at(name));
+    }
+    return values;
+  }
+
+  // Turns the frame of block 1 black, and optionally makes the block's header agree.
+  void edit_second_block(bool updates_header) {
+    Database& database = archive_->get_database();
+    BlockHeader header;
+    Records records;
+    database.execute(
+        "SELECT header, records FROM blocks WHERE block_index = 1", {}, [&](const Database::Row& row) {
+          ASSERT_TRUE(header.ParseFromString(row.get_bytes(0)) && records.ParseFromString(row.get_bytes(1)));
+        });
+    records.mutable_records(0)->set_black_reason(0);
+    if (updates_header) {
+      header.set_records_hash(compute_sha256(records.SerializeAsString()));
+    }
+    database.execute("UPDATE blocks SET header = ?, records = ? WHERE block_index = 1",
+                     {header.SerializeAsString(), records.SerializeAsString()});
+  }
+
+  static constexpr std::uint64_t kMaxBytes = 200'000;
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "relay.sqlite";
+  Metrics metrics_;
+  SealKey key_{"secret"};
+  std::optional<Archive> archive_{std::in_place, path_, kMaxBytes};
+  BlockBuilder builder_{make_identity(1), metrics_};
+};
+
+TEST_F(ArchiveTest, SealCoversEveryEarlierBlockAndNoLaterOne) {
+  add_frames(builder_, 0, 2);
+  seal_blocks(key_);
+  add_frames(builder_, 2, 3);
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("sealed", "sealed", "unsealed"));
+}
+
+TEST_F(ArchiveTest, EditedRecordIsEvident) {
+  add_frames(builder_, 0, 3);
+  seal_blocks(key_);
+  edit_second_block(false);
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("sealed", "altered", "sealed"));
+}
+
+TEST_F(ArchiveTest, EditWithARecomputedHashBreaksTheChainOrTheSeal) {
+  add_frames(builder_, 0, 2);
+  seal_blocks(key_);
+  edit_second_block(true);
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("altered", "altered"));
+  archive_->get_database().execute("DELETE FROM seals");
+  add_frames(builder_, 2, 3);
+  seal_blocks(key_);
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("altered", "altered", "sealed"));
+}
+
+TEST_F(ArchiveTest, RewrittenChainGetsNoSealThatCounts) {
+  add_frames(builder_, 0, 1);
+  seal_blocks(key_, kMaxSealDelaySeconds + 2);
+  BlockBuilder other_builder(make_identity(2), metrics_);
+  add_frames(other_builder, 1, 2);
+  seal_blocks(SealKey("another secret"));
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("unsealed", "unsealed"));
+}
+
+TEST_F(ArchiveTest, DeletedBlockIsReportedAsMissingFrames) {
+  add_frames(builder_, 0, 3);
+  seal_blocks(key_);
+  archive_->get_database().execute("DELETE FROM blocks WHERE block_index = 1");
+  const Report::Summary summary = run_query().summarize_frames();
+  EXPECT_EQ(summary.missing_count, 1);
+  EXPECT_EQ(summary.unsealed_count, 1);
+}
+
+TEST_F(ArchiveTest, KeepsTheNewestRecordsWithinTheLimit) {
+  add_frames(builder_, 0, 1000);
+  const std::vector<std::uint64_t> sequences = read_field<std::uint64_t>("sequence");
+  ASSERT_GT(sequences.size(), 100);
+  std::vector<std::uint64_t> expected(sequences.size());
+  std::iota(expected.begin(), expected.end(), 1000 - sequences.size());
+  EXPECT_EQ(sequences, expected);
+  archive_.reset();
+  EXPECT_LT(std::filesystem::file_size(path_), kMaxBytes * 1.1);
+}
+
+TEST_F(ArchiveTest, RestartsDisplaceNoHistory) {
+  for (std::uint64_t sequence = 0; sequence < 20; ++sequence) {
+    archive_.emplace(path_, kMaxBytes);
+    BlockBuilder builder(make_identity(sequence), metrics_);
+    add_frames(builder, sequence, sequence + 1);
+  }
+  EXPECT_EQ(read_field<std::uint64_t>("sequence").size(), 20);
+}
+
+TEST_F(ArchiveTest, RecordsThatNoWriterTakesAreDroppedAndCounted) {
+  constexpr std::size_t kRecordCount = 20'000;
+  Record record;
+  record.set_worker_names(std::string(1000, 'w'));
+  for (std::size_t index = 0; index < kRecordCount; ++index) {
+    builder_.append_record(record);
+  }
+  std::size_t kept_count = 0;
+  for (const BlockBuilder::FinishedBlock& block : builder_.take_blocks()) {
+    kept_count += block.record_count;
+  }
+  EXPECT_LT(kept_count, kRecordCount / 2);
+  EXPECT_EQ(get_dropped_record_counter(metrics_).Value(), kRecordCount - kept_count);
+}
+
+}  // namespace
+}  // namespace privacy_relay::audit
