@@ -40,7 +40,7 @@ def is_expected_exit(disruption, client, event):
     """Whether the client failed in the way that docs/protocol.md specifies for the stream's disruption."""
     if (disruption, client) == ("kill_publisher", "publisher"):
         return True
-    causes = {"kill_publisher": ["UNKNOWN_STREAM", "STREAM_REPLACED", "its publisher is offline"],
+    causes = {"kill_publisher": ["UNKNOWN_STREAM", "STREAM_REPLACED", "no relay served stream"],
               "replace": ["STREAM_REPLACED"], "pause_subscriber": ["SLOW_SUBSCRIBER"]}.get(disruption, [])
     return event["code"] == 1 and any(cause in event["log"] for cause in causes)
 
