@@ -128,3 +128,30 @@ workers.
 
 The fuzzer `frame_fuzzer` asserts the property itself: whatever one worker returns, an accepted frame is the correct one.
 It and `worker_message_fuzzer` ran 45 s each under ASan and UBSan (over 90,000 inputs each) without a finding.
+
+## The same faults on a real cluster
+
+With release 0.2.0, before the changes of [witness-quorum.md](witness-quorum.md).
+
+Each cell is **wrong frames** / blank frames per million / p99 delay in ms / relay CPU per frame in µs / dispatches
+per frame. The first two columns are unsafe builds that exist only under `bench/`.
+
+| Fault | Binding alone | Binding and canaries | `checker` | `witness` |
+| --- | --- | --- | --- | --- |
+| `none` | **0** / 0 / 32 / 97 / 1.00 | **0** / 0 / 32 / 98 / 1.00 | **0** / 0 / 33 / 100 / 1.00 | **0** / 0 / 37 / 135 / 2.00 |
+| `slow` | **0** / 0 / 30 / 101 / 1.00 | **0** / 0 / 31 / 101 / 1.00 | **0** / 0 / 32 / 105 / 1.00 | **0** / 0 / 36 / 143 / 2.00 |
+| `stall` | **0** / 0 / 30 / 104 / 1.00 | **0** / 0 / 30 / 105 / 1.00 | **0** / 0 / 31 / 95 / 1.00 | **0** / 0 / 37 / 134 / 2.00 |
+| `echo` | **2,253** / 0 / 30 / 93 / 1.00 | **83** / 0 / 30 / 94 / 1.00 | **0** / 0 / 30 / 99 / 1.00 | **0** / 0 / 33 / 137 / 2.00 |
+| `stale` | **55** / 0 / 31 / 99 / 1.00 | **6** / 0 / 32 / 98 / 1.00 | **0** / 0 / 30 / 97 / 1.00 | **0** / 0 / 34 / 135 / 2.00 |
+| `garbage` | **2,563** / 0 / 30 / 101 / 1.00 | **207** / 0 / 29 / 103 / 1.00 | **0** / 0 / 30 / 94 / 1.00 | **0** / 0 / 33 / 132 / 2.00 |
+| `bit_flip` | **2,617** / 0 / 30 / 94 / 1.00 | **143** / 0 / 30 / 97 / 1.00 | **0** / 0 / 32 / 98 / 1.00 | **0** / 0 / 34 / 134 / 2.00 |
+| `skip_face` | **2,330** / 0 / 29 / 89 / 1.00 | **172** / 0 / 29 / 90 / 1.00 | **0** / 0 / 32 / 99 / 1.00 | **0** / 0 / 33 / 139 / 2.00 |
+| `wrong_reference` | **2,767** / 0 / 31 / 101 / 1.00 | **227** / 0 / 31 / 101 / 1.00 | **0** / 0 / 30 / 99 / 1.00 | **0** / 0 / 37 / 138 / 2.00 |
+| `rare_skip_face` | **19** / 0 / 31 / 98 / 1.00 | **14** / 0 / 31 / 98 / 1.00 | **0** / 0 / 33 / 99 / 1.00 | **0** / 0 / 34 / 139 / 2.00 |
+| `all_skip_face` | **22,807** / 0 / 30 / 109 / 1.00 | **1,760** / 888,630 / 33 / 71 / 0.11 | **0** / 969,185 / 110 / 81 / 0.05 | **7** / 969,000 / 110 / 82 / 0.08 |
+| `all_rare_skip_face` | **236** / 0 / 30 / 117 / 1.00 | **211** / 0 / 31 / 116 / 1.00 | **0** / 0 / 34 / 105 / 1.01 | **1** / 0 / 38 / 144 / 2.02 |
+
+Three of 30 workers have the fault, or all of them with `all_`. It affects every request, or 1% with `rare_`. Each cell
+is one run of 27,000 frames of 12,500 bytes on a real cluster with 2 relays and 10 failure domains, on 8 virtual cores
+of an AMD EPYC (Zen 5), from `bench/verification_table.py --jobs 2`. At this low load most relay CPU is wake-ups;
+compare the columns, and do not size relays from them.

@@ -48,7 +48,23 @@ The canary is a frame without an outcome inside the scheduler, so it is hedged a
 
 ## Results
 
-RESULTS
+[docs/verifiers.md](../docs/verifiers.md#what-can-still-leak) has the table by skip rate: no leak in 60 million frames.
+From 0.1% on, nearly all of the calculated risk lies in the onsets, at 1.1 to 1.8 × 10⁻⁴ each, as designed. At 0.01% the
+32 faults that establish the rate take 53 s at 3,000 frames/s, so most of each 67 s episode ran with a quorum of 2. At 1% a quorum of 4
+with one dissent needs all six workers of a creator, and 1.4% of the frames ran out of them.
+
+The full simulator, with queues and quarantine, gave these for a skip rate of 0.1% on all 150 workers (one run each):
+
+| Utilization before | Blanks per million | Dispatches per frame | Who was black |
+| --- | --- | --- | --- |
+| 48% | 0 | 2.78 | |
+| 68% | 47,485 | 2.65 | 197 shed streams; one frame of the other 803 |
+
+In the second row the relay sheds its newest streams by itself, with an integral controller on the reported queue wait. The leader
+cannot: it derives capacity from service times, and counts two dispatches for each frame.
+
+`witness_correlated.toml` is black for 15 to 24% of its frames. Most of those are `shed`: the episodes quarantine every worker, and
+readmission takes 2 s. Two runs on a machine that lacked CPU time had 30% and 41%, and the second failed the limit of 35%. No run leaked.
 
 ## Plugins that look across tiles
 

@@ -7,8 +7,8 @@ namespace {
 
 // A longer wait leaves no time for the second round of attempts that a dissent needs.
 constexpr Duration kTargetWait = kFrameDeadline / 8;
-// The change of the shed fraction per second, for each kTargetWait of excess. A pool that is 50% overloaded is
-// relieved before its backlog reaches the deadline.
+// The change of the shed fraction per second, for each kTargetWait of excess. A pool that is 50% overloaded
+// is relieved before its backlog reaches the deadline.
 constexpr double kIncreaseRate = 4;
 constexpr double kDecreaseRate = 0.2;
 // The largest quorum is twice the admitted one, so it explains no more than this.
