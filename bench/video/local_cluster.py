@@ -92,7 +92,7 @@ class Stream:
     def __init__(self, cluster: LocalCluster, creator: int, clip_path: Path, output_path: Path) -> None:
         subscription = ["subscribe", "--creator", creator, "--from", 0]
         self.recorder = cluster.start_command(*subscription, "--output", output_path,
-                                              stderr=subprocess.DEVNULL)
+                                              stderr=subprocess.PIPE)
         self.observer = cluster.start_command(*subscription, "--format", "json", stdout=subprocess.PIPE,
                                               stderr=subprocess.DEVNULL)
         self.publisher = cluster.start_command("publish", "--creator", creator, "--input", clip_path,

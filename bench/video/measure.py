@@ -20,7 +20,7 @@ from processes import find_children, read_cpu_seconds  # noqa: E402
 
 DIRECTORY = SOURCE_DIRECTORY / "build/video-clips"
 FRAME_RATE = 30
-SLOT_COUNT = 5
+SLOT_COUNT = 8  # The default. One stream keeps about five slots of the pool busy.
 # A subscriber that waits for the stream gets the first frames late.
 STARTUP_FRAME_COUNT = 15
 
@@ -64,7 +64,7 @@ def measure_faults(arguments: argparse.Namespace) -> None:
     for faults in arguments.faults:
         with start_cluster(SLOT_COUNT, arguments.policy, arguments.detection_height) as cluster:
             cluster.register_creator(42)
-            stream_scene(cluster, "street", 10, [] if faults == "none" else faults.split("+"))
+            stream_scene(cluster, "street", 6, [] if faults == "none" else faults.split("+"))
 
 
 def measure_recall(arguments: argparse.Namespace) -> None:
@@ -88,21 +88,20 @@ def measure_capacity(arguments: argparse.Namespace) -> None:
 
 
 def read_usage(pids: list[int]) -> list[float]:
-    """Return the CPU seconds of the processes, and the bytes that their TCP sockets received and sent."""
-    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"],
-                                      text=True).splitlines()
-    own_sockets = " ".join(line for line in sockets if any(f"pid={pid}," in line for pid in pids))
-    return [
-        sum(map(read_cpu_seconds, pids)),
-        *(sum(map(int, re.findall(rf"bytes_{name}:(\d+)", own_sockets))) for name in ("received", "acked"))]
+    """Return the time, the processes' CPU seconds, and the bytes that their sockets received and sent."""
+    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"], text=True)
+    own_sockets = " ".join(line for line in sockets.splitlines()
+                           if any(f"pid={pid}," in line for pid in pids))
+    byte_counts = [re.findall(rf"bytes_{name}:(\d+)", own_sockets) for name in ("received", "acked")]
+    return [time.monotonic(), sum(map(read_cpu_seconds, pids)), *(sum(map(int, row)) for row in byte_counts)]
 
 
 def print_usage(title: str, roles: dict[str, list[int]], seconds: float) -> None:
     before = {role: read_usage(pids) for role, pids in roles.items()}
     time.sleep(seconds)
     for role, pids in roles.items():
-        cores, received, sent = ((end - start) / seconds
-                                 for start, end in zip(before[role], read_usage(pids)))
+        elapsed, *totals = (end - start for start, end in zip(before[role], read_usage(pids)))
+        cores, received, sent = (total / elapsed for total in totals)
         print(f"{title} {role}: {cores:.3f} cores, {received / 1e6:.2f} MB/s in, {sent / 1e6:.2f} MB/s out")
 
 
@@ -120,13 +119,11 @@ def measure_cost(arguments: argparse.Namespace) -> None:
         time.sleep(2)
         # The second subscriber exists only to measure delays, and would double the relay's egress.
         stream.observer.terminate()
-        print_usage(
-            "streaming", {
-                **roles, "publish": [stream.publisher.pid],
-                "subscribe": [stream.recorder.pid],
-                "decoder": find_children(stream.publisher.pid, "decode"),
-                "encoder": find_children(stream.recorder.pid, "encode")}, 15)
+        roles |= {"publish": [stream.publisher.pid], "decoder": find_children(stream.publisher.pid, "decode"),
+                  "subscribe": [stream.recorder.pid], "encoder": find_children(stream.recorder.pid, "encode")}
+        print_usage("streaming", roles, 12)
         stream.wait_for_end()
+        print(stream.recorder.communicate()[1].splitlines()[-1])
     print(f"H.264 output: {(DIRECTORY / 'output.mp4').stat().st_size / 20e6:.3f} MB/s")
     start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     subprocess.run([

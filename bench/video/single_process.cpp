@@ -45,5 +45,6 @@ void process_video(const std::vector<std::string>& arguments) {
 }  // namespace privacy_relay
 
 int main(int argument_count, char** arguments) {
+  av_log_set_level(AV_LOG_ERROR);
   privacy_relay::process_video({arguments + 1, arguments + argument_count});
 }

@@ -29,7 +29,7 @@ FrameSource::FrameSource(const std::string& location, int max_height, double max
 std::optional<Buffer> FrameSource::read_frame() {
   std::optional<Buffer> frame = reader_.read_frame();
   if (decoder_ && reader_.is_at_end() && !decoder_->finish()) {
-    throw std::runtime_error("--input has no frames of this program, and decoding it as video failed");
+    throw std::runtime_error("the video decoder failed on --input");
   }
   return frame;
 }
