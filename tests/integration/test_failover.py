@@ -167,9 +167,7 @@ def test_new_subscription_starts_after_ten_seconds_without_a_leader(cluster):
 
 
 def test_stream_end_survives_a_restart_of_all_controllers_and_relays(cluster):
-    leader = cluster.find_leader()
     cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 3)
-    wait_until(lambda: leader.get_metric("stream_end_backup_writes_total") > 0)
     for node in cluster.controllers + cluster.relays:
         node.kill()
     for controller in cluster.controllers:

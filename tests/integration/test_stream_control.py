@@ -36,7 +36,7 @@ def test_publisher_and_viewer_follow_two_drains_with_expired_tokens(start_cluste
     publisher = start_admitted_publisher(cluster, 1, "--token", tokens[0])
     subscriber = start_subscriber(cluster, "--token", tokens[1])
     wait_until(lambda: cluster.run_command("subscribe", "--creator", 1, "--frames", 1, "--token", tokens[1],
-                                           check=False).returncode != 0, description="expiry of the token")
+                                           check=False, text=False).returncode != 0, description="expiry of the token")
     for _ in range(2):
         get_primary(cluster).drain()
     publisher.terminate()

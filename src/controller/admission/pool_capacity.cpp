@@ -15,6 +15,8 @@ constexpr double kMinSampleCount = 200;
 constexpr Duration kMaxAveragingDuration = 2s;
 // The newest reports replace that longer history if they exceed it by this many standard errors.
 constexpr double kChangeThreshold = 4;
+// The streams of a silent relay move, and its last report would count their results a second time.
+constexpr Duration kMaxReportAge = 300ms;
 // CoDel's interval: a backlog that clears sooner is a burst or a stall.
 constexpr Duration kBacklogInterval = 1s;
 // A bottleneck that only a backlog reveals is probed again at this rate.
@@ -43,7 +45,7 @@ double select_median(std::vector<double>& values) {
 void PoolCapacity::update(TimePoint now, const Membership& membership) {
   const double elapsed_seconds =
       to_seconds(std::min(now - std::exchange(update_time_, now), kAveragingDuration));
-  const Rates rates = read_reports(membership);
+  const Rates rates = read_reports(now, membership);
   peak_worker_count_ = std::max(worker_count_, peak_worker_count_ * (1 - elapsed_seconds));
   peak_slot_count_ =
       std::max(slot_count_, peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)));
@@ -57,7 +59,9 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   }
   const double recent_count = rates.results * to_seconds(kAveragingDuration);
   const bool has_slowed = rates.service_seconds / rates.results - service_seconds_ >
-                          kChangeThreshold * get_service_deviation() / std::sqrt(recent_count);
+                          kChangeThreshold *
+                              std::max(get_service_deviation(), kMinUnbiasedVariation * service_seconds_) /
+                              std::sqrt(recent_count);
   sample_count_ =
       std::min(sample_count_ * (1 - elapsed_seconds / to_seconds(kMaxAveragingDuration)) + new_count,
                has_slowed ? recent_count : std::max(recent_count, kMinSampleCount));
@@ -79,7 +83,7 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   }
 }
 
-PoolCapacity::Rates PoolCapacity::read_reports(const Membership& membership) {
+PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& membership) {
   Rates rates;
   std::vector<double> worker_counts;
   std::vector<double> slot_counts;
@@ -89,7 +93,7 @@ PoolCapacity::Rates PoolCapacity::read_reports(const Membership& membership) {
     if (!relay.is_live || report.interval_seconds() <= 0) {
       continue;
     }
-    const double frequency = 1 / report.interval_seconds();
+    const double frequency = now - relay.last_report_time > kMaxReportAge ? 0 : 1 / report.interval_seconds();
     rates.results += frequency * report.result_count();
     rates.canaries += frequency * report.canary_count();
     rates.backlogged_results += frequency * report.backlogged_count();

@@ -44,7 +44,7 @@ class PoolCapacity {
     double queue_wait_seconds = 0;
   };
 
-  [[nodiscard]] Rates read_reports(const Membership& membership);
+  [[nodiscard]] Rates read_reports(TimePoint now, const Membership& membership);
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
   [[nodiscard]] double get_slot_seconds() const;
   [[nodiscard]] double get_service_deviation() const;
@@ -55,7 +55,7 @@ class PoolCapacity {
   double slot_count_ = 0;
   double face_load_seconds_ = 0;
   double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
-  double peak_slot_count_ = 0;    // Falls within minutes, by which time a loss is the pool's new size.
+  double peak_slot_count_ = 0;    // Falls slowly, until a loss is the pool's new size.
   bool has_queue_ = false;
 
   // Moving averages over sample_count_ results.

@@ -35,6 +35,7 @@ class PoolCapacityTest : public testing::Test {
       }
       now += 200ms;
       RelayMember& relay = membership.relays["relay"];
+      relay.last_report_time = now;
       relay.load.set_is_ready(true);
       relay.load.mutable_pool()->set_worker_count(worker_count);
       relay.load.mutable_pool()->set_slot_count(8 * worker_count);
@@ -86,6 +87,14 @@ TEST_F(PoolCapacityTest, LossOfWorkersCountsInTheReportThatStillHasTheirResults)
   run_traffic({}, 2s);
   worker_count = 5;
   EXPECT_LE(run_traffic({}, 200ms), 4000 * 1.2);
+}
+
+TEST_F(PoolCapacityTest, ResultsOfASilentRelayAreNotCountedTwice) {
+  const Traffic traffic{.service = 20ms, .busy_slot_count = 8};
+  run_traffic(traffic, 2s);
+  membership.relays["silent relay"] = membership.relays["relay"];
+  run_traffic(traffic, 800ms);
+  EXPECT_NEAR(capacity.get_total(), 4000, 1);
 }
 
 TEST_F(PoolCapacityTest, StandingWaitWithFreeSlotsMakesTheThroughputTheCapacity) {
