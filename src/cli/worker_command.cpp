@@ -17,6 +17,9 @@
 namespace privacy_relay {
 namespace {
 
+// At 400 frames/s, most frames are then read in the wake-up that sends an earlier result.
+constexpr Duration kMaxInputDelay = 3ms;
+
 struct WorkerFlags {
   PoolNodeFlags node;
   double slowdown = 1;
@@ -66,6 +69,8 @@ void run_worker(const WorkerFlags& flags) {
              .key_directory = config.key_directory,
              .http_listen_address = flags.node.http_listen_address,
              .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
+  // The stand-in's jobs end on timers. A plugin's end as posted tasks, which must not wait.
+  node.get_loop().set_max_input_delay(is_stand_in ? kMaxInputDelay : Duration::zero());
 
   // Declared before the pool, so that the threads are joined before the slots that they use are destroyed.
   std::optional<Worker> worker;

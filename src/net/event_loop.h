@@ -51,6 +51,9 @@ class EventLoop : public Runtime {
   // second gains.
   void set_coalescing_interval(Duration interval, double high_utilization = 0.75);
   void set_cipher_library(CipherLibrary /*library*/) {}
+  // While a timer is due within `delay`, input and posted tasks wait for it instead of waking the thread. It
+  // saves wake-ups in a loop that has about as many timers as messages, and delays no timer.
+  void set_max_input_delay(Duration delay);
 
   [[nodiscard]] TimePoint now() const override;
   [[nodiscard]] Duration get_idle_time() const override;

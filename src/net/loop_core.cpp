@@ -95,13 +95,19 @@ void LoopCore::run_within_budget(const auto& step) {
 }
 
 void LoopCore::run_iteration(TimePoint wake_time) {
+  const bool had_backlog = has_backlog_;
   wait_for_coalescing_interval();
   // Only timers that were due before the poll run after it. Otherwise a pause of the process between the
   // two would expire timeouts whose answers are already in the socket buffers.
   last_poll_time_ = read_boot_clock();
   wake_time = std::min(wake_time, timers.get_next_expiry());
-  const bool may_block = wake_time > last_poll_time_ && !nodes_.has_scheduled_service() &&
-                         !clients_.has_scheduled_service() && !has_deferred_work();
+  bool may_block = wake_time > last_poll_time_ && !nodes_.has_scheduled_service() &&
+                   !clients_.has_scheduled_service() && !has_deferred_work();
+  if (may_block && !had_backlog && wake_time <= last_poll_time_ + max_input_delay) {
+    sleep_until(wake_time);
+    last_poll_time_ = read_boot_clock();
+    may_block = false;
+  }
   if (may_block) {
     arm_wake_timer(wake_time);
   }
@@ -155,14 +161,17 @@ void LoopCore::wait_for_coalescing_interval() {
     if (coalescing.is_sample_due(last_poll_time_)) {
       coalescing.record_sample(read_boot_clock(), read_clock(CLOCK_THREAD_CPUTIME_ID));
     }
-    // A late wake-up is not idle time: another process has the core.
-    const TimePoint end_time = last_poll_time_ + coalescing.get_interval();
-    coalescing_time_ += std::max(end_time - read_boot_clock(), Duration::zero());
-    const timespec end = to_timespec(end_time);
-    clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, nullptr);
+    sleep_until(last_poll_time_ + coalescing.get_interval());
   }
   has_transferred_ = false;
   has_backlog_ = false;
+}
+
+void LoopCore::sleep_until(TimePoint end_time) {
+  // A late wake-up is not idle time: another process has the core.
+  coalescing_time_ += std::max(end_time - read_boot_clock(), Duration::zero());
+  const timespec end = to_timespec(end_time);
+  clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, nullptr);
 }
 
 void LoopCore::arm_wake_timer(TimePoint wake_time) {

@@ -70,11 +70,13 @@ class LoopCore {
   // Accepted channels with input, other than nodes and the first turn of publishers.
   FairQueue<Channel> fair_queue;
   CoalescingPolicy coalescing;
+  Duration max_input_delay{};
   bool is_running_tasks = true;
   prometheus::Counter& accept_failures;
 
  private:
   void wait_for_coalescing_interval();
+  void sleep_until(TimePoint end_time);
   void read_channels();
   void arm_wake_timer(TimePoint wake_time);
   [[nodiscard]] bool has_deferred_work() const;

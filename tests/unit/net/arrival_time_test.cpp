@@ -34,6 +34,24 @@ TEST(ArrivalClockTest, ASmallStepNeverMakesAPacketOlder) {
   }
 }
 
+TEST_F(ConnectionTest, InputWaitsOnlyForATimerWithinTheMaximumDelay) {
+  const auto ends = open_connection(relay_);
+  run_for(10ms);
+  server_loop_.set_max_input_delay(200ms);
+  const auto timer = server_loop_.create_timer([] {});
+  const auto exchange_message = [&](Duration timer_delay) {
+    const std::size_t message_count = ends.second->messages.size();
+    ends.first->connection->send(MessageType::kPing, {}, {});
+    relay_loop_.run_until([] { return false; }, 1ms);
+    const TimePoint expiry = server_loop_.now() + timer_delay;
+    timer->arm_at(expiry);
+    EXPECT_TRUE(server_loop_.run_until([&] { return ends.second->messages.size() > message_count; }, 20s));
+    return server_loop_.now() >= expiry;
+  };
+  EXPECT_TRUE(exchange_message(100ms));
+  EXPECT_FALSE(exchange_message(10s));
+}
+
 TEST_F(ConnectionTest, ArrivalTimePrecedesAPauseOfTheReceiver) {
   const auto ends = open_connection(client_);
   // The kernel enables timestamps asynchronously.
