@@ -1,5 +1,7 @@
 # TLS records without SSL_read and SSL_write
 
+**The layer that this entry describes is no longer in the product.** The [last section](#settled-libssl-alone) says why.
+
 ## Problem
 
 A profile of the first complete relay on Zen 5 had 31% of its samples in libcrypto, 5% in libssl and 8% in `memmove`.
@@ -101,3 +103,40 @@ missed the delay limit, so it proves nothing. At 200 streams it gave 81 to 87 µ
 The proxies have the same OpenSSL but cannot use libIPSec_MB. `make bench-peers` therefore measures the relay both ways:
 2.04 by default, and 1.34 with OpenSSL's cipher. With an OpenSSL that has VAES the proxies would gain about 14 µs per frame
 on Zen 5, and I would expect a ratio near 1.7. [peer-comparison.md](peer-comparison.md) has the later measurement.
+
+## Settled: libssl alone
+
+The table under "What each part gains" never isolated the layer: its rows differ in other changes too. Meanwhile the layer
+faced clients without a token, its one review had found eight defects, and libIPSec_MB crashed `publish` on a processor
+without AES-NI. So clients and client-facing connections moved to libssl regardless, and the layer was to stay between relay
+and worker only if it saved over 15% with OpenSSL 3.5 or later.
+
+`record_cost` (in `bench/record_layer`, with the layer) times one message in the CPU cache. Zen 5, a busy machine, µs to seal
+and to open, medians of 20,000:
+
+| Records | Bytes | OpenSSL 3.0.19 | OpenSSL 3.6.5 |
+| --- | --- | --- | --- |
+| libssl | 12,556 | 3.90, 3.69 | 2.29, 2.04 |
+| Own, with OpenSSL's cipher | 12,556 | 4.50, 4.35 | 1.33, 1.23 |
+| Own, with libIPSec_MB | 12,556 | 1.45, 1.37 | 1.17, 1.09 |
+| libssl | 700 | 0.96, 0.84 | 0.98, 0.83 |
+| Own, with libIPSec_MB | 700 | 0.28, 0.19 | 0.22, 0.15 |
+
+A relay seals one frame for a worker and opens one patch. By these figures the layer saves it 1.8 µs with 3.6.5 and 3.1 µs
+with 3.0.19. The two are compatible on the wire, so I also ran both at once in one cluster: 4 relays of 200 streams, 64
+workers, whole-frame results (which favor the layer), and each relay choosing by the parity of its process ID. Median µs per
+frame of each relay:
+
+| OpenSSL | Run | Own layer to workers | libssl | Comment |
+| --- | --- | --- | --- | --- |
+| 3.6.5 | 1 | 42.6, 47.5, 47.8 | 47.2 | The run had blanks |
+| 3.6.5 | 2 | 57.1, 58.3 | 60.1, 60.9 | **4.6% saved** |
+| 3.6.5 | 3 | 52.4 | 56.8, 61.9, 62.0 | Unequal loads; 8% against the relay with the nearest load |
+| 3.0.19 | 1 | 63.3, 66.2, 66.7 | 80.7 | 18% saved, against one relay |
+
+In two further runs with 3.0.19 all four process IDs had the same parity, so they compared nothing. **With 3.6.5 no run
+comes near 15%, and the layer moved to `bench/`.** Users of Debian 12 pay for that: OpenSSL 3.0 has no VAES code, and
+libcrypto was 28% of a relay's samples with it and whole-frame results.
+
+Not built: an OpenSSL provider that gives libssl the AES-GCM of libIPSec_MB. It would recover most of that on Debian 12, but
+it again puts our own cryptographic glue in front of clients, to imitate what a newer OpenSSL does.
