@@ -18,6 +18,9 @@
 namespace privacy_relay {
 namespace {
 
+// About 100 streams. From this share of a core, frames of one batch often go to the same worker.
+constexpr double kFullBatchUtilization = 0.2;
+
 std::string offset_port(const std::string& address, std::uint32_t offset) {
   HostPort result = parse_address(address);
   if (result.port == 0 || result.port + offset > UINT16_MAX) {
@@ -38,9 +41,7 @@ class RelayThread {
   RelayThread(Node& node, const Config& config, const RelayFlags& flags, std::uint32_t loop_index,
               const Authorizer& authorizer, audit::Recorder* recorder)
       : loop_(node.create_loop()) {
-    loop_.set_coalescing_interval(config.relay.coalescing_interval);
-    loop_.set_cipher_library(config.relay.use_openssl_cipher ? CipherLibrary::kOpenSsl
-                                                             : CipherLibrary::kFastest);
+    loop_.set_coalescing_interval(config.relay.coalescing_interval, kFullBatchUtilization);
     const std::uint32_t loop_count = config.relay.thread_count;
     const Metrics metrics = loop_count == 1
                                 ? node.get_metrics()

@@ -36,7 +36,6 @@ void visit_config(auto& root, auto& config) {
     table.visit_number("max_egress_bytes_per_second", relay.max_egress_bytes_per_second, 1e3, 1e12);
     table.visit_number("max_subscriptions_per_token", relay.max_subscriptions_per_token, 4, 50'000);
     table.visit_milliseconds("coalescing_interval_ms", relay.coalescing_interval, 0, 10);
-    table.visit_boolean("use_openssl_cipher", relay.use_openssl_cipher);
     table.visit_milliseconds("retention_ms", relay.retention, 0, 60'000);
     table.visit_path("audit_directory", relay.audit_directory);
     table.visit_number("audit_max_bytes", relay.audit_max_bytes, 0, 1e15);

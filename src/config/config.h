@@ -50,10 +50,6 @@ struct RelayConfig {
   std::uint32_t max_subscriptions_per_token = 10'000;
   // See EventLoop::set_coalescing_interval() (coalescing_interval_ms).
   Duration coalescing_interval = 750us;
-  // Encrypts with OpenSSL instead of libIPSec_MB, so that all cryptography is from one library. It is off
-  // because OpenSSL 3.0 takes four times as long; turn it on for a policy that requires it, or with
-  // OpenSSL 3.5. See journal/tls-records.md.
-  bool use_openssl_cipher = false;
   // How long verified output is kept for subscribers that resume (retention_ms).
   Duration retention = 500ms;
   // Empty selects "audit" in the state directory.

@@ -15,8 +15,6 @@ namespace privacy_relay {
 
 class LoopCore;
 
-enum class CipherLibrary : std::uint8_t { kFastest, kOpenSsl };
-
 // The production Runtime: libevent, TCP and TLS 1.3. It may be constructed on one thread and then handed
 // to the thread that runs it. It must outlive every object created from it. Its destructor delivers the
 // messages that destroyed connections still have queued, for a bounded time.
@@ -50,7 +48,6 @@ class EventLoop : public Runtime {
   // timer may wait that long. Zero, the default, disables it: only a loop with thousands of messages per
   // second gains.
   void set_coalescing_interval(Duration interval, double high_utilization = 0.75);
-  void set_cipher_library(CipherLibrary /*library*/) {}
   // While a timer is due within `delay`, input and posted tasks wait for it instead of waking the thread. It
   // saves wake-ups in a loop that has about as many timers as messages, and delays no timer.
   void set_max_input_delay(Duration delay);
