@@ -17,6 +17,7 @@ inline constexpr const char* kWorkerFramesSum = "worker_frames";
 inline constexpr const char* kWorkerCanariesSum = "worker_canaries";
 inline constexpr const char* kBusySlotSecondsSum = "busy_slot_seconds";
 inline constexpr const char* kReferenceLoadsSum = "reference_loads";
+inline constexpr const char* kQuarantineSamplesSum = "quarantine_samples";
 inline constexpr const char* kSuspensionsSum = "worker_suspensions";
 // The maxima that create_report() reads.
 inline constexpr const char* kQuarantineMaximum = "quarantine_ms";

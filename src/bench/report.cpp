@@ -113,6 +113,9 @@ std::vector<std::string> find_failures(const Scenario& scenario, const PartialRe
     // The only report field that has the prefix of its limit.
     const std::string name = limit.field == "blank_run_ms" ? "max_blank_run_ms" : limit.field;
     const double value = fields[name];
+    if (name == kFalseQuarantinesField && fields[kQuarantineSamplesSum] == 0) {
+      failures.emplace_back("false_quarantines is unknown, because no relay reported its counters");
+    }
     if (limit.is_maximum ? value > limit.value : value < limit.value) {
       failures.push_back(fmt::format("{} is {}, expected at {} {}", name, format_number(value).dump(),
                                      limit.is_maximum ? "most" : "least", limit.value));

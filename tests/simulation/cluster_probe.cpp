@@ -166,6 +166,7 @@ void ClusterProbe::sample_quarantines() {
   double suspension_count = 0;
   for (bench::MetricSample& sample : bench::parse_metric_samples(cluster_.get_metrics().serialize())) {
     if (sample.name == bench::kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
+      ++report_.sums[bench::kQuarantineSamplesSum];
       quarantines_.record_sample(sample.labels["node"], sample.labels["worker"], sample.value,
                                  has_warmup_ended_);
     }

@@ -212,6 +212,7 @@ void NodeMonitor::record_metrics(std::size_t node_id, Duration time, const std::
     } else if (sample.name == kWorkerConnectionsMetric) {
       context_.report.record_maximum(kWorkerConnectionsMaximum, sample.value);
     } else if (sample.name == kWorkerQuarantinesMetric && sample.labels.contains("worker")) {
+      ++context_.report.sums[kQuarantineSamplesSum];
       context_.quarantines.record_sample(fmt::format("{}/{}", nodes_[node_id].pid, sample.labels["loop"]),
                                          sample.labels["worker"], sample.value,
                                          time > context_.scenario.warmup);

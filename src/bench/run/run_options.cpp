@@ -97,7 +97,6 @@ ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& op
       .failure_domain_count = scenario.failure_domain_count,
       .hosts = options.hosts,
       .enable_fault_injection = true};
-  cluster.config.worker.is_patching_enabled = options.has_patch_results;
   if (options.is_distributed() || options.base_port) {
     cluster.base_port = options.get_base_port() + 1;  // The coordinator listens on the base port.
   }

@@ -20,7 +20,6 @@ struct RunOptions {
   RelayConfig relay;
   std::string transform = "stand-in";
   std::uint32_t load_thread_count = 0;  // For each load host. 0 derives it from the scenario.
-  bool has_patch_results = true;
   bool shows_progress = true;
   bool shares_controller_connections = false;
   bool samples_worker_counters = true;

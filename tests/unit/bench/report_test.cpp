@@ -51,6 +51,7 @@ TEST(ReportTest, EveryLimitCanFail) {
   PartialReport measurements = record_stream();
   measurements.sums[kWorkerFramesSum] = 30;
   measurements.maxima[kFalseQuarantinesPrefix + std::string("worker-0")] = 1;
+  measurements.sums[kQuarantineSamplesSum] = 1;
   measurements.sums["streams/moved/count"] = 3;
   measurements.sums["streams/shed/count"] = 4;
   measurements.sums["refused_streams"] = 2;
@@ -111,6 +112,7 @@ TEST(ReportTest, CountsAQuarantineOnceUnlessAnEventTouchedTheWorker) {
   counter.exclude_worker("worker-1");
   counter.record_sample("relay-1", "worker-1", 5, /*is_measured=*/true);
   EXPECT_EQ(create_report(parse_limits(""), measurements)["false_quarantines"], 3);
+  EXPECT_EQ(create_report(parse_limits("max_false_quarantines = 0"), {})["passed"], false);
 }
 
 TEST(HistogramTest, QuantileIsAnUpperBoundWithinOnePercent) {
