@@ -154,6 +154,9 @@ TEST_F(LeaseGroupTest, RestartedMemberRenewsNoLeaseThatWasFenced) {
 
 TEST_F(LeaseGroupTest, RestartedMembersWaitForTheGrantsOfTheirEarlierProcesses) {
   start_relays(8);
+  for (SubscribingRelay* member : list_relays(true)) {
+    member->unsubscribe(kAlice);
+  }
   partition_from_controllers(*list_relays(false)[0]);
   network.run_for(10s);
   for (SubscribingRelay* member : list_relays(true)) {
@@ -161,6 +164,17 @@ TEST_F(LeaseGroupTest, RestartedMembersWaitForTheGrantsOfTheirEarlierProcesses) 
     member->start();
   }
   delete_face();
+}
+
+TEST_F(LeaseGroupTest, GroupChangesOnlyOnceTheStoreHasIt) {
+  start_relays(2);
+  const prometheus::Gauge& member_count = controllers[0].metrics.add_gauge("registry_group_members", "");
+  backend.faults.is_unavailable = true;
+  add_relays(1, {kAlice});
+  EXPECT_EQ(member_count.Value(), 2);
+  backend.faults.is_unavailable = false;
+  network.run_for(kLease);
+  EXPECT_EQ(member_count.Value(), 3);
 }
 
 TEST_F(LeaseGroupTest, GroupFollowsARollingReplacementOfEveryRelay) {
