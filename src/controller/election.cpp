@@ -113,7 +113,7 @@ void Election::handle_result(const StoreResult& result, bool is_write) {
     is_leader_ = true;
     last_own_term_ = record_.term();
     spdlog::info("elected leader in term {}", last_own_term_);
-    callbacks_.on_elected({last_own_term_, revision, record_.admitted_frames_per_second()});
+    callbacks_.on_elected({last_own_term_, record_.admitted_frames_per_second()});
   }
 }
 

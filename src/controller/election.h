@@ -17,7 +17,6 @@ class Election {
  public:
   struct Term {
     std::uint64_t number = 0;
-    std::int64_t store_revision = 0;
     double previous_frames_per_second = 0;  // The load that the previous leader had admitted.
   };
 
