@@ -74,7 +74,7 @@ def compare_at_load(arguments: argparse.Namespace, load: Load,
     for label, values in costs.items():
         print(f"  {label}: {', '.join(f'{value:.1f}' for value in sorted(values))}", flush=True)
     proxy_cost = min(statistics.median(costs[label]) for label in proxies)
-    return Ratios(*(proxy_cost / statistics.median(costs[label]) for label in RELAY_OPTIONS))
+    return Ratios._make(proxy_cost / statistics.median(costs[label]) for label in RELAY_OPTIONS)
 
 
 def compare_with_pool(arguments: argparse.Namespace) -> Ratios:

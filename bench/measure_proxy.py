@@ -165,4 +165,5 @@ def measure_pool_proxy(binary: str, name: str, load: Load) -> ProxyResult:
         start_seconds = read_cpu_seconds(proxy.pid)
         frame_counts, delays = zip(*(read_second() for _ in range(load.seconds)))
         cost = (read_cpu_seconds(proxy.pid) - start_seconds) * 1e6 / sum(frame_counts)
-        return ProxyResult(cost, read_tls_libraries(proxy.pid), statistics.median(delays))
+        tls_libraries = read_tls_libraries(proxy.pid)
+    return ProxyResult(cost, tls_libraries, statistics.median(delays))
