@@ -58,6 +58,10 @@ second all three controllers saturated, every handshake became slow, and only 15
 leader's handshakes were the limit in the first place. Now a client picks a random controller, and a follower forwards the
 request over one standing connection, so each controller does a third of the handshakes.
 
+Forwarding first broke 2 of 210 random simulations: a request that was delayed between follower and leader replaced the
+creator's newer stream. A delivery deadline on that connection did not help, because each later request extended it. The follower now
+stamps each request with a lower bound of its arrival on the leader's clock, and the leader refuses one that is over 500 ms old.
+
 A join with `--from 0` took one more round trip, probably because the first
 TLS record, which holds the update and 16 KiB of retained frames, exceeds TCP's initial window. Session resumption would
 save no round trip without early data, which can be replayed.

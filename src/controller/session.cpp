@@ -175,15 +175,22 @@ bool Session::handle_client_message(const Message& message) {
 
 bool Session::handle_forwarded_request(const Message& message) {
   const auto header = parse_header<ForwardHeader>(message);
-  return header &&
-         route_placement_request(
-             {header->type, message.body.slice(sizeof(ForwardHeader))},
-             [weak_session = weak_from_this(), header = *header](const wire::PlacementResponse& response) {
-               if (const std::shared_ptr<Session> session = weak_session.lock()) {
-                 send_header(*session->connection_, MessageType::kForwardedResponse, header,
-                             serialize_proto(response));
-               }
-             });
+  if (!header) {
+    return false;
+  }
+  const auto respond = [weak_session = weak_from_this(),
+                        id = header->forward_id](const wire::PlacementResponse& response) {
+    if (const std::shared_ptr<Session> session = weak_session.lock()) {
+      send_header(*session->connection_, MessageType::kForwardedResponse,
+                  ForwardHeader{.forward_id = id, .leader_time = session->context_.runtime.now()},
+                  serialize_proto(response));
+    }
+  };
+  if (header->type == MessageType::kPing || header->leader_time < context_.runtime.now() - kMaxForwardedAge) {
+    respond({});
+    return true;
+  }
+  return route_placement_request({header->type, message.body.slice(sizeof(ForwardHeader))}, respond);
 }
 
 bool Session::route_placement_request(const Message& message, const PlacementService::Respond& respond) {

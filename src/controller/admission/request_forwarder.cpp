@@ -7,9 +7,6 @@
 namespace privacy_relay {
 namespace {
 
-// After this long the client has tried another controller. A late AdmitRequest could then replace a newer
-// stream of the creator, so none is forwarded or retransmitted beyond it.
-constexpr Duration kMaxRequestAge = 500ms;
 // Outlasts the leader's pacing of grants.
 constexpr Duration kResponseTimeout = 3s;
 constexpr Duration kMaintenancePeriod = 250ms;
@@ -29,20 +26,18 @@ RequestForwarder::RequestForwarder(Runtime& runtime,
 
 void RequestForwarder::forward_request(const Message& request, const wire::PlacementResponse& refusal,
                                        Respond respond) {
-  const TimePoint now = runtime_.now();
-  if (!is_connected_ || now - request.arrival_time > kMaxRequestAge || requests_.size() >= kMaxPendingCount ||
+  if (!clock_offset_ || requests_.size() >= kMaxPendingCount ||
       connection_->get_queued_bytes() > kMaxQueuedBytes) {
     respond(refusal);
     return;
   }
-  requests_[++last_forward_id_] = {now + kResponseTimeout, refusal, std::move(respond)};
-  send_header(*connection_, MessageType::kForwardedRequest, ForwardHeader{last_forward_id_, request.type},
+  requests_[++last_forward_id_] = {runtime_.now() + kResponseTimeout, refusal, std::move(respond)};
+  send_header(*connection_, MessageType::kForwardedRequest,
+              ForwardHeader{last_forward_id_, request.type, 0, request.arrival_time + *clock_offset_},
               request.body);
-  connection_->set_delivery_deadline(now + kMaxRequestAge);
 }
 
 void RequestForwarder::on_connected(Connection& connection) {
-  is_connected_ = true;
   connection.limit_retransmission(kResponseTimeout);
 }
 
@@ -54,8 +49,13 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
           : std::nullopt;
   if (!header || !response) {
     disconnect();
-  } else if (const auto entry = requests_.extract(header->forward_id)) {
-    entry.mapped().respond(*response);
+    return;
+  }
+  clock_offset_ = header->leader_time - message.arrival_time;
+  if (const auto entry = requests_.extract(header->forward_id)) {
+    // The response to a request that was too old is empty.
+    const bool is_answer = response->has_placement() || response->has_error();
+    entry.mapped().respond(is_answer ? *response : entry.mapped().refusal);
   }
 }
 
@@ -83,11 +83,14 @@ void RequestForwarder::follow_leader() {
   if (!connection_ && !address_.empty()) {
     connection_ = runtime_.connect(address_, Role::kController, *this);
   }
+  if (connection_ && connection_->get_queued_bytes() <= kMaxQueuedBytes) {
+    send_header(*connection_, MessageType::kForwardedRequest, ForwardHeader{.type = MessageType::kPing});
+  }
 }
 
 void RequestForwarder::disconnect() {
   connection_.reset();
-  is_connected_ = false;
+  clock_offset_.reset();
   for (const auto& [forward_id, request] : std::exchange(requests_, {})) {
     request.respond(request.refusal);
   }

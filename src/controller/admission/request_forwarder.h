@@ -18,7 +18,14 @@ struct ForwardHeader {
   std::uint32_t forward_id = 0;
   MessageType type{};
   std::uint16_t reserved = 0;
+  // On the leader's clock. In a request it is no later than the client's request reached the follower; in a
+  // response it is the time of sending. A request of type kPing only asks for that time.
+  TimePoint leader_time;
 };
+
+// After this long a client has tried another controller. A late AdmitRequest could then replace a newer
+// stream of the creator, so the leader refuses every older request.
+inline constexpr Duration kMaxForwardedAge = 500ms;
 
 // Passes a follower's placement requests to the leader over one connection. A client then needs one TLS
 // handshake instead of one for each controller that it tries, and the controllers share those handshakes.
@@ -50,7 +57,8 @@ class RequestForwarder : private ConnectionHandler {
   std::function<std::optional<std::string>()> get_leader_address_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
-  bool is_connected_ = false;
+  // At most the leader's clock minus this controller's. Empty until the leader has answered.
+  std::optional<Duration> clock_offset_;
   absl::btree_map<std::uint32_t, PendingRequest> requests_;
   std::uint32_t last_forward_id_ = 0;
   PeriodicTimer timer_;
