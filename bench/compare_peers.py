@@ -26,7 +26,8 @@ SMALL_CONNECTION_COUNT = 200
 # A relay's share of the target: its streams, and the workers of its subset.
 POOL_STREAM_COUNT = 200
 POOL_WORKER_COUNT = 45
-RELAY_OPTIONS = {"relay": [], "relay, whole-frame results": ["--whole-frame-results"]}
+RELAY_OPTIONS: dict[str, list[str]] = {
+    "relay": [], "relay, whole-frame results": ["--whole-frame-results"]}
 INVARIANT_COUNTERS = ("wrong_frames", "duplicate_frames", "reordered_frames", "missing_frames",
                       "stale_reference_frames")
 
@@ -56,7 +57,7 @@ def compare_at_load(arguments: argparse.Namespace, load: Load,
     costs = defaultdict(list)
     for _ in range(arguments.rounds):
         for label, options in RELAY_OPTIONS.items():
-            relay = run_relay(label, [arguments.binary, *options], load)
+            relay = run_relay(label, [arguments.binary] + options, load)
             if not relay.has_passed:
                 return None
             costs[label].append(relay.cpu_us_per_frame)
