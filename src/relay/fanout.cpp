@@ -17,10 +17,17 @@ constexpr Duration kMaxRoundDuration = 50ms;
 
 }  // namespace
 
-Fanout::Fanout(Runtime& runtime, const OutputWindow& window)
-    : runtime_(runtime), window_(window), round_timer_(runtime.create_timer([this] { continue_round(); })) {}
+Fanout::Fanout(Runtime& runtime, const OutputWindow& window, std::function<void()> before_late_send)
+    : runtime_(runtime),
+      window_(window),
+      before_late_send_(std::move(before_late_send)),
+      round_timer_(runtime.create_timer([this] {
+        before_late_send_();
+        continue_round();
+      })) {}
 
 std::size_t Fanout::add_subscription(StreamSubscription& subscription) {
+  before_late_send_();
   subscription.fanout = this;
   subscription.position = subscriptions_.insert(subscriptions_.end(), &subscription);
   receiver_count_ += subscription.is_watch ? 0 : 1;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -31,7 +32,9 @@ struct StreamSubscription {
 // several iterations of the event loop, so that the frames of other streams do not wait for all of it.
 class Fanout {
  public:
-  Fanout(Runtime& runtime, const OutputWindow& window);
+  // `before_late_send` runs before frames are sent that were emitted in an earlier event. It may replace
+  // them.
+  Fanout(Runtime& runtime, const OutputWindow& window, std::function<void()> before_late_send);
   Fanout(const Fanout&) = delete;
   Fanout& operator=(const Fanout&) = delete;
 
@@ -61,6 +64,7 @@ class Fanout {
 
   Runtime& runtime_;
   const OutputWindow& window_;
+  std::function<void()> before_late_send_;
   wire::SubscriptionUpdate status_;
   std::uint64_t status_version_ = 1;
   std::list<StreamSubscription*> subscriptions_;

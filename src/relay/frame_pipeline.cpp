@@ -130,6 +130,13 @@ void FramePipeline::apply_overrides() {
   }
 }
 
+void FramePipeline::discard_unleased_output() {
+  if (const TimePoint now = context_.runtime.now(); !context_.faces.has_quorum_lease(now)) {
+    window_.discard_output(BlackReason::kNoLease);
+    emit_resolved_slots(now);
+  }
+}
+
 void FramePipeline::evict_output(SequenceNumber sent_end, TimePoint now) {
   window_.evict_emitted_before(now - context_.options.config.retention, sent_end);
 }

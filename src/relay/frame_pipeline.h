@@ -36,6 +36,8 @@ class FramePipeline : private OutcomeSink {
   void skip_to(SequenceNumber sequence);
   // If the creator is forced to black, that includes the frames in flight and the retained output.
   void apply_overrides();
+  // Turns the retained output black if the lease has ended, because a force-black may be acknowledged then.
+  void discard_unleased_output();
   // Evicts the output below `sent_end` whose retention has ended.
   void evict_output(SequenceNumber sent_end, TimePoint now);
   void set_shed_for_cpu(bool is_shed) {

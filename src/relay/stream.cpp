@@ -30,7 +30,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
     : context_(context),
       delegate_(delegate),
       pipeline_(context, assignment, *this),
-      fanout_(context.runtime, pipeline_.get_window()) {
+      fanout_(context.runtime, pipeline_.get_window(), [this] { pipeline_.discard_unleased_output(); }) {
   apply_overrides();
   assign(assignment);
 }

@@ -48,6 +48,10 @@ def list_outputs_after(stream, start_time, count=15):
     return wait_until(list_outputs, description="outputs of later frames")
 
 
+def get_black_reasons_after(stream, start_time):
+    return {output.black_reason for output in list_outputs_after(stream, start_time)}
+
+
 def wait_for_lease_groups(cluster):
     for controller in cluster.controllers:
         wait_until(lambda: controller.get_metric("registry_group_members") == len(cluster.relays))
@@ -91,7 +95,8 @@ def test_cut_off_relays_show_no_face_after_the_acknowledgment(start_cluster, cut
 
 @pytest.mark.sanitized
 def test_force_black_without_controllers_outlasts_a_restart_of_every_node(start_cluster):
-    cluster = start_cluster(relays=3, failure_domains=3, settings=f"[registry]\nlease_ms = {LEASE_SECONDS * 1000}")
+    settings = f"[registry]\nlease_ms = {LEASE_SECONDS * 1000}"
+    cluster = start_cluster(relays=3, failure_domains=3, settings=settings)
     for creator in (1, 2):
         register_face(cluster, creator)
     wait_for_lease_groups(cluster)
@@ -105,7 +110,7 @@ def test_force_black_without_controllers_outlasts_a_restart_of_every_node(start_
         acknowledgment_time = time.monotonic()
         print(f"force-black took {acknowledgment_time - start_time:.2f} s")
         assert json.loads(result.stdout)["kept_in"] == "relay_disks"
-        assert {output.black_reason for output in list_outputs_after(forced, acknowledgment_time)} == {"forced"}
+        assert get_black_reasons_after(forced, acknowledgment_time) == {"forced"}
         assert FRAME in [output.frame for output in list_outputs_after(other, acknowledgment_time)]
 
         idle_relay = next(relay for relay in cluster.relays if relay not in (forced.relay, other.relay))
@@ -113,7 +118,7 @@ def test_force_black_without_controllers_outlasts_a_restart_of_every_node(start_
         result = cluster.run_command("admin", "force-black", 2, "--timeout", 1.5, check=False)
         assert result.returncode == 1
         assert "black on 2 relays" in result.stderr and f"relay {idle_relay.address}: " in result.stderr
-        assert {output.black_reason for output in list_outputs_after(other, time.monotonic())} == {"forced"}
+        assert get_black_reasons_after(other, time.monotonic()) == {"forced"}
 
     cluster.stop()
     cluster.start()
@@ -133,7 +138,7 @@ def test_force_black_is_in_effect_when_it_returns_without_a_leader(cluster):
         cluster.run_command("admin", "force-black", 1)
         acknowledgment_time = time.monotonic()
         kill_nodes(cluster.stores[:2])
-        assert {output.black_reason for output in list_outputs_after(stream, acknowledgment_time)} == {"forced"}
+        assert get_black_reasons_after(stream, acknowledgment_time) == {"forced"}
 
 
 def test_quarantine_holds_while_the_controllers_restart_without_the_store(cluster):

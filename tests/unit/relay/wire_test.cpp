@@ -258,6 +258,15 @@ TEST_F(WireTest, FrameInFlightIsBlackIfTheLeaseEndsBeforeItsResult) {
   EXPECT_EQ(relay.backend.submitted_count, 1);
 }
 
+TEST_F(WireTest, RetainedOutputIsBlackOnceTheLeaseHasEnded) {
+  send_frames(0, 0);
+  cluster.network.run_for(50ms);
+  relay.backend.has_lease = false;
+  const TestSubscriber late_subscriber(cluster, {CreatorId{1}, SequenceNumber{}, placement});
+  EXPECT_EQ(collect_reasons(), (Reasons{kVerified}));
+  EXPECT_EQ(late_subscriber.count_black_frames(), 1);
+}
+
 TEST_F(WireTest, HigherEpochReplacesAHalfOpenConnection) {
   const RecordingConnection& repeated = open_stream(1);
   const RecordingConnection& successor = open_stream(2);
