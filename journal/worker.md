@@ -44,3 +44,22 @@ ever, and a refusal accuses nobody.
   the heap. I first blamed a class name that another module also used, which was real but not the cause.
 - With an estimate of zero, an attempt with no remaining time passed the `<=` test on arrival. A test of the thread pool
   found it by hanging.
+
+## CPU at 400 frames a second
+
+45 workers, 3 relays and 18,000 frames/s of 12,500 bytes on a busy machine, alternating, in µs per frame:
+
+| `bare_workers` | With patches, and libssl's record layer | 0.2.0 |
+| --- | --- | --- |
+| 82, 79, 72 | 114, 111, 118 | 98, 109, 109 |
+
+The goal was 10% above the first column, and this is 40 to 65% above it. That `bare_workers` called the cipher directly, without TLS.
+With whole results and the hand-written record layer, this scheduler took 85 against 97 for 0.2.0, in one pair of runs.
+In a profile, OpenSSL is 22% of the worker, the kernel 41%, and this program 15%, spread flat over cache misses:
+no function of `src/worker` has more than 1.1%. A worker woke 1.5 times for each frame, and 1.2 times once it read its input when a
+result was due.
+
+## Fault injection as a decorator
+
+The scheduler had a fault mode in every slot and five branches on it. It now starts jobs on a `JobRunner`, and `FaultInjector` wraps the
+real one. `slow` therefore ends at the later of its delay and the normal service time, where it used to replace the latter.
