@@ -77,6 +77,7 @@ def test_only_black_is_emitted_until_failed_workers_recover(cluster):
 def test_result_with_a_stale_suffix_is_retried_or_black(cluster, proxy, has_valid_checksum):
     stream = Stream(cluster, 1)
     stream.publish_until_verified()
+    assert proxy.patch_count > 0
     stale_frame = stream.outputs[-1].frame
     corrupted_sequences = set()
 

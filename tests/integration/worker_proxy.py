@@ -10,9 +10,13 @@ from dataclasses import dataclass
 from cluster import wait_until
 from wire_client import MESSAGE_HEADER, encode_message
 
+DISPATCH_TYPE = 0x0205
 RESULT_TYPE = 0x0207
-RESULT_HEADER_BYTES = 72
+HEADER_BYTES = 72  # Of Dispatch and of Result.
+ATTEMPT_ID = slice(0, 8)
 BINDING = slice(8, 56)
+STATUS_OFFSET = 60
+STATUS_OK, STATUS_PATCH = 0, 7
 
 
 @dataclass
@@ -25,28 +29,46 @@ class Result:
     delay: float = 0
 
 
+def apply_patch(frame, patch):
+    output, position = bytearray(frame), 16
+    while position < len(patch):
+        offset, byte_count = struct.unpack_from("<II", patch, position)
+        position += 8 + byte_count
+        output[offset:offset + byte_count] = patch[position - byte_count:position]
+    return bytes(output)
+
+
 class WorkerProxy:
-    """Calls scripts[stream ID] with each successful result of that stream. Canaries pass unchanged."""
+    """Calls scripts[stream ID] with each successful result of that stream, which is then sent whole."""
 
     def __init__(self, cluster):
         self.scripts = {}
+        self.patch_count = 0
         self.client_context = cluster.create_tls_context("relay")
         self.server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.server_context.load_cert_chain(cluster.key_directory / "worker.crt",
                                             cluster.key_directory / "worker.key")
 
-    async def forward_messages(self, reader, writer):
+    async def forward_messages(self, reader, writer, inputs):
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
                 header = await reader.readexactly(MESSAGE_HEADER.size)
                 byte_count, message_type, _ = MESSAGE_HEADER.unpack(header)
                 body = await reader.readexactly(byte_count)
-                if message_type != RESULT_TYPE or byte_count == RESULT_HEADER_BYTES:
+                if message_type == DISPATCH_TYPE:
+                    inputs[body[ATTEMPT_ID]] = body[HEADER_BYTES:]
+                if message_type != RESULT_TYPE or byte_count == HEADER_BYTES:
                     writer.write(header + body)
                     continue
                 result = Result(*struct.unpack_from("<QQ", body, BINDING.start),
-                                bytearray(body[:RESULT_HEADER_BYTES]), body[RESULT_HEADER_BYTES:])
+                                bytearray(body[:HEADER_BYTES]), body[HEADER_BYTES:])
+                input_frame = inputs.pop(body[ATTEMPT_ID])
+                is_patch = body[STATUS_OFFSET] == STATUS_PATCH
+                self.patch_count += is_patch
                 if script := self.scripts.get(result.stream_id):
+                    if is_patch:
+                        result.header[STATUS_OFFSET] = STATUS_OK
+                        result.frame = apply_patch(input_frame, result.frame)
                     script(result)
                 asyncio.get_running_loop().call_later(
                     result.delay, writer.write, encode_message(RESULT_TYPE, result.header + result.frame))
@@ -55,8 +77,9 @@ class WorkerProxy:
         host, port = worker.address.rsplit(":", 1)
         with contextlib.closing(relay_writer), contextlib.suppress(OSError, asyncio.CancelledError):
             worker_reader, worker_writer = await asyncio.open_connection(host, port, ssl=self.client_context)
-            await asyncio.gather(self.forward_messages(relay_reader, worker_writer),
-                                 self.forward_messages(worker_reader, relay_writer))
+            inputs = {}
+            await asyncio.gather(self.forward_messages(relay_reader, worker_writer, inputs),
+                                 self.forward_messages(worker_reader, relay_writer, inputs))
 
 
 @contextlib.contextmanager
