@@ -7,6 +7,8 @@ All figures are from real clusters on one 8-core virtual machine, with `bench/me
 core and shares it with busy processes for 10 s of 18. The machine's own speed varied by about 20% between runs, so only
 alternating runs compare.
 
+The sections before [One rule](#one-rule) describe release 0.2.0.
+
 ## Result
 
 550 streams on one relay, which is left a third of its core. Three alternating runs:
@@ -91,3 +93,54 @@ relay accepted empty payloads only until the first whole frame after shedding en
 between two periods of shedding sends whole frames and then empty ones again. A unit test reproduces that sequence; I did not trace
 the run itself. The frames are black either way, but the reason blamed the client. An empty payload is now `shed` on every stream
 that the relay has ever shed.
+
+## One rule
+
+The limiter above inferred the queue from the lengths of iterations, with four triggers and 22 constants, because a frame's
+deadline began when the relay read it. Two faults followed. After 3 s without CPU time, frames that were 2.6 s old were
+processed and shown. And hosts that lose their cores for up to 0.7 s shed 25,801 of 40,000 streams with workers 12% busy, since
+every trigger fired within 300 ms.
+
+**Arrival times.** I expected kernel timestamps to settle the first fault. They do not: TCP keeps one timestamp for a read, that
+of the newest segment, and frames behind a closed window have not arrived at all. A backlog therefore looks young.
+
+| Estimate of a frame's arrival | Outcome |
+| --- | --- |
+| The timestamp | Too late for every frame of a backlog but the last |
+| The previous distinct timestamp | Not built: it ages every frame of a healthy stream by one interval |
+| The previous frame plus the declared interval, always | Not built: a publisher that sends less than it declared would age without bound |
+| The same, only from a stall of this relay on and while frames follow each other at once (chosen) | Exact for a steady publisher; for others too early by at most the stall |
+
+**The rule** is CoDel's. A backlog is a quarter of the frames over 93 ms with under 3% idle time. One that stands for 1 s halves the
+limit. My first threshold, the old 105 ms, let single samples of a marginal overload reset the interval, so nothing was ever shed.
+The interval is a real trade: a true shortage now costs every stream at least a second, where the old triggers needed 0.2 s.
+
+The 10 ms sampling timer is gone too, which saves 100 wake-ups a second on each loop.
+
+| Lines / named constants | Before | After |
+| --- | --- | --- |
+| `cpu_limiter`, `overload_guard`, `overload_relief`, `stall_detector`; now the first two, `overload_migrator`, `arrival_estimator`, `stall_monitor` | 532 / 30 | 342 / 17 |
+
+## Stalls that many relays share
+
+Publishers leave a relay after 200 ms of silence, so each long burst of steal moves all its streams, and the rebalancer moves them
+back. A relay's own history cannot prevent the first move, and 200 relays have 200 first moves. The leader therefore tells every
+relay when three or more have stalled recently, and their publishers then wait 1 s.
+
+Simulated, one run each: 400 streams on 10 relays, each paused for 150 ms every 2.5 s and for 600 ms every 20 s.
+
+| | Streams moved | Blank per million |
+| --- | --- | --- |
+| Publishers move after 200 ms | 353 | 20,023 |
+| They wait 1 s (chosen) | 0 | 30,402 |
+
+So this is not free: a move does save frames of a long stall, at least where, as in the simulator, its standby is running and
+handshakes are cheap. I chose stability because moves cost controller work, handshakes and locality on hosts that are already short
+of CPU time. With the short stalls of `noisy_hosts.toml`, and with 35% of simulated steal in `control_plane.toml` at a tenth of its
+size, it changes nothing: the latter gave 36 per million and 210 moves, those of the killed relay, both ways.
+
+## Packets outside dispatch
+
+Counted from the protocol, for one stream of 30 frames/s: 30 inputs, 30 outputs, 10 acknowledgments, and 0.5 pings and pongs on
+the standby connection. Acknowledgments are sent when a frame arrives, so they wake the relay no further. They cannot be rarer,
+because released clients ping after 110 ms without one, which costs two packets instead.

@@ -1,5 +1,7 @@
 # Keeping the end of a stream
 
+The first sections describe release 0.2.0. [One owner](#one-owner) replaced that design.
+
 ## Problem
 
 A subscriber that loses every relay before a stream's last frames can complete its output with black only if
@@ -68,3 +70,36 @@ inventory of a relay of the first release, which now goes there too.
 `tests/simulation/tests/stream_end_test.cpp` cuts a subscriber off from every relay ten frames before the end, in nine
 situations. Six were run on the first release, where all fail, and the restart of everything fails without the backup. `test_failover.py` repeats the rolling restart on a real
 cluster.
+
+## One owner
+
+The design above had five copies of an end and six paths between them, and still lost it: a stream that ended without a store
+quorum, followed by a restart of relays and controllers, left its subscriber with 43 of 90 outputs. The publisher had been told
+that all was well. No copy was responsible, so each new failure had added one.
+
+Now the relay that emitted the last frame repeats the end until the store holds it, and the publisher hears nothing before
+that. If the relay dies, the publisher moves and sends its end again, as for any frame. The exchange between controllers, the
+relays' list of recent ends, the background copy and both clients' end notifiers are gone.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What waits for the store? | Only `is_end_recorded`, so that clients decide; or `is_ended` itself | `is_ended`. Clients of 0.2.0 treat it as success and give up on the record silently, so only this makes the promise true for them. The price is the one that I had rejected above: finishing waits for a store outage. |
+| Layout | A key for each end; a key for each creator; one key; a log of batches | The log. etcd takes 128 operations in a transaction, so 40,000 keys would be 313 writes against 40. A key for each creator loses the earlier of two quick streams. The old key sorts before the batches and has their format, so it needs no migration. |
+| Who writes? | Any controller; the leader, with keys from its term; the leader, by compare-and-swap on the next index | The last. A deposed leader may still write, and contiguous indexes let every controller find that batch by reading the tail. |
+| Who hears of an end? | The leader; every controller | Every controller. A follower can then answer subscribers without a leader or the store, and the next leader already has what it must write. |
+
+I expected that to be enough. It is, for the promise, but a publisher that stops waiting leaves the relay as the only owner, in
+memory. The relay therefore writes ends that are unconfirmed after 0.5 to 1 s to its state directory, off the event loop. In
+normal operation it never writes. With that, the case above gives 90 of 90 outputs, while the publisher exits with an error.
+
+40,000 ends at once take 40 writes and 2 s. With 200 scripted relays, both relays of each stream reporting, they cost the leader
+1.8 s of CPU on a busy machine, and it stayed the leader (`DISABLED_Scale.EveryStreamEnds`, one run). A run of
+`control_plane.toml` on 64 hosts, which ends all its streams together, also had one term only.
+
+| Lines / named constants | Before | After |
+| --- | --- | --- |
+| `stream_end_log`, `stream_end_backup`, `ended_streams`, `stream_end.h`, `end_notifier`, `end_report.py`; now `stream_end_log`, `ended_streams`, `pending_ends`, `end_file` | 594 / 13 | 488 / 13 |
+
+That is far from the half that I aimed at. The paths fell from six to two (the relay, and a publisher that has lost every
+relay), but a bounded log with compare-and-swap is longer than one key that is overwritten. Counts are `wc -l` and lines that
+define a `constexpr` `kName`.

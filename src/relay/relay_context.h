@@ -10,7 +10,7 @@ namespace privacy_relay {
 // The period at which a relay visits every stream and connection. Timeouts are counted in sweeps, not in
 // elapsed time, so that a process that resumes after a pause does not blame its peers for the silence.
 inline constexpr Duration kSweepPeriod = 100ms;
-// The subscriptions that closed connections may remove from one sweep to the next. Each takes about 0.2 µs.
+// The subscriptions that closed connections may remove from one sweep to the next.
 inline constexpr std::uint32_t kTeardownsPerSweep = 10'000;
 
 // Lets every subscription that one token may hold be renewed at once, with its retained output.

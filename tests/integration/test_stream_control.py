@@ -1,6 +1,5 @@
 """Zones, expired tokens and the end of a stream, through the command-line clients on a real cluster."""
 import subprocess
-import time
 
 from cluster import wait_until
 from controller_support import list_admin_records, start_admitted_publisher
@@ -35,8 +34,9 @@ def test_publisher_and_viewer_follow_two_drains_with_expired_tokens(start_cluste
               for action in ("publish", "subscribe")]
     publisher = start_admitted_publisher(cluster, 1, "--token", tokens[0])
     subscriber = start_subscriber(cluster, "--token", tokens[1])
-    wait_until(lambda: cluster.run_command("subscribe", "--creator", 1, "--frames", 1, "--token", tokens[1],
-                                           check=False, text=False).returncode != 0, description="expiry of the token")
+    arguments = "subscribe", "--creator", 1, "--frames", 1, "--token", tokens[1]
+    wait_until(lambda: cluster.run_command(*arguments, check=False, text=False).returncode != 0,
+               description="expiry of the token")
     for _ in range(2):
         get_primary(cluster).drain()
     publisher.terminate()
@@ -44,12 +44,15 @@ def test_publisher_and_viewer_follow_two_drains_with_expired_tokens(start_cluste
     assert (publisher.wait(20), subscriber.returncode) == (0, 0)
 
 
+def has_saved_end(cluster):
+    return any(path.stat().st_size for path in cluster.directory.glob("**/stream-ends/*"))
+
+
 def test_relay_stores_an_unconfirmed_end_after_everything_has_restarted(cluster):
     publisher = start_admitted_publisher(cluster, 1, "--frames", 60)
     for store in cluster.stores[:2]:
         store.kill()
-    wait_until(lambda: any(path.stat().st_size for path in cluster.directory.glob("**/stream-ends/*")))
-    time.sleep(0.5)
+    wait_until(lambda: has_saved_end(cluster))
     assert publisher.poll() is None
     publisher.kill()
     nodes = cluster.relays + cluster.controllers
@@ -57,5 +60,5 @@ def test_relay_stores_an_unconfirmed_end_after_everything_has_restarted(cluster)
         node.kill()
     for node in cluster.stores[:2] + nodes:
         node.start()
-    wait_until(lambda: not any(path.stat().st_size for path in cluster.directory.glob("**/stream-ends/*")), 60)
+    wait_until(lambda: not has_saved_end(cluster), 60)
     assert cluster.find_leader().get_metric("recorded_stream_ends") == 1

@@ -93,7 +93,8 @@ TEST(DISABLED_Scale, EveryStreamEnds) {
       relay->set_stream_state(stream_id, wire::STREAM_ENDED, 1);
     }
   }
-  measure_phase(plane, *plane.controller_hosts[leader], "every stream ends", 100ms);
+  measure_phase(plane, *plane.controller_hosts[leader], "every stream ends", 3s);
+  EXPECT_EQ(plane.wait_for_leader(), leader);
   EXPECT_EQ(plane.get_leader_status().stream_count, 0);
 }
 
