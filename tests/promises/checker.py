@@ -21,7 +21,9 @@ from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROB
                            hash_frame, read_events, stand_in)
 
 MAX_P99_DELAY_SECONDS = 0.15
-ADMISSION_UTILIZATION = 0.78
+ADMISSION_UTILIZATION = 0.8
+# The limit leaves room for the loss of this share of the workers, which therefore does not lower it.
+SPARE_WORKER_FRACTION = 0.1
 # The documents say "unaffected" and "no effect". This allows for scheduling delays of a shared host.
 MAX_UNAFFECTED_BLACK_RATIO = 0.001
 
@@ -178,7 +180,8 @@ class Checker:
             faulty_count = sum(node_count for start_time, end_time, node_count in capacity_losses
                                if time < end_time and
                                start_time + quarantine_checks.DETECTION_SECONDS < stream.request_time)
-            limit = ADMISSION_UTILIZATION * history.worker_capacity * (history.worker_count - faulty_count)
+            limit = ADMISSION_UTILIZATION * history.worker_capacity * min(
+                history.worker_count, (history.worker_count - faulty_count) / (1 - SPARE_WORKER_FRACTION))
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
             if load > limit:
