@@ -235,10 +235,37 @@ No limit, rate, seed or fault mix of the original check changed. Each replacemen
 Two exemptions came with the new checks, and had no separate review. `P2 delay` omits periods of CPU shortage, which no other mode
 has. `futile moves` omits a stream without a verified frame, because the guarantees exempt a relay that dispatches almost nothing.
 
+## Review of the exemptions
+
+A model that wrote neither the product nor the first check reviewed every exemption against the promises' own terms.
+
+| Exemption | Decision |
+| --- | --- |
+| A skipped face under `witness` | Removed. P1 has no exception. The stand-in's checker now hides the votes, so the check also runs the opaque plugin. |
+| The input hash under `witness` | Removed. The audit log records the hash of the frame as published. |
+| An override had 1 s, which restarted after every fault of a controller, store member or relay | Removed. It hid that `force-black` succeeded without a leader and did nothing; the short run failed on that at once. It is no longer a speed check either. |
+| `force-black` skipped frame 0 and streams with a disrupted client | Removed |
+| Two faulty controllers excused black frames, relay faults and capacity loss | Removed. The check even required black frames there. |
+| P3 skipped a worker that got no canary, and started at the sample after the canary | Removed. A relay that never probed would have passed. |
+| `futile moves` skipped a stream without a verified frame | Removed |
+| `UNAVAILABLE` was accepted if any part of a 10 s request touched an outage | The failure itself must now be within 5 s of it |
+| Several faulty workers excused the next 18 s | 8 s, since quarantines no longer double |
+| `P2 deadline` omits faulty relays, and `P2 delay` a CPU shortage | Kept, because a stopped process emits nothing. `P2 late visible` now requires black there. |
+| `P2 delay` omits two or more faulty workers of 12 | Kept: these are the promise's terms |
+| 0.1% of black frames where the documents say none | Kept for the host's stalls. The counts are printed. |
+| The last 0.25 s of a killed relay's audit records; `not_retained` frames | Kept as documented. They excuse no output from P1. |
+
+New exemptions, each from a documented limit: a verdict that a partition delayed; a cut-off relay's own quarantines, which the old check
+could not see; a publisher's unconfirmed end during an outage, with its output still complete; and `P5 load` follows the new limit of 80%.
+
+Kernel packet drops found what the simulated and in-process partitions could not. After a partition of 19 s, TCP's backoff kept two
+relays from the controllers for 8 s more, so the lease group was too small for the next outage and one relay was black for 3 s. Those
+connections are now replaced after 3 s without an acknowledgment.
+
 ## Not checked
 
-- Power loss, clock drift, and partitions in one direction or between only some nodes. All nodes share one host.
-- Plugins, frames over 100 KB, and more than about 36 streams.
+- Power loss and clock drift. All nodes share one host.
+- Synthetic frames over 100 KB, and more than about 36 streams.
 - That a relay which lacks CPU time keeps its oldest streams intact.
-- How long admission and writes pause for an election.
+- A client that abuses a valid token, the picture policy `strangers`, and backup and restore under random faults.
 - The seed fixes each role's faults but not their interleaving, so a run cannot be replayed exactly.

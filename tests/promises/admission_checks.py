@@ -2,7 +2,7 @@
 import math
 import re
 
-from history import RESUMPTION_SECONDS, has_overlap
+from history import has_overlap
 from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
@@ -54,8 +54,7 @@ def check_refusals(checker, reservations, leader_changes):
     history = checker.history
     outages = leader_changes + history.list_outage_intervals("relay")
     unavailable_intervals = (history.list_outage_intervals("relay", "worker") +
-                             history.list_fault_intervals("controller", 1, 0, RESUMPTION_SECONDS) +
-                             history.list_fault_intervals("store", 2, 0, RESUMPTION_SECONDS))
+                             history.list_control_plane_outages())
     for stream in history.streams.values():
         if not stream.admission or stream.is_admitted:
             continue

@@ -15,7 +15,7 @@ import failure_checks
 import override_checks
 import quarantine_checks
 import shared_registry_checks
-from history import BLACK_HASHES, History, exclude_intervals, select_interval
+from history import BLACK_HASHES, History, exclude_intervals, has_overlap, select_interval
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
@@ -125,6 +125,9 @@ class Checker:
         for client, event in stream.exits.items():
             if is_expected_exit(stream.disruption, client, event):
                 is_cut_short = True
+            elif "has not stored the end" in event["log"] and has_overlap(
+                    self.history.list_control_plane_outages(), event["time"], event["time"]):
+                self.counts["ends that an outage kept from being confirmed"] += 1
             elif event["code"] != 0:
                 self.report_violation("P2 order", event["time"], f"{client} of stream {stream.index} exited "
                                       f"with {event['code']}: {event['log']!r}")

@@ -166,6 +166,11 @@ class History:
         return [interval for role in roles
                 for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1])]
 
+    def list_control_plane_outages(self):
+        """The periods in which nothing may be admitted or stored."""
+        return (self.list_fault_intervals("controller", 1, 0, RESUMPTION_SECONDS) +
+                self.list_fault_intervals("store", 2, 0, RESUMPTION_SECONDS))
+
     def list_shortage_intervals(self):
         return [(fault["time"] - 0.5, fault["end_time"] + OUTAGES["relay"][1])
                 for fault in self.faults["relay"] if fault["fault"] in SHORTAGE_FAULTS]

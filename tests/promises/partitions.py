@@ -11,6 +11,7 @@ import time
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 50000
+UNUSED_CREATOR = 2000
 ROLES = ("controller", "relay", "worker")
 # The roles that each partition can disable, and that the checks therefore treat as faulty.
 AFFECTED_ROLES = {"cut_controllers": ["controller"], "cut_some_relays": ["controller", "relay"],
@@ -50,6 +51,8 @@ def restart_with_group_ids(cluster):
         node.start()
     for node in nodes:
         node.wait_until_ready()
+    # Restarted controllers acknowledge no write until their earlier leases have ended.
+    cluster.run_command("face", "delete", "--creator", UNUSED_CREATOR)
 
 
 def format_ports(node):

@@ -70,6 +70,11 @@ def check_false_quarantines(checker):
     history = checker.history
     for event in history.events["quarantine"]:
         checker.counts["false quarantine: quarantines examined"] += 1
+        # The canaries of a partitioned relay do time out. No other relay may follow its verdict.
+        if any(event["node"] in fault["nodes"] and fault["fault"] == "partition" and
+               fault["time"] < event["time"] < fault["end_time"] + MAX_QUARANTINE_SECONDS
+               for fault in history.faults["relay"]):
+            continue
         if event["worker"] not in history.list_recovering_workers(get_earliest_evidence_time(history, event),
                                                                   event["time"], MAX_QUARANTINE_SECONDS):
             checker.report_violation("false quarantine", event["time"],

@@ -60,6 +60,20 @@ def test_partition_may_delay_a_verdict_only_on_a_worker_that_had_a_fault():
         assert has_failed("false quarantine", faults, [event]) == is_violation
 
 
+@pytest.mark.parametrize("node, is_violation", [("relay-0", False), ("relay-1", True)])
+def test_only_a_partitioned_relay_itself_may_quarantine_a_healthy_worker(node, is_violation):
+    event = create_event("quarantine", 10, start_time=9.9, node=node, worker="worker-0")
+    faults = create_fault_events("relay", "partition", ["relay-0"], 8, 9)
+    assert has_failed("false quarantine", faults, [event]) == is_violation
+
+
+@pytest.mark.parametrize("end_time, is_violation", [(12, False), (7, True)])
+def test_end_may_stay_unconfirmed_only_during_an_outage(end_time, is_violation):
+    faults = create_fault_events("store", "kill", ["store-0", "store-1"], 5, end_time)
+    event = create_event("exit", 13, stream=1, client="publisher", code=1, log="has not stored the end")
+    assert has_failed("P2 order", faults, create_stream(), [event]) == is_violation
+
+
 def test_capacity_loss_may_cost_only_shed_frames():
     faults = create_fault_events("worker", "kill", ["worker-2", "worker-3"], 5, 20)
     assert not has_failed("capacity loss, kept streams", faults, create_stream(1, [7], "shed"))
