@@ -77,6 +77,7 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
   std::deque<TestRelay> relays;
   std::function<bool(Path)> should_corrupt_canary;
   std::function<bool(Path)> should_drop_result;
+  bool should_drop_peer_reports = false;
   std::map<MessageType, std::uint64_t> message_counts;
   std::uint64_t verified_count = 0;
   std::uint64_t black_count = 0;
@@ -99,7 +100,7 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
       canary_paths_.insert(get_path(sender, receiver));
     }
     if (message.type != MessageType::kResult) {
-      return true;
+      return !should_drop_peer_reports || message.type != MessageType::kPeerReport;
     }
     if (should_corrupt_canary && is_canary_id(parse_header<ResultHeader>(message).value().binding.stream) &&
         should_corrupt_canary(get_path(receiver, sender))) {

@@ -64,21 +64,13 @@ TEST_F(VerdictTest, TravelsThroughOneControllerWithoutRelayLinks) {
   EXPECT_EQ(controllers[2].controller->get_status().healthy_worker_count, 6);
 }
 
-TEST_F(VerdictTest, IsRepeatedAfterALostConnection) {
+TEST_F(VerdictTest, IsRepeatedAfterALostMessage) {
   start_streaming_cluster(4, 6);
   kill_controllers();
-  workers[0].worker->set_fault({.mode = FaultMode::kEcho});
-  network.set_send_interceptor([](const auto&, const auto&, const Message& message) {
-    return message.type != MessageType::kPeerReport;
-  });
-  ASSERT_TRUE(network.run_until([&] { return relays[0].count_canaries("wrong") > 0; }));
-  workers[0].worker->set_fault({});
-  network.run_for(1ms);
-  network.set_send_interceptor({});
-  network.run_for(220ms);
-  for (const TestRelay& relay : relays) {
-    EXPECT_EQ(count_quarantines(relay, 0), 1);
-  }
+  should_drop_peer_reports = true;
+  fail_one_canary({0, 0});
+  should_drop_peer_reports = false;
+  expect_quarantine_after(205ms);
 }
 
 TEST_F(VerdictTest, ReachesARelayThatTheControllersNoLongerList) {
@@ -198,6 +190,17 @@ TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutIsolatingARel
     }
     network.run_for(2200ms);
     EXPECT_EQ(controllers[0].controller->get_status().healthy_worker_count, 20);
+  }
+}
+
+TEST_F(VerdictTest, SilenceOfEveryWorkerIsolatesNoRelayThatReachesAController) {
+  start_streaming_cluster(2, 6);
+  // The pauses start at different phases of the report period.
+  for (int count = 0; count < 8; ++count) {
+    std::ranges::for_each(workers, &SimulatedRuntime::pause, &TestWorker::node);
+    EXPECT_FALSE(network.run_until([&] { return relays[0].dispatcher->is_isolated(); }, 650ms));
+    std::ranges::for_each(workers, &SimulatedRuntime::resume, &TestWorker::node);
+    network.run_for(2s);
   }
 }
 
