@@ -58,16 +58,21 @@ class Controller::Implementation {
             forwarder_,
             stream_ends_,
             registry_,
-            [this](Session& session) { sessions_.erase(session.get_id()); },
+            [this](Session& session) {
+              const std::uint64_t id = session.get_id();
+              worker_sessions_.erase(id);
+              sessions_.erase(id);
+            },
             metrics.add_counter("controller_rejected_messages_total", "Malformed or unexpected messages."),
             metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading.")},
-        listener_(runtime.listen(options.listen_address.empty() ? config.controllers.at(options.index).address
-                                                                : options.listen_address,
-                                 [this](std::unique_ptr<Connection> connection) {
-                                   const std::uint64_t id = next_session_id_++;
-                                   sessions_[id] =
-                                       std::make_shared<Session>(context_, id, std::move(connection));
-                                 })),
+        listener_(runtime.listen(
+            options.listen_address.empty() ? config.controllers.at(options.index).address
+                                           : options.listen_address,
+            [this](std::unique_ptr<Connection> connection) {
+              const std::uint64_t id = next_session_id_++;
+              auto& sessions = connection->get_peer_role() == Role::kWorker ? worker_sessions_ : sessions_;
+              sessions[id] = std::make_shared<Session>(context_, id, std::move(connection));
+            })),
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {}
 
   // The leader answers its waiting clients through sessions and the placement service.
@@ -76,11 +81,9 @@ class Controller::Implementation {
   [[nodiscard]] ControllerStatus get_status() {
     ControllerStatus status;
     status.term = election_.get_term();
-    for (const auto& [incarnation, worker] : health_.get_membership().workers) {
-      ++status.worker_count;
-      status.healthy_worker_count += worker.state == wire::WORKER_HEALTHY ? 1 : 0;
-      status.quarantined_worker_count += worker.state == wire::WORKER_QUARANTINED ? 1 : 0;
-    }
+    status.worker_count = health_.get_membership().workers.size();
+    status.healthy_worker_count = health_.count_workers(wire::WORKER_HEALTHY);
+    status.quarantined_worker_count = health_.count_workers(wire::WORKER_QUARANTINED);
     for (const auto& [address, relay] : health_.get_membership().relays) {
       ++status.relay_count;
       status.ready_relay_count += relay.can_take_streams() ? 1 : 0;
@@ -119,6 +122,7 @@ class Controller::Implementation {
   double dispatches_per_frame_;
   // Declared before the registry, which refers to their connections until it is destroyed.
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
+  std::map<std::uint64_t, std::shared_ptr<Session>> worker_sessions_;  // They need no housekeeping.
   std::uint64_t next_session_id_ = 0;
   Registry registry_;
   Overrides overrides_;
@@ -154,6 +158,10 @@ std::vector<WorkerSummary> Controller::list_workers() const {
     }
   }
   return workers;
+}
+
+std::uint64_t Controller::get_membership_version() const {
+  return implementation_->health_.get_membership_version();
 }
 
 std::vector<RelaySummary> Controller::list_relays() const {

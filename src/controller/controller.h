@@ -39,6 +39,8 @@ class Controller {
   [[nodiscard]] ControllerStatus get_status() const;
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   [[nodiscard]] std::vector<RelaySummary> list_relays() const;
+  // Changes when a relay or worker connects or disconnects.
+  [[nodiscard]] std::uint64_t get_membership_version() const;
   // Returns at most `limit` streams with an ID above `after`, in ID order. Empty unless this is the leader.
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 

@@ -6,15 +6,6 @@
 #include "protocol/codec.h"
 
 namespace privacy_relay {
-namespace {
-
-wire::WorkerState to_wire_state(WorkerHealth::State state) {
-  return state == WorkerHealth::State::kHealthy       ? wire::WORKER_HEALTHY
-         : state == WorkerHealth::State::kQuarantined ? wire::WORKER_QUARANTINED
-                                                      : wire::WORKER_PROBATION;
-}
-
-}  // namespace
 
 VerdictExchange::VerdictExchange(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
                                  const std::string& node_name, WorkerDirectory& directory, WorkerPool& pool)
@@ -128,12 +119,18 @@ void VerdictExchange::send_reports() {
 // With one unanswered report at most, a slow controller gets fewer reports instead of a backlog of old ones.
 void VerdictExchange::send_health_report() {
   wire::HealthReport report;
+  wire::SubsetState& subset = *report.mutable_subset();
   for (const auto& [incarnation, member] : pool_.get_members()) {
     const WorkerHealth& health = member.link->get_health();
-    wire::WorkerObservation& observation = *report.add_workers();
-    observation.set_worker_incarnation(incarnation);
-    observation.set_state(to_wire_state(health.get_state()));
-    observation.set_cause(health.get_quarantine_cause());
+    if (health.get_state() == WorkerHealth::State::kHealthy) {
+      subset.add_healthy_workers(incarnation);
+    } else if (health.get_state() == WorkerHealth::State::kQuarantined) {
+      wire::QuarantinedWorker& worker = *subset.add_quarantined_workers();
+      worker.set_incarnation(incarnation);
+      worker.set_cause(health.get_quarantine_cause());
+    } else {
+      subset.add_probation_workers(incarnation);
+    }
   }
   for (const std::uint64_t incarnation : own_verdicts_.list_workers()) {
     own_verdicts_.append_verdicts(incarnation, runtime_.now(), *report.mutable_verdicts());

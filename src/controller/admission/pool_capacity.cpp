@@ -9,6 +9,8 @@
 namespace privacy_relay {
 namespace {
 
+// A read visits every relay. The sums over many relays also change more smoothly.
+constexpr Duration kReadIntervalPerRelay = 200us;
 // The averages cover this time, or this many results if that is longer, up to the maximum.
 constexpr Duration kAveragingDuration = 200ms;
 constexpr double kMinSampleCount = 200;
@@ -45,7 +47,12 @@ double select_median(std::vector<double>& values) {
 void PoolCapacity::update(TimePoint now, const Membership& membership) {
   const double elapsed_seconds =
       to_seconds(std::min(now - std::exchange(update_time_, now), kAveragingDuration));
-  const Rates rates = read_reports(now, membership);
+  if (now >= next_read_time_) {
+    rates_ = read_reports(now, membership);
+    next_read_time_ =
+        now + std::min(kReadIntervalPerRelay * std::ssize(membership.relays), kAveragingDuration / 4);
+  }
+  const Rates& rates = rates_;
   peak_worker_count_ = std::max(worker_count_, peak_worker_count_ * (1 - elapsed_seconds));
   peak_slot_count_ =
       std::max(slot_count_, peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)));

@@ -49,6 +49,8 @@ class PoolCapacity {
   [[nodiscard]] double get_slot_seconds() const;
   [[nodiscard]] double get_service_deviation() const;
 
+  Rates rates_;
+  TimePoint next_read_time_ = TimePoint::min();
   TimePoint update_time_;
   // These three are medians over the ready relays, and keep their values while there is none.
   double worker_count_ = 0;

@@ -37,6 +37,8 @@ class DirectoryLog {
     return encoded;
   }
 
+  [[nodiscard]] std::uint64_t get_version() const { return last_version_; }
+
   // `version` is the lowest cursor of any relay.
   void forget_removals_until(std::uint64_t version) {
     for (; !removals_.empty() && removals_.front().first <= version; removals_.pop_front()) {

@@ -33,7 +33,8 @@ HealthMonitor::HealthMonitor(Runtime& runtime, const Overrides& overrides, const
       overrides_(overrides),
       metrics_(metrics),
       readmission_counter_(metrics.add_counter("readmissions_total", "Workers that left quarantine.")),
-      tick_timer_(runtime, kSilenceTimeout / 4, [this] { on_tick(); }) {
+      tick_timer_(runtime, kSilenceTimeout / 4, [this] { on_tick(); }),
+      worker_timer_(runtime, kDisconnectTimeout / 9, [this] { disconnect_lost_workers(); }) {
   for (const auto cause : {wire::CAUSE_WRONG_CANARY, wire::CAUSE_CANARY_TIMEOUTS, wire::CAUSE_WRONG_FRAMES}) {
     get_quarantine_counter(metrics, cause);
   }
@@ -56,6 +57,7 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
   worker.hello = hello;
   worker.last_heartbeat_time = runtime_.now();
   workers_by_name_[hello.name()] = &worker;
+  ++state_counts_.at(worker.state);
   refresh_forced_state(worker);
   publish_worker(worker, false);
   return worker;
@@ -63,11 +65,13 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
 
 void HealthMonitor::remove_relay(const RelayMember& relay) {
   publish_relay(relay, true);
+  replace_subset(membership_.relays.at(relay.get_address()), {});
   membership_.relays.erase(membership_.relays.find(relay.get_address()));
 }
 
 void HealthMonitor::remove_worker(const WorkerMember& worker) {
   publish_worker(worker, true);
+  --state_counts_.at(worker.state);
   workers_by_name_.erase(worker.hello.name());
   membership_.workers.erase(worker.hello.incarnation());
 }
@@ -77,35 +81,47 @@ void HealthMonitor::handle_report(const RelayMember& sender, const wire::HealthR
   RelayMember& relay = record_report(sender);
   const TimePoint now = relay.last_report_time;
   verdicts_.apply_verdicts(report.verdicts(), arrival_time);
+  replace_subset(relay, report.subset());
   wire::HealthUpdate update;
-  for (const wire::WorkerObservation& observation : report.workers()) {
-    apply_observation(relay, observation, arrival_time);
-    verdicts_.append_verdicts(observation.worker_incarnation(), now, *update.mutable_verdicts());
-  }
+  visit_workers(report.subset(), [&](std::uint64_t incarnation) {
+    verdicts_.append_verdicts(incarnation, now, *update.mutable_verdicts());
+  });
   std::string encoded = directory_.read_entries(relay.directory_version);
   update.AppendToString(&encoded);
   relay.peer->send(MessageType::kHealthUpdate, Buffer::copy_from(to_bytes(encoded)));
 }
 
-void HealthMonitor::apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,
-                                      TimePoint time) {
-  const auto entry = membership_.workers.find(observation.worker_incarnation());
-  if (entry == membership_.workers.end() || entry->second.forced_state != wire::WORKER_UNSPECIFIED) {
+void HealthMonitor::replace_subset(RelayMember& relay, const wire::SubsetState& subset) {
+  // Nearly every report repeats the previous one, and the records of its workers are not in the CPU cache.
+  if (subset.SerializeAsString() == relay.subset.SerializeAsString()) {
     return;
   }
-  WorkerMember& worker = entry->second;
-  worker.observations.record_observation(relay.hello.incarnation(), time, observation,
-                                         verdicts_.get_release_time(entry->first));
-  const wire::WorkerState previous_state = std::exchange(worker.state, worker.observations.get_state());
-  if (previous_state == wire::WORKER_QUARANTINED && worker.state == wire::WORKER_HEALTHY) {
+  const wire::SubsetState previous = std::exchange(relay.subset, subset);
+  tally_.replace_subset(previous, subset);
+  for (const wire::SubsetState* affected : {&previous, &subset}) {
+    visit_workers(*affected, [&](std::uint64_t incarnation) {
+      if (const auto worker = membership_.workers.find(incarnation); worker != membership_.workers.end()) {
+        refresh_state(worker->second);
+      }
+    });
+  }
+}
+
+void HealthMonitor::refresh_state(WorkerMember& worker) {
+  const SubsetTally::Counts counts = tally_.get_counts(worker.hello.incarnation());
+  const wire::WorkerState state = counts.get_state();
+  --state_counts_.at(worker.state);
+  worker.state = worker.forced_state == wire::WORKER_UNSPECIFIED ? state : worker.forced_state;
+  ++state_counts_.at(worker.state);
+  if (state == wire::WORKER_HEALTHY && std::exchange(worker.has_open_quarantine, false)) {
     readmission_counter_.Increment();
     spdlog::info("readmitted worker {}", worker.hello.name());
-  } else if (previous_state != wire::WORKER_QUARANTINED && worker.state == wire::WORKER_QUARANTINED) {
+  } else if (state == wire::WORKER_QUARANTINED && !std::exchange(worker.has_open_quarantine, true)) {
     if (quarantines_by_name_.size() >= kMaxQuarantineRecordCount) {
       quarantines_by_name_.clear();
     }
     QuarantineRecord& record = quarantines_by_name_[worker.hello.name()];
-    record = {record.count + 1, worker.observations.get_quarantine_cause()};
+    record = {record.count + 1, counts.cause};
     get_quarantine_counter(metrics_, record.last_cause).Increment();
     spdlog::warn("quarantined worker {}: {}", worker.hello.name(), get_cause_name(record.last_cause));
   }
@@ -143,16 +159,13 @@ void HealthMonitor::apply_overrides() {
 
 // Only for the status. Overrides reach the relays under their leases.
 void HealthMonitor::refresh_forced_state(WorkerMember& worker) {
-  wire::WorkerState state = wire::WORKER_UNSPECIFIED;
+  worker.forced_state = wire::WORKER_UNSPECIFIED;
   if (overrides_.contains(wire::OVERRIDE_WORKER_QUARANTINE, worker.hello.name())) {
-    state = wire::WORKER_QUARANTINED;
+    worker.forced_state = wire::WORKER_QUARANTINED;
   } else if (worker.is_draining || overrides_.contains(wire::OVERRIDE_WORKER_DRAIN, worker.hello.name())) {
-    state = wire::WORKER_DRAINING;
+    worker.forced_state = wire::WORKER_DRAINING;
   }
-  if (std::exchange(worker.forced_state, state) != state) {
-    worker.observations = {};
-    worker.state = state == wire::WORKER_UNSPECIFIED ? wire::WORKER_PROBATION : state;
-  }
+  refresh_state(worker);
 }
 
 const WorkerMember* HealthMonitor::find_worker_by_name(const std::string& name) const {
@@ -161,8 +174,8 @@ const WorkerMember* HealthMonitor::find_worker_by_name(const std::string& name) 
 }
 
 bool HealthMonitor::is_silent(const WorkerMember& worker) const {
-  return (worker.observations.get_state() == wire::WORKER_QUARANTINED &&
-          worker.observations.get_quarantine_cause() == wire::CAUSE_CANARY_TIMEOUTS) ||
+  const SubsetTally::Counts counts = tally_.get_counts(worker.hello.incarnation());
+  return (counts.get_state() == wire::WORKER_QUARANTINED && counts.cause == wire::CAUSE_CANARY_TIMEOUTS) ||
          runtime_.now() - worker.last_heartbeat_time > 2 * kWorkerHeartbeatPeriod;
 }
 
@@ -209,18 +222,22 @@ void HealthMonitor::on_tick() {
     const Duration silence = measure_silence(relay.last_report_time);
     if (silence > kSilenceTimeout && std::exchange(relay.is_live, false)) {
       spdlog::warn("relay {} at {} is silent", relay.hello.endpoint().node_name(), address);
+      replace_subset(relay, {});
     } else if (silence > kDisconnectTimeout) {
       relay.peer->close("no report within the disconnect timeout");
     }
     lowest_version = std::min(lowest_version, relay.directory_version);
   }
+  directory_.forget_removals_until(lowest_version);
+  verdicts_.remove_expired_verdicts(runtime_.now());
+}
+
+void HealthMonitor::disconnect_lost_workers() {
   for (const auto& [incarnation, worker] : membership_.workers) {
     if (measure_silence(worker.last_heartbeat_time) > kDisconnectTimeout) {
       worker.peer->close("no heartbeat within the disconnect timeout");
     }
   }
-  directory_.forget_removals_until(lowest_version);
-  verdicts_.remove_expired_verdicts(runtime_.now());
 }
 
 void HealthMonitor::publish_worker(const WorkerMember& worker, bool is_removed) {

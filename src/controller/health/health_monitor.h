@@ -2,10 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+
 #include "controller/health/directory_log.h"
 #include "controller/health/membership.h"
+#include "controller/health/subset_tally.h"
 #include "controller/overrides.h"
 #include "controller/status.h"
+#include "protocol/verdict_table.h"
 
 namespace privacy_relay {
 
@@ -30,6 +34,9 @@ class HealthMonitor {
   [[nodiscard]] const WorkerMember* find_worker_by_name(const std::string& name) const;
   // True if the worker's process appears to be gone, although its connection is open.
   [[nodiscard]] bool is_silent(const WorkerMember& worker) const;
+  [[nodiscard]] std::size_t count_workers(wire::WorkerState state) const { return state_counts_.at(state); }
+  // Changes when a node connects or disconnects.
+  [[nodiscard]] std::uint64_t get_membership_version() const { return directory_.get_version(); }
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   // For how long reports have arrived without interruption. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;
@@ -48,8 +55,9 @@ class HealthMonitor {
   RelayMember& record_report(const RelayMember& sender);
   void record_contact();
   [[nodiscard]] Duration measure_silence(TimePoint last_message_time) const;
-  void apply_observation(const RelayMember& relay, const wire::WorkerObservation& observation,
-                         TimePoint time);
+  void replace_subset(RelayMember& relay, const wire::SubsetState& subset);
+  void refresh_state(WorkerMember& worker);
+  void disconnect_lost_workers();
   void refresh_forced_state(WorkerMember& worker);
   void publish_worker(const WorkerMember& worker, bool is_removed);
   void publish_relay(const RelayMember& relay, bool is_removed);
@@ -61,6 +69,8 @@ class HealthMonitor {
   Membership membership_;
   std::map<std::string, const WorkerMember*> workers_by_name_;
   absl::flat_hash_map<std::string, QuarantineRecord> quarantines_by_name_;
+  SubsetTally tally_;
+  std::array<std::size_t, wire::WorkerState_ARRAYSIZE> state_counts_{};
   DirectoryLog directory_;
   VerdictTable verdicts_;
   TimePoint last_contact_time_ = TimePoint::min();
@@ -68,6 +78,7 @@ class HealthMonitor {
   TimePoint resume_time_;  // The end of the last gap in which no relay reported.
   prometheus::Counter& readmission_counter_;
   PeriodicTimer tick_timer_;
+  PeriodicTimer worker_timer_;
 };
 
 }  // namespace privacy_relay

@@ -4,9 +4,9 @@
 #include <map>
 #include <string>
 
-#include "controller/health/worker_observations.h"
 #include "controller/peer.h"
 #include "protocol/admission.pb.h"
+#include "protocol/health.pb.h"
 
 namespace privacy_relay {
 
@@ -14,6 +14,7 @@ struct RelayMember {
   Peer* peer = nullptr;
   wire::RelayHello hello;
   wire::RelayLoad load;
+  wire::SubsetState subset;  // Empty while the relay is not live.
   TimePoint last_report_time;
   std::uint64_t directory_version = 0;  // Of the last directory entry that the relay has been sent.
   bool is_live = true;
@@ -30,8 +31,8 @@ struct WorkerMember {
   bool is_draining = false;  // By its own announcement.
   // WORKER_QUARANTINED or WORKER_DRAINING while an override or its own drain keeps the worker out of use.
   wire::WorkerState forced_state = wire::WORKER_UNSPECIFIED;
-  WorkerObservations observations;
-  wire::WorkerState state = wire::WORKER_PROBATION;  // The forced state, or else the observed one.
+  bool has_open_quarantine = false;                  // It has been quarantined, and not been healthy since.
+  wire::WorkerState state = wire::WORKER_PROBATION;  // The forced state, or else that at the relays.
 };
 
 // Pointers to a record stay valid until it is erased.

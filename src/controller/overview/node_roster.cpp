@@ -18,14 +18,24 @@ constexpr std::size_t kMaxMissingNodeCount = 10'000;
 }  // namespace
 
 void NodeRoster::update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now) {
-  update_time_ = now;
-  for (const NodeName& node : connected_nodes) {
-    has_unsaved_changes_ |= last_seen_times_.insert_or_assign(node, now).second;
+  for (const NodeName& node : connected_nodes_) {
+    if (!connected_nodes.contains(node)) {
+      last_seen_times_[node] = update_time_;
+    }
   }
+  for (const NodeName& node : connected_nodes) {
+    has_unsaved_changes_ |= !connected_nodes_.contains(node) && last_seen_times_.erase(node) == 0;
+  }
+  connected_nodes_ = connected_nodes;
+  advance_time(is_leader, now);
+}
+
+void NodeRoster::advance_time(bool is_leader, TimePoint now) {
+  update_time_ = now;
   has_unsaved_changes_ |= std::erase_if(last_seen_times_, [now](const auto& entry) {
                             return now - entry.second > kMaxAbsence;
                           }) > 0;
-  while (last_seen_times_.size() > connected_nodes.size() + kMaxMissingNodeCount) {
+  while (last_seen_times_.size() > kMaxMissingNodeCount) {
     last_seen_times_.erase(
         std::ranges::min_element(last_seen_times_, {}, [](const auto& entry) { return entry.second; }));
   }
@@ -66,7 +76,10 @@ void NodeRoster::load_names() {
       std::set<NodeName> stored_nodes;
       for (const absl::string_view line : absl::StrSplit(entry.value, '\n', absl::SkipEmpty())) {
         const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
-        last_seen_times_.try_emplace(*stored_nodes.insert({fields.first, fields.second}).first, update_time_);
+        const NodeName& node = *stored_nodes.insert({fields.first, fields.second}).first;
+        if (!connected_nodes_.contains(node)) {
+          last_seen_times_.try_emplace(node, update_time_);
+        }
       }
       // The previous leader was told to forget these.
       for (const MissingNode& missing : list_missing_nodes()) {
@@ -80,8 +93,10 @@ void NodeRoster::load_names() {
 
 void NodeRoster::save_names() {
   std::string value;
+  const auto append_name = [&](const NodeName& node) { value += node.role + ' ' + node.name + '\n'; };
+  std::ranges::for_each(connected_nodes_, append_name);
   for (const auto& [node, time] : last_seen_times_) {
-    value += node.role + ' ' + node.name + '\n';
+    append_name(node);
   }
   is_request_pending_ = true;
   has_unsaved_changes_ = false;

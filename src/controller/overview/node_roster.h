@@ -29,8 +29,9 @@ class NodeRoster {
   // `store` must not invoke a callback after this object is destroyed.
   explicit NodeRoster(Store& store) : store_(store) {}
 
-  // Call it periodically.
+  // Call one of these two periodically: the second if the connected nodes have not changed.
   void update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now);
+  void advance_time(bool is_leader, TimePoint now);
   // Stops reporting a node that was removed on purpose. It has no lasting effect on a connected node.
   void forget_node(const NodeName& node);
   [[nodiscard]] std::vector<MissingNode> list_missing_nodes() const;
@@ -40,7 +41,8 @@ class NodeRoster {
   void save_names();
 
   Store& store_;
-  std::map<NodeName, TimePoint> last_seen_times_;
+  std::set<NodeName> connected_nodes_;
+  std::map<NodeName, TimePoint> last_seen_times_;  // Of the other nodes.
   TimePoint update_time_;
   TimePoint next_save_time_;
   bool is_loaded_ = false;  // In this term of leadership.

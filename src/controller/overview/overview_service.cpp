@@ -83,6 +83,11 @@ void OverviewService::add_leader_route(const std::string& method, const std::str
 void OverviewService::sample_nodes() {
   const std::vector<RelaySummary> relays = controller_.list_relays();
   frame_rate_meter_.add_sample(relays, loop_.now());
+  const std::uint64_t version = controller_.get_membership_version();
+  if (std::exchange(membership_version_, version) == version) {
+    roster_.advance_time(controller_.get_status().is_leader, loop_.now());
+    return;
+  }
   std::set<NodeName> nodes;
   for (const RelaySummary& relay : relays) {
     nodes.insert({"relay", relay.endpoint.node_name()});

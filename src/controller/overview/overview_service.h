@@ -29,6 +29,7 @@ class OverviewService {
   ControllerMonitor controller_monitor_;
   StoreMonitor store_monitor_;
   NodeRoster roster_;
+  std::uint64_t membership_version_ = 0;  // Of the nodes that roster_ has.
   FrameRateMeter frame_rate_meter_;
   PeriodicTimer sample_timer_;
 };

@@ -96,10 +96,13 @@ void ControlPlane::fill_report(std::size_t relay_index, wire::HealthReport& repo
     const ScriptedWorker& worker = *workers[index];
     const wire::WorkerState state =
         worker.runtime.is_running() ? worker.observed_state : wire::WORKER_PROBATION;
-    if (workers.size() <= 30 || (index + relay_index) % relays.size() < 3) {
-      wire::WorkerObservation& observation = *report.add_workers();
-      observation.set_worker_incarnation(worker.incarnation);
-      observation.set_state(state);
+    if (workers.size() > 30 && (index + relay_index) % relays.size() >= 3) {
+      continue;
+    }
+    if (state == wire::WORKER_HEALTHY) {
+      report.mutable_subset()->add_healthy_workers(worker.incarnation);
+    } else if (state == wire::WORKER_QUARANTINED) {
+      report.mutable_subset()->add_quarantined_workers()->set_incarnation(worker.incarnation);
     }
   }
 }

@@ -62,7 +62,7 @@ TEST(HealthMonitor, OwnOutageMakesNoNodeSilent) {
 TEST(HealthMonitor, LostWorkerHostIsDisconnected) {
   ControlPlane plane;
   plane.workers[0]->runtime.pause();
-  plane.network.run_for(46s);
+  plane.network.run_for(51s);
   EXPECT_EQ(plane.get_leader_status().worker_count, 9);
 }
 
