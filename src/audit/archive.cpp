@@ -10,6 +10,8 @@ namespace {
 
 // A block spans 100 ms unless the writer stalled or the clock stepped. The bound lets a query use the index.
 constexpr std::uint64_t kMaxBlockNanoseconds = std::uint64_t{600} * 1'000'000'000;
+constexpr std::uint64_t kMaxUncheckedBytes = 1'000'000;
+constexpr std::uint64_t kBlockOverheadBytes = 100;
 constexpr std::size_t kMaxUnsealedBlocks = 1024;
 // More than a chain has within kMaxSealDelaySeconds.
 constexpr std::uint64_t kMaxLinkedHeaders = 10'000;
@@ -40,8 +42,8 @@ void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index
 Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes)
     : database_(Database::create_file(path)), max_bytes_(max_bytes) {
   for (const char* sql :
-       {"PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL", "PRAGMA secure_delete = OFF",
-        "PRAGMA journal_size_limit = 8388608",
+       {"PRAGMA page_size = 16384", "PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL",
+        "PRAGMA secure_delete = OFF", "PRAGMA journal_size_limit = 20000000",
         "CREATE TABLE IF NOT EXISTS blocks (chain_id, block_index, first_time, last_time, header, records, "
         "UNIQUE (chain_id, block_index))",
         "CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (first_time)",
@@ -58,7 +60,12 @@ void Archive::add_block(const Block& block) {
   if (!header.ParseFromString(block.header())) {
     throw std::runtime_error("the block's header is malformed");
   }
-  delete_oldest_blocks();
+  // SQLite parses a PRAGMA again at each use, so the size is not read for every block.
+  unchecked_bytes_ += kBlockOverheadBytes + block.ByteSizeLong();
+  if (unchecked_bytes_ >= std::min(max_bytes_ / 64, kMaxUncheckedBytes)) {
+    unchecked_bytes_ = 0;
+    delete_oldest_blocks();
+  }
   database_.execute("INSERT OR IGNORE INTO blocks VALUES (?, ?, ?, ?, ?, ?)",
                     {header.chain_id(), header.index(), header.first_unix_nanoseconds(),
                      header.last_unix_nanoseconds(), block.header(), block.records()});

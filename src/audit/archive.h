@@ -37,6 +37,7 @@ class Archive {
 
   Database database_;
   std::uint64_t max_bytes_;
+  std::uint64_t unchecked_bytes_ = 0;  // Added since the size was last read.
   std::map<std::string, BlockId> unsealed_blocks_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kCopyTimeout = 2s;
 constexpr std::size_t kMaxQueuedBlocks = 200;
+constexpr std::size_t kMaxRequestBytes = kMaxHttpRequestBodyBytes - 1024;
 
 }  // namespace
 
@@ -28,7 +29,6 @@ void CopySender::set_candidates(std::vector<std::string> http_addresses) {
       std::ranges::find(http_addresses, candidates_.empty() ? "" : candidates_[candidate_index_]);
   candidate_index_ = static_cast<std::size_t>(holder - http_addresses.begin()) % http_addresses.size();
   candidates_ = std::move(http_addresses);
-  send_next_block();
 }
 
 void CopySender::add_block(Block block) {
@@ -37,28 +37,30 @@ void CopySender::add_block(Block block) {
     dropped_counter_.Increment();
   }
   queue_.push_back(std::move(block));
-  send_next_block();
 }
 
-void CopySender::send_next_block() {
-  if (is_sending_ || queue_.empty() || candidates_.empty()) {
+void CopySender::send_blocks() {
+  if (is_sending_ || candidates_.empty()) {
+    return;
+  }
+  while (!queue_.empty() && request_.ByteSizeLong() + queue_.front().ByteSizeLong() <= kMaxRequestBytes) {
+    *request_.add_blocks() = std::move(queue_.front());
+    queue_.pop_front();
+  }
+  if (request_.blocks().empty()) {
     return;
   }
   is_sending_ = true;
-  client_.send(make_call(candidates_[candidate_index_], kBlocksPath, queue_.front(), kCopyTimeout),
-               [this, header = queue_.front().header()](const HttpResult& result) {
+  client_.send(make_call(candidates_[candidate_index_], kBlocksPath, request_, kCopyTimeout),
+               [this](const HttpResult& result) {
                  is_sending_ = false;
-                 // The next block or list of candidates causes the retry, which spaces the attempts.
                  if (result.response.status != 200) {
-                   spdlog::debug("an audit block was not copied: {} {}", result.response.status,
-                                 result.error);
+                   spdlog::debug("audit blocks were not copied: {} {}", result.response.status, result.error);
                    candidate_index_ = (candidate_index_ + 1) % candidates_.size();
                    return;
                  }
-                 if (queue_.front().header() == header) {
-                   queue_.pop_front();
-                 }
-                 send_next_block();
+                 request_ = {};
+                 send_blocks();
                });
 }
 

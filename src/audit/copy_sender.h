@@ -18,15 +18,16 @@ class CopySender {
   void set_candidates(std::vector<std::string> http_addresses);
   // Drops the oldest queued block if no relay has accepted one for a long time.
   void add_block(Block block);
+  // Starts to send the queued blocks. Call it periodically; it also repeats a request that failed.
+  void send_blocks();
   [[nodiscard]] bool is_idle() const { return !is_sending_; }
 
  private:
-  void send_next_block();
-
   prometheus::Counter& dropped_counter_;
   std::vector<std::string> candidates_;
   std::size_t candidate_index_ = 0;
   std::deque<Block> queue_;
+  BlockList request_;  // Taken from the queue, and not accepted yet.
   bool is_sending_ = false;
   HttpClient client_;
 };

@@ -9,7 +9,9 @@ namespace privacy_relay::audit {
 namespace {
 
 constexpr Duration kBlockPeriod = 100ms;
-constexpr Duration kSealPeriod = 1s;
+// A request costs about the same CPU time whatever its size (journal/audit-log.md).
+constexpr std::size_t kBlockPeriodsPerCopy = 4;
+constexpr Duration kSealPeriod = 2s;
 constexpr Duration kExitTimeout = 300ms;
 constexpr std::size_t kMaxWaitingTasks = 64;
 
@@ -61,15 +63,21 @@ Recorder::~Recorder() {
 void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
   static const HttpResponse kBusy = make_error_response(503, "the audit log's disk is too slow");
   server.add_route("POST", kBlocksPath, [this](const HttpRequest& request) {
-    Block block;
-    if (std::optional<HttpResponse> refusal = find_refusal(request, Role::kRelay, block)) {
+    BlockList list;
+    if (std::optional<HttpResponse> refusal = find_refusal(request, Role::kRelay, list)) {
       return *refusal;
     }
-    if (!BlockHeader().ParseFromString(block.header())) {
-      return make_error_response(400, "the block's header is malformed");
+    if (!std::ranges::all_of(list.blocks(), [](const Block& block) {
+          return BlockHeader().ParseFromString(block.header());
+        })) {
+      return make_error_response(400, "a block's header is malformed");
     }
-    const bool is_queued = post_task([this, block = std::move(block)] {
-      is_archive_writable_ = try_archive_operation([&] { archive_.add_block(block); });
+    const bool is_queued = post_task([this, list = std::move(list)] {
+      is_archive_writable_ = try_archive_operation([&] {
+        for (const Block& block : list.blocks()) {
+          archive_.add_block(block);
+        }
+      });
     });
     // A refusal sends the later blocks to another relay.
     return is_queued && is_archive_writable_ ? HttpResponse{} : kBusy;
@@ -108,13 +116,19 @@ bool Recorder::post_task(std::function<void()> task) {
 }
 
 void Recorder::run_loop() {
-  const PeriodicTimer block_timer(loop_, kBlockPeriod, [this] { archive_own_blocks(); });
+  const PeriodicTimer block_timer(loop_, kBlockPeriod, [this, period_count = std::size_t{0}]() mutable {
+    archive_own_blocks();
+    if (++period_count % kBlockPeriodsPerCopy == 0) {
+      copy_sender_.send_blocks();
+    }
+  });
   const PeriodicTimer seal_timer(loop_, kSealPeriod, [this] { request_seals(); });
   for (std::size_t index = 0; index < controllers_.size(); ++index) {
     request_seals();  // Makes this relay known to every controller at once.
   }
   loop_.run();
   archive_own_blocks();
+  copy_sender_.send_blocks();
   request_seals();
   loop_.run_until([this] { return copy_sender_.is_idle() && archive_.get_unsealed_blocks().empty(); },
                   kExitTimeout);

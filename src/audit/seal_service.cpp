@@ -9,7 +9,7 @@ namespace privacy_relay::audit {
 namespace {
 
 constexpr Duration kRingPeriod = 500ms;
-// A relay asks one controller a second, in turn.
+// A relay asks one of at most 9 controllers every 2 s, in turn.
 constexpr Duration kMaxSilence = 20s;
 constexpr Duration kContactLifetime = std::chrono::hours(24);
 constexpr std::size_t kMaxContactCount = 20'000;

@@ -78,7 +78,7 @@ class ArchiveTest : public testing::Test {
                      {header.SerializeAsString(), records.SerializeAsString()});
   }
 
-  static constexpr std::uint64_t kMaxBytes = 200'000;
+  static constexpr std::uint64_t kMaxBytes = 500'000;
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "relay.sqlite";
   Metrics metrics_;
