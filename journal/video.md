@@ -63,6 +63,16 @@ samples, 29% were in OpenBLAS's `sgemm` and 15% in dlib's `img2col`.
 A third recognition would put the worst case at 65 ms on a quiet core, so the limit is two. The price is that the creator is
 hidden while two larger faces are in the picture.
 
+Not built: one recognition for each picture, with the relay naming the candidate from the creator's last position. It would
+save a third of the worst case and work in any crowd, but the creator would be hidden for some frames after each jump, and
+the request would depend on earlier results.
+
+Admission is conservative with this detector. With 12 slots on the busy machine it refused even the first stream in four
+runs, although the same pool had carried one with 0 black frames of 300 and a p99 delay of 92 ms in a quieter minute. The fault
+runs therefore use the default of 8 slots for each worker. The first cost run, at a load average of 100, is not in the docs:
+the subscriber received only 31 of 41.5 MB/s, so about a quarter of its frames were black, and the script did not count them yet.
+Its workers took 4.3 cores, and the single process 2.5.
+
 ## The codec is a child process
 
 A shared object would have needed a thread for libav's blocking reads, a way to interrupt it, and position-independent
