@@ -13,6 +13,7 @@ I then went through every field that a client sends.
 | An end, to a controller or to the standby | The above | Its own release reason, which disconnects the publisher. Ignoring the claim while a relay is alive would not cover the standby. |
 | An epoch that is not higher, on the standby | Publish to both relays for ever, counted once | The leader sends the primary's epoch, and the standby evicts. |
 | Rising epochs, on both relays in turn | The same, through the 2 s that an old connection may finish in | Those 2 s are a budget that returns over 100 s. |
+| Any `PublishOpen`, or a repeated `PublishEnd` | An update to every subscription, at the rate of handshakes or messages | Two opens a second; a repeated end is answered to the publisher alone |
 | A new `AdmitRequest` at no higher rate | A fresh 5 s burst and face loads each time, unpaced | 20 at once, then one a second, for each creator |
 | The ticket of an abandoned stream, or any old ticket after an election | Skip admission with an old ID, so that other streams are shed | Only below the shedding threshold, or within the previous leader's load. A stored end refuses it. |
 | `first_sequence` of a subscription | Replay the retained output 2,000 times a second | Charged to the token's quota, by bytes |

@@ -19,6 +19,7 @@ PendingEnds::PendingEnds(Runtime& runtime, ControllerLinks& links, std::optional
       resend_timer_(runtime, kResendPeriod, [this] { resend_ends(); }) {
   links_.add_observer(*this);
   const wire::StreamEnds saved = file_ ? file_->read_ends() : wire::StreamEnds{};
+  file_content_ = saved.SerializeAsString();
   for (const wire::StreamEnd& end : saved.ends()) {
     overdue_ends_[StreamId{end.stream_id()}] = end;
   }
@@ -39,7 +40,7 @@ void PendingEnds::on_link_message(std::size_t /*controller_index*/, const Messag
   }
   const StreamId stream{end->stream_id()};
   new_ends_.erase(stream);
-  is_file_outdated_ |= overdue_ends_.erase(stream) > 0;
+  overdue_ends_.erase(stream);
   on_stored_(stream);
 }
 
@@ -51,10 +52,10 @@ void PendingEnds::resend_ends() {
   if (!overdue_ends_.empty()) {
     links_.broadcast(MessageType::kStreamEnds, message);
   }
-  if (is_file_outdated_ && file_) {
-    is_file_outdated_ = !file_->start_write(message);
+  if (std::string content = message.SerializeAsString();
+      file_ && content != file_content_ && file_->start_write(message)) {
+    file_content_ = std::move(content);
   }
-  is_file_outdated_ |= !new_ends_.empty();
   overdue_ends_.merge(std::exchange(new_ends_, {}));
 }
 

@@ -28,7 +28,7 @@ class PendingEnds : private ControllerLinks::Observer {
   std::function<void(StreamId)> on_stored_;
   std::map<StreamId, wire::StreamEnd> new_ends_;      // Since the last resend.
   std::map<StreamId, wire::StreamEnd> overdue_ends_;  // The older ones.
-  bool is_file_outdated_ = false;
+  std::string file_content_;
   PeriodicTimer resend_timer_;
 };
 

@@ -19,6 +19,9 @@ constexpr Duration kStaleEpochTimeout = 2s;
 // That allowance returns this many times more slowly than it is used. Otherwise a publisher that alternates
 // between its relays could use both, while admission counts one.
 constexpr int kStaleEpochRecoveryRatio = 50;
+// Each PublishOpen costs the leader a placement and every subscription an update.
+constexpr double kOpensPerSecond = 2;
+constexpr Duration kOpenBurst = 15s;
 constexpr std::uint64_t kMaxStandbyConnectionCount = 4;
 // Subscribers expand each skipped number into a black frame, so gaps are limited to this many numbers plus
 // twice the declared frame rate.
@@ -30,7 +33,8 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
     : context_(context),
       delegate_(delegate),
       pipeline_(context, assignment, *this),
-      fanout_(context.runtime, pipeline_.get_window(), [this] { pipeline_.discard_unleased_output(); }) {
+      fanout_(context.runtime, pipeline_.get_window(), [this] { pipeline_.discard_unleased_output(); }),
+      open_limiter_(kOpensPerSecond, 1, kOpenBurst, context.runtime.now()) {
   apply_overrides();
   assign(assignment);
 }
@@ -121,6 +125,10 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
     return make_stream_error(wire::STALE_EPOCH,
                              fmt::format("has epoch {}, so epoch {} is stale", current_epoch, open.epoch()));
   }
+  if (!open_limiter_.has_tokens(context_.runtime.now())) {
+    return make_stream_error(wire::UNAVAILABLE, "has been opened on this relay too often");
+  }
+  open_limiter_.consume_tokens(1, 0);
 
   const SequenceNumber first_sequence{open.first_sequence()};
   if (epoch_ == Epoch{} && first_sequence < kSequenceLimit) {
@@ -198,8 +206,12 @@ std::optional<wire::Error> Stream::end_publishing(SequenceNumber end_sequence) {
     return make_stream_error(wire::MALFORMED,
                              fmt::format("has more than end_sequence {} frames", to_integer(end_sequence)));
   }
+  if (has_publisher_end()) {
+    update_publisher();
+    return std::nullopt;
+  }
   end_sequence_ = end_sequence;
-  enter_phase(std::max(phase_, Phase::kEnding));
+  enter_phase(Phase::kEnding);
   complete_end();
   return std::nullopt;
 }

@@ -123,6 +123,7 @@ class Stream : private FramePipeline::Delegate {
   Duration wait_duration_{};
 
   PublisherPort* publisher_ = nullptr;
+  RateLimiter open_limiter_;
   Epoch epoch_{};
   SequenceNumber epoch_first_sequence_{};
   bool is_handing_over_ = false;

@@ -94,6 +94,16 @@ TEST_F(ClientLimitTest, OnlyTheNewestStandbyConnectionsStayOpen) {
       4);
 }
 
+TEST_F(ClientLimitTest, ReopeningAStreamUpdatesItsWatchesALimitedNumberOfTimes) {
+  RecordingConnection& watcher = connect();
+  ASSERT_EQ(open_watches(watcher, first_publisher, "a", 1), 1);
+  for (std::uint32_t epoch = 2; epoch < 200; ++epoch) {
+    open_stream(0, first_publisher.publisher->get_placement(), epoch);
+    cluster.network.run_for(2ms);
+  }
+  EXPECT_NEAR(watcher.messages.size(), 32, 3);
+}
+
 TEST_F(ClientLimitTest, PublisherCannotKeepBothRelaysByAlternatingBetweenThem) {
   wire::AdmitRequest request;
   request.set_creator_id(3);
