@@ -11,6 +11,7 @@ namespace {
 // A block spans 100 ms unless the writer stalled or the clock stepped. The bound lets a query use the index.
 constexpr std::uint64_t kMaxBlockNanoseconds = std::uint64_t{600} * 1'000'000'000;
 constexpr std::uint64_t kMaxUncheckedBytes = 1'000'000;
+constexpr std::uint64_t kMinFileBytes = 4 * kMaxUncheckedBytes;
 constexpr std::uint64_t kBlockOverheadBytes = 100;
 constexpr std::size_t kMaxUnsealedBlocks = 1024;
 // More than a chain has within kMaxSealDelaySeconds.
@@ -39,8 +40,11 @@ void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index
 
 }  // namespace
 
-Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes)
-    : database_(Database::create_file(path)), max_bytes_(max_bytes) {
+Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std::uint64_t min_free_bytes)
+    : path_(path),
+      database_(Database::create_file(path)),
+      max_bytes_(max_bytes),
+      min_free_bytes_(min_free_bytes) {
   for (const char* sql :
        {"PRAGMA page_size = 16384", "PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL",
         "PRAGMA secure_delete = OFF", "PRAGMA journal_size_limit = 20000000",
@@ -94,7 +98,13 @@ void Archive::delete_oldest_blocks() {
     return (read_pragma("PRAGMA page_count") - read_pragma("PRAGMA freelist_count")) *
            read_pragma("PRAGMA page_size");
   };
-  for (bool has_deleted = true; has_deleted && get_used_bytes() > max_bytes_;) {
+  std::uint64_t limit = max_bytes_;
+  if (std::filesystem::space(path_).available < min_free_bytes_) {
+    // The blocks that are added until the next check must fit the free pages.
+    const std::uint64_t file_bytes = read_pragma("PRAGMA page_count") * read_pragma("PRAGMA page_size");
+    limit = std::min(limit, std::max(file_bytes, kMinFileBytes) - 2 * kMaxUncheckedBytes);
+  }
+  for (bool has_deleted = true; has_deleted && get_used_bytes() > limit;) {
     has_deleted = false;
     database_.execute("DELETE FROM blocks WHERE rowid = (SELECT min(rowid) FROM blocks) RETURNING 1", {},
                       [&has_deleted](const Database::Row&) { has_deleted = true; });

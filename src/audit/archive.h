@@ -12,6 +12,7 @@
 namespace privacy_relay::audit {
 
 inline constexpr std::string_view kArchiveExtension = ".sqlite";
+inline constexpr std::uint64_t kMinFreeBytes = std::uint64_t{2} << 30U;
 
 // The blocks that one relay holds, its own and copies, in one SQLite file. Methods throw std::runtime_error.
 class Archive {
@@ -21,8 +22,10 @@ class Archive {
     std::uint64_t index = 0;
   };
 
-  // Creates the file if it is missing. The oldest blocks are deleted to keep it near `max_bytes`.
-  Archive(const std::filesystem::path& path, std::uint64_t max_bytes);
+  // Creates the file if it is missing. The oldest blocks are deleted to keep it near `max_bytes`, and to
+  // stop its growth while the file system has less than `min_free_bytes`.
+  Archive(const std::filesystem::path& path, std::uint64_t max_bytes,
+          std::uint64_t min_free_bytes = kMinFreeBytes);
 
   // A block that it already has is never replaced.
   void add_block(const Block& block);
@@ -35,8 +38,10 @@ class Archive {
  private:
   void delete_oldest_blocks();
 
+  std::filesystem::path path_;
   Database database_;
   std::uint64_t max_bytes_;
+  std::uint64_t min_free_bytes_;
   std::uint64_t unchecked_bytes_ = 0;  // Added since the size was last read.
   std::map<std::string, BlockId> unsealed_blocks_;
 };

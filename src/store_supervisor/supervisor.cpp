@@ -4,13 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
 #include <ctime>
-#include <fstream>
 #include <stdexcept>
 #include <thread>
-
-#include "store_supervisor/store_authorities.h"
 
 namespace privacy_relay {
 namespace {
@@ -59,6 +55,7 @@ StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, Member
       options_(std::move(options)),
       directory_(options_.data_directory),
       client_(loop, options_.stores),
+      etcd_(options_, directory_.get_lock_descriptor()),
       has_leader_gauge_(metrics.add_gauge("store_has_leader", "1 while this member knows a leader.")),
       is_leader_gauge_(metrics.add_gauge("store_is_leader", "1 while this member leads.")),
       is_voting_gauge_(metrics.add_gauge("store_is_voting", "1 while this member votes and serves.")),
@@ -92,21 +89,13 @@ void StoreSupervisor::run() {
         failure_counter_.Increment();
         spdlog::warn("waiting again: {}", error.what());
       }
-      stop_etcd();
+      etcd_.stop();
       eraser_.reset();
       // Not kWaiting, which promises a session with a log that has been read.
       publish_status({.state = MemberState::kJoining, .detail = error.what()});
       std::this_thread::sleep_for(is_stop_requested_ ? 0s : retry_delay);
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
-  }
-}
-
-void StoreSupervisor::set_partitioned(bool is_partitioned) {
-  const std::scoped_lock lock(mutex_);
-  is_partitioned_ = is_partitioned;
-  if (etcd_) {
-    etcd_->send_signal(is_partitioned ? SIGSTOP : SIGCONT);
   }
 }
 
@@ -199,7 +188,7 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, c
   directory_.remove_replicas_except(old_replica ? old_replica->path : "");
   directory_.set_bootstrapping(false);
   std::filesystem::path path = directory_.create_replica(find_earliest_erasure_time(statuses));
-  start_etcd(path, true, {"--initial-cluster-state=existing", format_initial_cluster(members, options_)});
+  etcd_.start(path, true, {"--initial-cluster-state=existing", format_initial_cluster(members, options_)});
 
   TimePoint last_contact_time = loop_.now();
   while (true) {
@@ -240,11 +229,11 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
     // The wall clock also orders this term after those of a disk that is missing now and returns later.
     const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
     commit_log_for_recovery(path, std::max(min_term, static_cast<std::uint64_t>(unix_time / 1ms)));
-    start_etcd(path, false, {"--force-new-cluster"});
+    etcd_.start(path, false, {"--force-new-cluster"});
   } else {
     spdlog::info("no member has data; creating a new cluster");
     directory_.set_bootstrapping(true);
-    start_etcd(path, false, {fmt::format("--initial-cluster-token={}", loop_.generate_random())});
+    etcd_.start(path, false, {fmt::format("--initial-cluster-token={}", loop_.generate_random())});
   }
   std::optional<EtcdStatus> status;
   while (!status || !status->is_leader()) {
@@ -268,10 +257,7 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
     directory_.set_bootstrapping(directory_.is_bootstrapping() && voter_count == 1);
   }
   directory_.set_bootstrapping(false);
-  hand_over_leadership();
-  // This process has held the directory since the seeding, so the data is current.
-  stop_etcd();
-  start_etcd(path, true, {});
+  restart_etcd(path);
   return path;
 }
 
@@ -282,27 +268,21 @@ void StoreSupervisor::monitor_voter(const std::filesystem::path& replica_path) {
     poll_etcd(MemberState::kVoting, replica_path);
     sleep_while_running(kVoterPollPeriod);
     if (loop_.now() >= next_reload_time) {
-      reload_authorities(replica_path);
+      // The restart also closes the connections that a removed CA authenticated.
+      if (etcd_.has_outdated_authorities()) {
+        spdlog::info("the store CAs have changed; restarting etcd");
+        restart_etcd(replica_path);
+      }
       next_reload_time = loop_.now() + kAuthorityPollPeriod;
     }
   }
 }
 
-// etcd reads its CAs only at startup. The restart also closes the connections that a removed CA
-// authenticated. It needs no rejoin, because this process has held the directory throughout.
-void StoreSupervisor::reload_authorities(const std::filesystem::path& replica_path) {
-  try {
-    if (read_store_authorities(options_.key_directory) == authorities_) {
-      return;
-    }
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("etcd keeps its previous CAs: {}", error.what());
-    return;
-  }
-  spdlog::info("the store CAs have changed; restarting etcd");
+// It needs no rejoin, because this process has held the directory since the data was current.
+void StoreSupervisor::restart_etcd(const std::filesystem::path& replica_path) {
   hand_over_leadership();
-  stop_etcd();
-  start_etcd(replica_path, true, {});
+  etcd_.stop();
+  etcd_.start(replica_path, true);
 }
 
 std::optional<EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
@@ -347,34 +327,8 @@ void StoreSupervisor::hand_over_leadership() {
   }
 }
 
-void StoreSupervisor::start_etcd(const std::filesystem::path& replica_path, bool accepts_controllers,
-                                 const std::vector<std::string>& extra_arguments) {
-  authorities_ = read_store_authorities(options_.key_directory);
-  if (!(std::ofstream(replica_path / kEtcdAuthorityFile) << authorities_ << std::flush)) {
-    throw std::runtime_error("cannot write " + (replica_path / kEtcdAuthorityFile).string());
-  }
-  std::vector<std::string> arguments = make_etcd_arguments(options_, replica_path, accepts_controllers);
-  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
-  auto etcd = std::make_unique<EtcdProcess>(std::move(arguments), directory_.get_lock_descriptor());
-  const std::scoped_lock lock(mutex_);
-  etcd_ = std::move(etcd);
-  if (is_partitioned_) {
-    etcd_->send_signal(SIGSTOP);
-  }
-}
-
-void StoreSupervisor::stop_etcd() {
-  std::unique_ptr<EtcdProcess> etcd;
-  const std::scoped_lock lock(mutex_);
-  etcd.swap(etcd_);
-}
-
 void StoreSupervisor::sleep_while_running(Duration duration) {
-  if (!etcd_) {
-    std::this_thread::sleep_for(duration);
-  } else if (const std::optional<std::string> cause = etcd_->wait_for_exit(duration)) {
-    throw std::runtime_error(*cause);
-  }
+  etcd_.sleep_unless_exited(duration);
   if (is_stop_requested_) {
     throw std::runtime_error("stopping");
   }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -15,7 +14,7 @@
 #include "base/metrics.h"
 #include "store_supervisor/eraser.h"
 #include "store_supervisor/etcd_command.h"
-#include "store_supervisor/etcd_process.h"
+#include "store_supervisor/local_etcd.h"
 #include "store_supervisor/member_client.h"
 #include "store_supervisor/member_directory.h"
 #include "store_supervisor/member_status.h"
@@ -31,8 +30,7 @@ class StoreSupervisor {
   // Returns after request_stop(), with etcd stopped.
   void run();
   void request_stop() { is_stop_requested_ = true; }
-  // Fault injection. All of etcd's peers are nodes, so a partition is a pause.
-  void set_partitioned(bool is_partitioned);
+  void set_partitioned(bool is_partitioned) { etcd_.set_partitioned(is_partitioned); }
 
   [[nodiscard]] MemberStatus get_status() const;
 
@@ -46,7 +44,6 @@ class StoreSupervisor {
                                      const std::optional<Replica>& old_replica);
   std::filesystem::path seed_cluster(const std::optional<Replica>& replica, std::uint64_t min_term);
   [[noreturn]] void monitor_voter(const std::filesystem::path& replica_path);
-  void reload_authorities(const std::filesystem::path& replica_path);
 
   // Returns the decision once every member has observed the same sessions; updates `status`.
   [[nodiscard]] std::optional<SeedDecision> agree_on_seed(const Statuses& statuses,
@@ -56,9 +53,7 @@ class StoreSupervisor {
   std::optional<EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
   void hand_over_leadership();
 
-  void start_etcd(const std::filesystem::path& replica_path, bool accepts_controllers,
-                  const std::vector<std::string>& extra_arguments);
-  void stop_etcd();
+  void restart_etcd(const std::filesystem::path& replica_path);
   // Throws if a stop was requested or etcd has exited.
   void sleep_while_running(Duration duration);
   void publish_status(MemberStatus status);
@@ -68,8 +63,8 @@ class StoreSupervisor {
   MemberOptions options_;
   MemberDirectory directory_;
   MemberClient client_;
+  LocalEtcd etcd_;
   TimePoint last_leader_time_;
-  std::string authorities_;       // Those that etcd was started with.
   std::optional<Eraser> eraser_;  // While voting.
   std::atomic<bool> is_stop_requested_ = false;
 
@@ -82,10 +77,8 @@ class StoreSupervisor {
   prometheus::Counter& seed_counter_;
   prometheus::Counter& failure_counter_;
 
-  mutable std::mutex mutex_;  // Guards the members below. Only run() replaces `etcd_`.
+  mutable std::mutex mutex_;  // Guards `status_`.
   MemberStatus status_{.state = MemberState::kJoining};
-  std::unique_ptr<EtcdProcess> etcd_;
-  bool is_partitioned_ = false;
 };
 
 }  // namespace privacy_relay

@@ -141,6 +141,13 @@ TEST_F(ArchiveTest, KeepsTheNewestRecordsWithinTheLimit) {
   EXPECT_LT(std::filesystem::file_size(path_), kMaxBytes * 1.1);
 }
 
+TEST_F(ArchiveTest, StopsGrowingWhileTheDiskIsNearlyFull) {
+  archive_.emplace(path_, UINT64_MAX, UINT64_MAX);
+  add_frames(builder_, 0, 8000);
+  archive_.reset();
+  EXPECT_LT(std::filesystem::file_size(path_), 5'000'000);
+}
+
 TEST_F(ArchiveTest, RestartsDisplaceNoHistory) {
   for (std::uint64_t sequence = 0; sequence < 20; ++sequence) {
     archive_.emplace(path_, kMaxBytes);
