@@ -115,6 +115,20 @@ of the newest segment, and frames behind a closed window have not arrived at all
 limit. My first threshold, the old 105 ms, let single samples of a marginal overload reset the interval, so nothing was ever shed.
 The interval is a real trade: a true shortage now costs every stream at least a second, where the old triggers needed 0.2 s.
 
+Two relays with 40 streams, left under 1% of one core for 3 s:
+
+| | Release 0.2.0 (one run) | Now (three runs) |
+| --- | --- | --- |
+| Visible frames over 150 ms | 226 | 69 / 48 / 68 |
+| Longest delay of a visible frame | 2.2 s | 1.4 / 0.2 / 0.5 s |
+| Last blank after the shortage | 1.2 s | 0.8 / 0.2 / 0.2 s |
+| A new stream is published after | 6.5 s | 1.1 / 1.1 / 0.6 s |
+
+Black outputs are still up to 2.6 s late, since a relay that does not run sends nothing. Before I also checked the deadline at emission,
+frames that were verified in time waited behind an earlier one and went out after 1.9 s. The late frames that remain are, I believe,
+mostly those of connections that opened during the shortage, whose backlog the relay first reads after its timer has run again. Treating
+the 100 ms after a stall as part of it would catch them, but would also blank the first frames of every move to a noisy host; not built.
+
 The 10 ms sampling timer is gone too, which saves 100 wake-ups a second on each loop.
 
 | Lines / named constants | Before | After |

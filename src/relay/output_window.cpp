@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace privacy_relay {
+namespace {
+
+// A frame that was verified in time can still wait behind an earlier one while the relay is stalled. P2
+// allows this much beyond the deadline.
+constexpr Duration kMaxEmissionDelay = 10ms;
+
+}  // namespace
 
 bool OutputWindow::append_slot(OutputSlot slot) {
   next_sequence_ = slot.sequence + 1;
@@ -36,6 +43,9 @@ const OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
   OutputSlot* slot = get_head_slot();
   if (slot == nullptr || !slot->is_resolved()) {
     return nullptr;
+  }
+  if (now > slot->deadline + kMaxEmissionDelay && std::holds_alternative<VerifiedFrame>(slot->output)) {
+    slot->output = BlackFrame{slot->dimensions, BlackReason::kDeadline};
   }
   slot->emission_time = now;
   ++emitted_count_;

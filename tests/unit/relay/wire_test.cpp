@@ -144,6 +144,18 @@ TEST_F(WireTest, TimedOutFrameIsBlackWithItsOwnDimensionsAndHoldsBackLaterOnes) 
   EXPECT_EQ(subscriber.frames.at(1).dimensions, (Dimensions{2, 3}));
 }
 
+TEST_F(WireTest, VerifiedFrameThatWaitsBehindAnotherThroughAStallIsBlack) {
+  relay.backend.get_service_time = [](SequenceNumber sequence) {
+    return sequence == SequenceNumber{0} ? 50ms : 5ms;
+  };
+  send_frames(0, 1);
+  cluster.network.run_for(20ms);
+  relay.runtime.pause();
+  cluster.network.run_for(200ms);
+  relay.runtime.resume();
+  EXPECT_EQ(collect_reasons(), Reasons(2, BlackReason::kDeadline));
+}
+
 TEST_F(WireTest, LateOrMissingOutcomeIsBlack) {
   relay.backend.reports_deadline = false;
   relay.backend.get_service_time = [](SequenceNumber sequence) {
