@@ -28,4 +28,7 @@ the override wherever it can, and exits with 1.
 
 Relays have no admin token key, so that a compromised relay cannot issue admin tokens. The direct path uses the admin certificate instead.
 
-With every controller and store member killed, the command took 0.44 s on three relays, of which 0.3 s is the wait for a controller.
+## What "in effect" covers
+
+A relay that applies the override discards frames in flight and retained output. I first overlooked the relay that loses its lease instead: it checked the lease only
+at ingest, so it could emit a frame 140 ms after the acknowledgment, and replay 500 ms of output to a new subscriber. Both paths now check the lease.

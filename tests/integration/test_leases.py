@@ -65,11 +65,26 @@ def kill_nodes(nodes):
         node.kill()
 
 
+def delete_face(cluster):
+    cluster.run_command("face", "delete", "--creator", 1)
+
+
+def force_black_by_command(cluster):
+    cluster.run_command("admin", "force-black", 1)
+
+
+def force_black_by_controller(cluster):
+    """Unlike the command, this never goes to the relays directly."""
+    token = cluster.issue_token("admin")
+    wait_until(lambda: cluster.controllers[0].send_request(
+        "PUT", "/v1/creators/1/black", token=token).status == 200)
+
+
 # One or two of five members lose their group lease by a fence. Four keep it until the outer bound.
-@pytest.mark.parametrize("cut_off_count", [1, 2, 4])
-@pytest.mark.parametrize("command", [("face", "delete", "--creator", 1), ("admin", "force-black", 1)],
-                         ids=["delete", "force-black"])
-def test_cut_off_relays_show_no_face_after_the_acknowledgment(start_cluster, cut_off_count, command):
+@pytest.mark.parametrize("hide_face, cut_off_count", [
+    (delete_face, 1), (delete_face, 2), (delete_face, 4), (force_black_by_controller, 1),
+    (force_black_by_controller, 4), (force_black_by_command, 1), (force_black_by_command, 4)])
+def test_cut_off_relays_show_no_face_after_the_acknowledgment(start_cluster, hide_face, cut_off_count):
     cluster = start_cluster(relays=5, failure_domains=5, settings=(
         f"[registry]\nlease_ms = {LEASE_SECONDS * 1000}\nmax_outage_ms = {MAX_OUTAGE_SECONDS * 1000}"))
     with start_controller_proxy(cluster) as proxy:
@@ -82,14 +97,14 @@ def test_cut_off_relays_show_no_face_after_the_acknowledgment(start_cluster, cut
                 proxy.set_partitioned(relay, True)
             partition_time = time.monotonic()
             assert list_outputs_after(stream, partition_time, count=3)[0].frame == FRAME
-            cluster.run_command(*command)
+            hide_face(cluster)
             acknowledgment_time = time.monotonic()
             later_outputs = list_outputs_after(stream, acknowledgment_time, count=45)
     assert all(output.black_reason for output in later_outputs)
     last_visible_time = max(output.arrival_time for output in stream.outputs if output.frame == FRAME)
     print(f"acknowledged after {acknowledgment_time - partition_time:.2f} s, "
           f"last visible frame after {last_visible_time - partition_time:.2f} s")
-    if command[0] == "face" and cut_off_count == 4:
+    if hide_face is not force_black_by_command and cut_off_count == 4:
         assert last_visible_time - partition_time > 2 * LEASE_SECONDS
 
 
