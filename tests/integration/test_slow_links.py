@@ -146,11 +146,11 @@ def test_unreachable_relay_is_named_with_the_cause(start_cluster):
     publisher.process.kill()
 
 
-def test_token_file_is_read_again_for_a_move(cluster, tmp_path):
+def test_token_file_is_read_for_each_request(cluster, tmp_path):
     token_path = tmp_path / "token"
-    token_path.write_bytes(b"\xef\xbb\xbf" + cluster.issue_token("publish", 1).encode() + b"\r\n")
-    publisher = Client(cluster, "publish", 3000, options=["--token-file", token_path])
-    publisher.wait_for_message("publishing stream")
-    token_path.write_text(cluster.issue_token("publish", 2))
-    find_primary(cluster).kill()
-    publisher.wait_for_message("UNAUTHORIZED")
+    token_path.write_bytes(b"\xef\xbb\xbf" + cluster.issue_token("subscribe", 1).encode() + b"\r\n")
+    viewer = Client(cluster, "subscribe", options=["--token-file", token_path, "--wait", 60])
+    time.sleep(1)
+    assert viewer.process.poll() is None, viewer.error_lines
+    token_path.write_text(cluster.issue_token("subscribe", 2))
+    viewer.wait_for_message("UNAUTHORIZED")
