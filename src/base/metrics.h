@@ -13,7 +13,7 @@ namespace privacy_relay {
 
 // Creates Prometheus series named "privacy_relay_<name>". Copies share one registry.
 // The same name and labels return the same series. Series are thread-safe and are never removed, so a
-// label value must come from a fixed set, never from a stream, creator or worker.
+// label value must come from a bounded set, such as the names of nodes, never from a stream or creator.
 class Metrics {
  public:
   Metrics();

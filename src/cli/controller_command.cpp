@@ -20,7 +20,7 @@ namespace {
 
 // Resigning only shortens the next election, so it is not worth waiting for an unavailable store.
 constexpr Duration kResignTimeout = 500ms;
-// 3,000 workers send 12,000 heartbeats a second, and each would otherwise cost a wake-up.
+// 200 relays send over 1,000 messages a second, and each would otherwise cost a wake-up.
 constexpr Duration kCoalescingInterval = 1ms;
 constexpr Duration kRecordSyncPeriod = 1s;
 

@@ -47,11 +47,6 @@ class Channel::Handle final : public ByteStream {
     channel_.schedule_service();
   }
 
-  [[nodiscard]] bool has_partial_input() const override {
-    return !channel_.unread_.empty() || channel_.reader_.has_partial_message() ||
-           (channel_.tls_ && channel_.tls_->has_partial_record());
-  }
-
   void limit_retransmission(Duration timeout) override { channel_.limit_retransmission(timeout); }
   void set_delivery_deadline(TimePoint deadline) override { channel_.set_delivery_deadline(deadline); }
 

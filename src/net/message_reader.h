@@ -18,7 +18,6 @@ class MessageReader {
   // call take_message(); after kInvalid it may only call get_error().
   [[nodiscard]] Status consume(Buffer& input);
   [[nodiscard]] Message take_message(TimePoint arrival_time);
-  [[nodiscard]] bool has_partial_message() const { return is_reading_body_ || offset_ > 0; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return body_.size(); }
   [[nodiscard]] wire::Error get_error() const;
 

@@ -61,8 +61,6 @@ class Connection {
   // Bytes that the kernel has not accepted yet. Callers use it to bound their queues.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
   virtual void request_drain_notification() = 0;
-  // True if a message has been read in part. A long one takes several iterations of the event loop.
-  [[nodiscard]] virtual bool has_partial_input() const = 0;
   // Makes the kernel abandon output that stays unacknowledged for `timeout`, also while this process is
   // paused, and discard it when the socket is closed or the process dies. Requires an established connection.
   virtual void limit_retransmission(Duration timeout) = 0;

@@ -26,13 +26,10 @@ constexpr Duration kDrainTimeout = 5s;
 // Relays reconnect to a returning controller within 750 ms of each other (journal/failover.md).
 constexpr Duration kRecoveryDuration = 1s;
 
-Message create_hello(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend) {
+Message create_hello(Runtime& runtime, const RelayOptions& options) {
   wire::RelayHello hello;
   *hello.mutable_endpoint() = options.endpoint;
   hello.set_incarnation(runtime.generate_random());
-  for (const TransformVersion version : backend.transform_versions) {
-    hello.add_transform_versions(to_integer(version));
-  }
   hello.set_dispatches_per_frame(get_dispatches_per_frame(options.verifier));
   hello.set_max_frames_per_second(options.config.max_frames_per_second);
   hello.set_max_bytes_per_second(options.config.max_ingress_bytes_per_second);
@@ -43,9 +40,6 @@ Message create_hello(Runtime& runtime, const RelayOptions& options, const RelayB
 RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
                             std::vector<std::unique_ptr<Verifier>>& verifiers, const Metrics& metrics) {
   RelayBackend backend;
-  for (const auto& verifier : verifiers) {
-    backend.transform_versions.push_back(verifier->get_transform_version());
-  }
   backend.create_dispatcher = [&](ControllerLinks& links, RelayLinks& relay_links) {
     return create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(), std::move(verifiers),
                              metrics);
@@ -64,7 +58,7 @@ class Relay::Server : private ControllerLinks::Observer {
   Server(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend,
          const Authorizer& authorizer, const Metrics& metrics)
       : options_(options),
-        links_(runtime, options.controller_addresses, create_hello(runtime, options, backend)),
+        links_(runtime, options.controller_addresses, create_hello(runtime, options)),
         relay_links_(runtime, options.endpoint.address()),
         dispatcher_(backend.create_dispatcher(links_, relay_links_)),
         faces_(backend.create_face_directory(links_, relay_links_)),

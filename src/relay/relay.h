@@ -31,7 +31,6 @@ struct RelayOptions {
 
 // Creates the parts of a relay that talk to workers and to the registry.
 struct RelayBackend {
-  std::vector<TransformVersion> transform_versions;
   std::function<std::unique_ptr<Dispatcher>(ControllerLinks&, RelayLinks&)> create_dispatcher;
   std::function<std::unique_ptr<FaceDirectory>(ControllerLinks&, RelayLinks&)> create_face_directory;
 };

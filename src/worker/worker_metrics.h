@@ -20,7 +20,7 @@ struct WorkerMetrics {
   prometheus::Counter& unauthorized_connections;
   prometheus::Counter& protocol_errors;
   prometheus::Counter& busy_slot_seconds;
-  // The gauges are sampled with each heartbeat.
+  // The gauges are sampled periodically.
   prometheus::Gauge& slots;
   prometheus::Gauge& busy_slots;
   prometheus::Gauge& queued_attempts;

@@ -47,8 +47,6 @@ class SimulatedRuntime : public Runtime {
   void reset_connections();
   // Adds `latency` to each message to or from this node.
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
-  // The result of has_partial_input() on this node's connections. Simulated messages always arrive whole.
-  void set_partial_input(bool has_partial_input) { has_partial_input_ = has_partial_input; }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Role get_role() const { return role_; }
@@ -82,7 +80,6 @@ class SimulatedRuntime : public Runtime {
   State state_ = State::kRunning;
   Role role_;
   bool is_isolated_ = false;
-  bool has_partial_input_ = false;
   std::uint64_t process_id_ = 1;
   std::uint64_t callback_count_ = 0;
   std::uint64_t connect_count_ = 0;

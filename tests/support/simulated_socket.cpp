@@ -22,7 +22,6 @@ class SimulatedSocket::Handle : public Connection {
     socket_->send_message(type, head, payload);
   }
   [[nodiscard]] std::size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
-  [[nodiscard]] bool has_partial_input() const override { return socket_->node_->has_partial_input_; }
   void request_drain_notification() override {
     socket_->is_drain_requested_ = true;
     socket_->schedule_event(socket_->network_.now() + 1ns);

@@ -24,7 +24,6 @@ Message create_relay_hello(const std::string& name, const std::string& domain, c
   hello.mutable_endpoint()->set_node_name(name);
   hello.mutable_endpoint()->set_failure_domain(domain);
   hello.mutable_endpoint()->set_zone(zone);
-  hello.add_transform_versions(kTransformVersion);
   hello.set_max_frames_per_second(max_frames_per_second);
   hello.set_max_bytes_per_second(1e12);
   return {MessageType::kRelayHello, serialize_proto(hello)};

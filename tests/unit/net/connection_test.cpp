@@ -78,16 +78,6 @@ TEST_P(ConnectionPollingTest, WritesFullPacketsWithoutWaitingForTheIterationToEn
   EXPECT_TRUE(server_loop_.run_until([&] { return !ends.second->messages.empty(); }, 5s));
 }
 
-TEST_P(ConnectionPollingTest, ReportsPartialInputOnlyWhileAMessageIsIncomplete) {
-  const auto ends = open_connection(relay_);
-  EXPECT_FALSE(ends.second->connection->has_partial_input());
-  // One flush writes only a part of it, and the sender's loop does not run.
-  ends.first->connection->send(MessageType::kPing, {}, make_random_payload(4 << 20, 1));
-  EXPECT_TRUE(server_loop_.run_until([&] { return ends.second->connection->has_partial_input(); }, 5s));
-  ASSERT_TRUE(wait_until([&] { return !ends.second->messages.empty(); }));
-  EXPECT_FALSE(ends.second->connection->has_partial_input());
-}
-
 TEST_P(ConnectionPollingTest, ReportsPeerRoles) {
   const auto from_relay = open_connection(relay_);
   EXPECT_EQ(from_relay.first->connection->get_peer_role(), Role::kWorker);
