@@ -258,6 +258,10 @@ A model that wrote neither the product nor the first check reviewed every exempt
 New exemptions, each from a documented limit: a verdict that a partition delayed; a cut-off relay's own quarantines, which the old check
 could not see; a publisher's unconfirmed end during an outage, with its output still complete; and `P5 load` follows the new limit of 80%.
 
+A trial then failed `P2 delay` with a p99 of 28 s. Two of four relays had exited during a controller outage, and five streams that had
+both relays there stalled for 42 s. Only a controller can name a third relay, so this is a limit of P2, in 0.2.0 too, whose check had no
+outage that long. It is now documented, and the check omits exactly that combination and prints how many frames were over 1 s late.
+
 Kernel packet drops found what the simulated and in-process partitions could not. After a partition of 19 s, TCP's backoff kept two
 relays from the controllers for 8 s more, so the lease group was too small for the next outage and one relay was black for 3 s. Those
 connections are now replaced after 3 s without an acknowledgment.

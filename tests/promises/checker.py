@@ -139,9 +139,11 @@ class Checker:
                                   f"stream {stream.index} has {input_count=} and {output_count=}")
 
     def check_delay(self):
-        """Faults of relays, controllers and the store are no exemption, but a relay's CPU shortage is."""
+        """Only the documented limits exempt a fault of relays, controllers or the store."""
         intervals = self.history.list_fault_intervals("worker", self.history.worker_count // 10 + 1)
-        if frames := exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals()):
+        frames = exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals())
+        self.counts["P2 frames later than 1 s"] = sum(frame.delay > 1 for frame in frames)
+        if frames := exclude_intervals(frames, self.history.list_placement_losses()):
             delay = get_p99_delay(frames)
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
             if delay >= MAX_P99_DELAY_SECONDS:

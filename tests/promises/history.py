@@ -171,6 +171,13 @@ class History:
         return (self.list_fault_intervals("controller", 1, 0, RESUMPTION_SECONDS) +
                 self.list_fault_intervals("store", 2, 0, RESUMPTION_SECONDS))
 
+    def list_placement_losses(self):
+        """docs/guarantees.md: a stream that loses both its relays has no output until a controller serves."""
+        outages = self.list_fault_intervals("controller", 2)
+        return [(fault["time"] - 0.5, fault["end_time"] + RESUMPTION_SECONDS)
+                for fault in self.faults["relay"]
+                if len(fault["nodes"]) > 1 and has_overlap(outages, fault["time"], fault["end_time"])]
+
     def list_shortage_intervals(self):
         return [(fault["time"] - 0.5, fault["end_time"] + OUTAGES["relay"][1])
                 for fault in self.faults["relay"] if fault["fault"] in SHORTAGE_FAULTS]

@@ -28,7 +28,6 @@ from synthetic_content import SyntheticContent
 
 from cluster import BINARY, SOURCE_DIRECTORY, Cluster, start_child  # record_format extends sys.path.
 
-WORKER_COUNT = 12
 NODE_COMMANDS = ("up", "relay", "worker", "controller", "store")
 TRANSFORMS = {"stand-in": "stand-in", "opaque": BINARY.parents[1] / "lib/privacy-relay/libopaque_v1.so"}
 
@@ -176,7 +175,7 @@ def record_final_state(run, creators):
 def format_worker_settings(options):
     """`witness` dispatches each frame twice, so it gets twice the slots for the same number of streams."""
     if options.verifier == "regions":
-        return f"worker.slot_count = 1\nvideo.model_directory = '{options.model_directory.resolve()}'"
+        return f"worker.slot_count = 2\nvideo.model_directory = '{options.model_directory.resolve()}'"
     service_ms = get_service_ms(options.stream_count)
     return f"""
         transforms = ['{TRANSFORMS[options.transform]}']
@@ -189,9 +188,11 @@ def create_cluster(options, node_cores):
     settings = f"""
         verifier = "{options.verifier}"
         {format_worker_settings(options)}
-        relay.thread_count = {2 if options.is_extended else 1}
+        relay.thread_count = {2 if options.is_extended and options.verifier != "regions" else 1}
         relay.audit_directory = '{options.audit_directory}'"""
-    return PinnedCluster(options.directory / "cluster", node_cores, relays=4, workers=WORKER_COUNT,
+    # Every relay loop sends every worker canaries, which with pictures cost as much as a frame.
+    relay_count, worker_count = (3, 4) if options.verifier == "regions" else (4, 12)
+    return PinnedCluster(options.directory / "cluster", node_cores, relays=relay_count, workers=worker_count,
                          failure_domains=4, settings=settings)
 
 
@@ -215,7 +216,7 @@ def record_run(arguments):
         if options.client_core_count:
             cluster.processes.append(start_child([sys.executable, Path(__file__).with_name("host_monitor.py"),
                                                   options.directory, *cores]))
-        writer.write_event("start", seed=options.seed, worker_count=WORKER_COUNT,
+        writer.write_event("start", seed=options.seed, worker_count=len(cluster.workers),
                            is_extended=options.is_extended, verifier=options.verifier)
         record_clients_and_faults(Run(cluster, writer, options), options.seed, options.duration,
                                   options.stream_count)
@@ -239,7 +240,7 @@ def parse_arguments(arguments):
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
     parser.add_argument("--verifier", choices=("checker", "witness", "regions"), default="checker",
-                        help="regions carries pictures; use about 3 streams, and picture_checker.py")
+                        help="regions carries pictures; use 2 streams, and picture_checker.py")
     parser.add_argument("--model-directory", type=Path, help="for regions",
                         default=SOURCE_DIRECTORY / "build/video/face_recognition_models/models")
     parser.add_argument("--transform", choices=TRANSFORMS, default="stand-in",

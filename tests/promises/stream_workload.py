@@ -46,14 +46,21 @@ def read_subscription_line(subscriber):
     return next((line for line in subscriber.stderr if not line.startswith(b"retrying after")), b"")
 
 
+def replace_stream(run, creator):
+    run.cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", FRAME_RATE,
+                            "--fps", DECLARED_FRAME_RATE, check=False, timeout=2 * EXIT_TIMEOUT_SECONDS)
+
+
 def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
     if disruption == "kill_publisher":
         publisher.kill()
         # The subscriber would wait over a minute for the publisher to resume, so a new stream ends that.
         time.sleep(ABANDONED_SECONDS * run.time_scale)
-    if disruption in ("kill_publisher", "replace"):
-        run.cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", FRAME_RATE,
-                                "--fps", DECLARED_FRAME_RATE, check=False, timeout=2 * EXIT_TIMEOUT_SECONDS)
+        while subscriber.poll() is None:  # An outage or a full pool can refuse the new stream.
+            replace_stream(run, creator)
+            time.sleep(0.5)
+    elif disruption == "replace":
+        replace_stream(run, creator)
     else:
         process = publisher if disruption == "pause_publisher" else subscriber
         process.send_signal(signal.SIGSTOP)

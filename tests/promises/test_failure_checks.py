@@ -74,6 +74,17 @@ def test_end_may_stay_unconfirmed_only_during_an_outage(end_time, is_violation):
     assert has_failed("P2 order", faults, create_stream(), [event]) == is_violation
 
 
+@pytest.mark.parametrize("relay_count, controller_count, is_violation",
+                         [(2, 3, False), (1, 3, True), (2, 1, True)])
+def test_delay_is_unbounded_only_without_both_relays_and_the_controllers(relay_count, controller_count,
+                                                                         is_violation):
+    events = create_stream()
+    select_events(events, "output", 1)[-1]["time"] += 9
+    for role, count in (("relay", relay_count), ("controller", controller_count)):
+        events += create_fault_events(role, "kill", [f"{role}-{index}" for index in range(count)], 11, 20)
+    assert has_failed("P2 delay", events) == is_violation
+
+
 def test_capacity_loss_may_cost_only_shed_frames():
     faults = create_fault_events("worker", "kill", ["worker-2", "worker-3"], 5, 20)
     assert not has_failed("capacity loss, kept streams", faults, create_stream(1, [7], "shed"))
