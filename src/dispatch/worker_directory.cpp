@@ -52,7 +52,7 @@ void WorkerDirectory::apply_entries(std::size_t controller_index,
                                     TimePoint now) {
   bool has_changed = false;
   for (const wire::DirectoryEntry& entry : entries) {
-    has_changed |= apply_entry(controller_index, entry);
+    has_changed |= apply_entry(controller_index, entry, now);
   }
   const auto settled_count = std::ranges::count_if(
       connection_times_, [&](TimePoint connection_time) { return connection_time <= now - kListSettleTime; });
@@ -69,7 +69,8 @@ void WorkerDirectory::apply_entries(std::size_t controller_index,
 }
 
 // Returns true if the ranking may have changed.
-bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry) {
+bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry,
+                                  TimePoint now) {
   if (entry.has_worker() && entry.is_removed()) {
     const auto worker = workers_.find(entry.worker().incarnation());
     if (worker != workers_.end() && worker->second.listing_controllers.reset(controller_index).none()) {
@@ -81,7 +82,7 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
     const wire::WorkerHello& hello = entry.worker();
     const auto [worker, is_new] = workers_.try_emplace(hello.incarnation());
     if (is_new) {
-      worker->second = {hello, hash_text(hello.name()), hash_text(hello.failure_domain())};
+      worker->second = {hello, hash_text(hello.name()), hash_text(hello.failure_domain()), now};
     }
     worker->second.listing_controllers.set(controller_index);
     unlisted_workers_.erase(worker->first);

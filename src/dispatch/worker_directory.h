@@ -26,6 +26,7 @@ class WorkerDirectory {
     wire::WorkerHello hello;
     std::uint64_t name_hash = 0;
     std::uint64_t domain_hash = 0;
+    TimePoint first_listing_time;
     bool is_draining = false;
     ControllerSet listing_controllers;
   };
@@ -75,7 +76,8 @@ class WorkerDirectory {
     std::optional<TimePoint> removal_time;  // A removed relay is not ranked, but still gets verdicts.
   };
 
-  [[nodiscard]] bool apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry);
+  [[nodiscard]] bool apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry,
+                                 TimePoint now);
   [[nodiscard]] bool remove_unlisted_workers();
   void remove_unlisted_relays(TimePoint now);
   void rank_workers();

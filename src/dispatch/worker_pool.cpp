@@ -130,7 +130,12 @@ void WorkerPool::select_members(TimePoint now) {
   select_subset(directory_, subset_size_, [&](const WorkerDirectory::Candidate& candidate) {
     const wire::WorkerHello& hello = candidate.worker->hello;
     Member* member = find_or_add_member(hello);
-    sample.add_worker(hello, member == nullptr ? State::kUnavailable : member->state);
+    const State state = member == nullptr ? State::kUnavailable : member->state;
+    // A worker that is new only to this subset stays extrapolated, so that a change of members sheds no
+    // stream.
+    if (state != State::kNew || now - candidate.worker->first_listing_time < WorkerHealth::kPassValidity) {
+      sample.add_worker(hello, state);
+    }
     if (member == nullptr) {
       return false;
     }

@@ -118,6 +118,24 @@ TEST_F(SubsetTest, GrowsWithLoadAndShrinksAfterIt) {
   EXPECT_EQ(observe_subset(0).size(), 30);
 }
 
+TEST_F(SubsetTest, PoolSizeDoesNotFallWhileNewMembersConnect) {
+  start_cluster(4, 60);
+  network.run_for(10s);
+  const std::set<std::size_t> subset = observe_subset(0);
+  relays[3].node.kill();
+  EXPECT_FALSE(
+      network.run_until([&] { return relays[0].dispatcher->get_pool_size().worker_count < 60; }, 2s));
+  EXPECT_NE(observe_subset(0), subset);
+}
+
+TEST_F(SubsetTest, NewWorkerIsNoCapacityBeforeItPassesACanary) {
+  start_cluster(1, 6);
+  add_worker("domain");
+  workers[6].worker->set_fault({.mode = FaultMode::kStall});
+  EXPECT_FALSE(
+      network.run_until([&] { return relays[0].dispatcher->get_pool_size().worker_count != 6; }, 3s));
+}
+
 TEST_F(SubsetTest, IsReplacedWithoutControllersAndRestoredAfterTheFault) {
   start_cluster(8, 120);
   const std::set<std::size_t> subset = observe_subset(0);
