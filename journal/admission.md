@@ -7,7 +7,7 @@ the acceptance scenarios did not show on their own seeds.
 Figures are from the simulator unless marked real. Variants are in `bench/ablation/controller_variants.toml`:
 `bench/dispatch_ablation.py SCENARIO --variant NAME --seeds 2`. Two values are seeds 1 and 2.
 
-[capacity-from-results.md](capacity-from-results.md) has since replaced the capacity estimate and changed the limit to 80%. The
+[capacity-from-results.md](capacity-from-results.md) has since replaced the capacity estimate and changed the limit to 78.5%. The
 reasons for counting, pacing and the shedding steps below still hold.
 
 ## Counting

@@ -9,7 +9,7 @@
 namespace privacy_relay {
 
 // The rest is the reserve for the loss of a tenth of the workers, and for errors of the measurement.
-inline constexpr double kAdmissionUtilization = 0.8;
+inline constexpr double kAdmissionUtilization = 0.785;
 inline constexpr double kMinRemainingFraction = 0.9;
 inline constexpr double kSheddingUtilization = 0.92;
 

@@ -7,8 +7,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// 80% of 10 workers at 800 frames/s is 6,400 frames/s, less a rounding error of the estimate.
-constexpr double kStreamLimit = 213;
+// 78.5% of 10 workers at 800 frames/s is 6,280 frames/s, less a rounding error of the estimate.
+constexpr double kStreamLimit = 209;
 
 // Returns the grants. Afterwards the leader knows its capacity and refuses further streams.
 std::vector<wire::PlacementResponse> fill_pool(ControlPlane& plane) {
@@ -63,13 +63,13 @@ TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
   }
   plane.network.run_for(20s);
   const std::size_t early_count = plane.admit_streams(100).size();
-  EXPECT_LT(early_count, 60);
+  EXPECT_LT(early_count, 58);
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
   for (const auto& worker : plane.workers) {
     worker->frames_per_heartbeat = 100;
   }
   plane.network.run_for(1s);
-  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 64);
+  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 62);
 }
 
 TEST(Admission, WitnessDoublesTheCost) {
