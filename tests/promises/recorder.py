@@ -175,7 +175,10 @@ def record_final_state(run, creators):
 def format_worker_settings(options):
     """`witness` dispatches each frame twice, so it gets twice the slots for the same number of streams."""
     if options.verifier == "regions":
-        return f"worker.slot_count = 2\nvideo.model_directory = '{options.model_directory.resolve()}'"
+        return f"""
+            worker.slot_count = 2
+            video.detection_height = 270
+            video.model_directory = '{options.model_directory.resolve()}'"""
     service_ms = get_service_ms(options.stream_count)
     return f"""
         transforms = ['{TRANSFORMS[options.transform]}']
