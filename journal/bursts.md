@@ -31,3 +31,8 @@ The price of isolation is the gap to the second row. At 1,000 ms the burst needs
 
 The chosen rule differs from the 70 ms row only for attempts that arrive late, such as hedges, which never yield. The difference
 between 57 and 108 is 26 frames.
+
+## On real processes
+
+A copy of `crowd_bursts.toml` with 30% of the nodes and streams had 0 blanks per million, against 24 for 0.2.0 (one run each). At full
+size, 16 busy cores could not carry the burst: 38 and 64 thousand per million were late, mostly in the generator and the viewers.

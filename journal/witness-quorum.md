@@ -63,8 +63,9 @@ The full simulator, with queues and quarantine, gave these for a skip rate of 0.
 In the second row the relay sheds its newest streams by itself, with an integral controller on the reported queue wait. The leader
 cannot: it derives capacity from service times, and counts two dispatches for each frame.
 
-`witness_correlated.toml` is black for 15 to 24% of its frames. Most of those are `shed`: the episodes quarantine every worker, and
-readmission takes 2 s. Two runs on a machine that lacked CPU time had 30% and 41%, and the second failed the limit of 35%. No run leaked.
+On 16 cores of a busy machine, `witness_correlated.toml` had 146, 158 and 154 thousand blanks per million with the stand-in, and 240, 237
+and 328 thousand with the opaque example; its limit is 350 thousand. Most are `shed`: the episodes quarantine every worker, and
+readmission takes 2 s. Two earlier opaque runs, while compilers shared those cores, had 298 and 409 thousand. No run leaked.
 
 ## Plugins that look across tiles
 
