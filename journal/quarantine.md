@@ -1,5 +1,7 @@
 # Quarantine
 
+This is the design of release 0.2.0. [relay-owned-health.md](relay-owned-health.md) replaced it.
+
 P3 must hold with the leader dead and the store down, so every controller judges the same evidence by itself and a
 relay merges the verdicts: one "healthy" and no "quarantined". A verdict is then only as good as the worst controller,
 and most of the work went into keeping a stalled controller, a faulty relay or an overloaded pool from removing good

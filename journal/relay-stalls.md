@@ -1,5 +1,7 @@
 # Timing workers from a relay that stalls
 
+This is the design of release 0.2.0. [relay-owned-health.md](relay-owned-health.md) replaced it.
+
 ## Problem
 
 In two benchmark runs with heavy steal time, a slow worker still received frames after 4.6 and 8.2 s. P3 allows 2 s.
