@@ -22,17 +22,23 @@ constexpr double kUtilizationGain = 0.25;
 void CpuLimiter::record_sample(Sample sample, StreamRates rates) {
   const double idle_fraction = to_seconds(sample.idle) / to_seconds(sample.elapsed);
   utilization_ += (1 - idle_fraction - utilization_) * kUtilizationGain;
-  const bool is_late = static_cast<double>(sample.late_frame_count) >=
-                       kMaxLateFraction * static_cast<double>(sample.frame_count);
-  const bool is_idle = idle_fraction > kMinIdleFraction;
-  backlog_duration_ =
-      is_late && !is_idle ? backlog_duration_ + std::min(sample.elapsed, kMaxSampleDuration) : 0s;
+  const bool is_busy = 1 - idle_fraction > kBusyLoopUtilization;
+  const bool is_late = sample.frame_count == 0
+                           ? is_busy
+                           : static_cast<double>(sample.late_frame_count) >=
+                                 kMaxLateFraction * static_cast<double>(sample.frame_count);
+  // Dropping expired frames gives an overloaded loop moments of idle time, so one such sample resets nothing.
+  backlog_duration_ += std::min(sample.elapsed, kMaxSampleDuration) * (is_late && is_busy ? 1
+                                                                       : is_late          ? 0
+                                                                                          : -1);
+  backlog_duration_ = std::max(backlog_duration_, Duration{});
+  has_backlog_ = is_late && is_busy;
 
   // As in CoDel, a loop that is known to be overloaded gets less time.
   if (backlog_duration_ >= (limit_ ? kInterval / 2 : kInterval) && rates.kept_frames_per_second > 0) {
     limit_ = kDecreaseFactor * rates.kept_frames_per_second;
     backlog_duration_ = {};
-  } else if (limit_ && is_idle) {
+  } else if (limit_ && !is_late && idle_fraction > kMinIdleFraction) {
     *limit_ *= 1 + std::max(kBusyLoopUtilization - utilization_, kMinIncrease);
     if (kDecreaseFactor * *limit_ > rates.offered_frames_per_second) {
       limit_.reset();

@@ -31,13 +31,14 @@ class CpuLimiter {
 
   // In frames per second. Absent unless the loop has been overloaded recently.
   [[nodiscard]] std::optional<double> get_limit() const { return limit_; }
-  // True while frames are late and the loop has no idle time.
-  [[nodiscard]] bool has_backlog() const { return backlog_duration_ > Duration::zero(); }
+  // True while frames are late and the loop is busy.
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   // The recent share of time in which the loop had work.
   [[nodiscard]] double get_utilization() const { return utilization_; }
 
  private:
   Duration backlog_duration_{};
+  bool has_backlog_ = false;
   double utilization_ = 0;
   std::optional<double> limit_;
 };

@@ -49,8 +49,15 @@ TEST_F(CpuLimiterTest, StallsOfAnyLengthAndBurstsOfStealShedNothing) {
     run_loop(0.1 * kOfferedRate, 700ms);
     EXPECT_TRUE(limiter.has_backlog());
     EXPECT_FALSE(limiter.get_limit());
-    run_loop(2 * kOfferedRate, 100ms);
+    run_loop(2 * kOfferedRate, 1s);
   }
+}
+
+TEST_F(CpuLimiterTest, MomentsOfIdleTimeDoNotHideAnOverload) {
+  for (int index = 0; index < 15; ++index) {
+    limiter.record_sample({100ms, index % 4 == 3 ? 40ms : 5ms, 600, 600}, {kOfferedRate, kOfferedRate});
+  }
+  EXPECT_EQ(limiter.get_limit(), kOfferedRate / 2);
 }
 
 TEST_F(CpuLimiterTest, ShortageIsFoundAndTheLimitStaysJustBelowTheCapacity) {
