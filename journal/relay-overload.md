@@ -111,9 +111,15 @@ of the newest segment, and frames behind a closed window have not arrived at all
 | The previous frame plus the declared interval, always | Not built: a publisher that sends less than it declared would age without bound |
 | The same, only from a stall of this relay on and while frames follow each other at once (chosen) | Exact for a steady publisher; for others too early by at most the stall |
 
-**The rule** is CoDel's. A backlog is a quarter of the frames over 93 ms with under 3% idle time. One that stands for 1 s halves the
+**The rule** is CoDel's. A backlog is a quarter of the frames over 93 ms with under 15% idle time. One that stands for 1 s halves the
 limit. My first threshold, the old 105 ms, let single samples of a marginal overload reset the interval, so nothing was ever shed.
 The interval is a real trade: a true shortage now costs every stream at least a second, where the old triggers needed 0.2 s.
+
+My first version also reset the interval at any sample with 3% idle time. On real processes that was much worse than the old limiter
+(550 streams, a third of a core, one run each): 653,259 blanks per million against 353,700, and 6 s instead of 1 s until the kept streams
+were intact. I believe that dropping expired frames gave the loop moments of idle time, which reset the interval and raised the limit; I did
+not trace it. Such a sample now resets nothing, only time without late frames counts against the interval, and the limit does not rise
+while frames are late. With 300 streams and a fifth of a core that took 2 s (one run, on shared cores).
 
 Two relays with 40 streams, left under 1% of one core for 3 s:
 

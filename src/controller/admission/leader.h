@@ -5,6 +5,7 @@
 
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
+#include "controller/admission/granted_requests.h"
 #include "controller/admission/overload_migrator.h"
 #include "controller/admission/placement_reconciler.h"
 #include "controller/admission/rebalancer.h"
@@ -105,6 +106,7 @@ class Leader {
   OverloadMigrator migrator_;
   GrantPacer pacer_;
   LoadShedder shedder_;
+  GrantedRequests granted_requests_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;

@@ -100,6 +100,10 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
     reply_when_installed(*previous, reply);
     return;
   }
+  if (previous != nullptr && granted_requests_.contains(request)) {
+    send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
+    return;
+  }
   if (const std::optional<wire::Error> error = find_pool_refusal(request)) {
     send_refusal(reply, *error);
     return;
@@ -135,6 +139,7 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
                                                      load.frames_per_second, load.bytes_per_second)));
   } else {
     quota.consume_tokens(1, 0);
+    granted_requests_.add_request(runtime_.now(), request);
     wire::Assignment assignment = create_assignment(++last_stream_id_, request);
     const GrantPacer::Pool pool{.capacity = get_frame_capacity(),
                                 .admitted_load = get_admitted_frames_per_second(),

@@ -130,6 +130,14 @@ TEST_F(ClientClaimTest, StreamTokenPermitsOnlyItsOwnActionOnItsOwnStream) {
   EXPECT_EQ(send_request(MessageType::kLocateRequest, locate).error().code(), wire::UNAUTHORIZED);
 }
 
+TEST_F(ClientClaimTest, LateCopyOfAnEarlierRequestDoesNotReplaceTheNewerStream) {
+  const wire::AdmitRequest earlier_request = plane.create_admit_request(1);
+  ASSERT_TRUE(plane.send_admit_request(earlier_request).has_placement());
+  const wire::Placement newer = plane.send_admit_request(plane.create_admit_request(1)).placement();
+  EXPECT_EQ(plane.send_admit_request(earlier_request).error().code(), wire::STREAM_REPLACED);
+  EXPECT_TRUE(plane.get_relay(newer.primary()).streams.contains(newer.stream_id()));
+}
+
 TEST_F(ClientClaimTest, CreatorCannotReplaceItsStreamWithoutLimit) {
   std::size_t grant_count = 0;
   for (int index = 0; index < 100; ++index) {
