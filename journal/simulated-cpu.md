@@ -59,6 +59,24 @@ not predict the load at which it starts.
 | 12 of 200 | When a partition of all relays from the controllers healed, a queued fence arrived before a new grant, and every relay lost its lease for an instant |
 | 2 of 210 | An admission request that was delayed between a follower and the leader replaced the creator's newer stream |
 
+All three were fixed. 260 new seeds then passed.
+
+## Ten times the target
+
+| Attempt | Result |
+| --- | --- |
+| All 32,000 nodes start within 1 s | Their handshakes need 16 s of each controller, which declared relays silent. I stopped it after 29 simulated seconds. The simulator now starts 1,000 nodes a second, workers first. |
+| 400,000 streams at 0.5 frames/s | At a tenth of the size, the busiest controller used 0.24 cores, mostly for 10,000 `LocateRequest`s a second: a subscriber asks after 2 s without a frame. That was my scenario's fault. The ramp alone would also have saturated the leader. |
+| 10,000 streams of 30 s, for the same 333 admissions a second | Chosen. The busiest controller uses 0.51 cores, and 0.68 in its busiest second. |
+
+The run takes 26 minutes with tcmalloc on a busy machine, 19 of them before the load starts. Every relay receives the list of all
+30,000 workers from each of three controllers and keeps it, so a relay's memory and start-up still grow with the pool, although its
+41 connections do not.
+
+The model held for 0.2.0 but not for the new controller: 0.05 cores at the target's node count, or 0.10 with `--cpu-slowdown 2`, against 0.32
+measured with 40,000 streams. I did not find the cause. The candidates are work for each running stream, the HTTP and store
+clients, and the wake-up that each message of a mostly idle loop pays.
+
 ## Checks that were wrong
 
 - The outage phase first demanded intact streams when only some relays were cut off from running controllers. A controller must
