@@ -67,6 +67,11 @@ On 16 cores of a busy machine, `witness_correlated.toml` had 146, 158 and 154 th
 and 328 thousand with the opaque example; its limit is 350 thousand. Most are `shed`: the episodes quarantine every worker, and
 readmission takes 2 s. Two earlier opaque runs, while compilers shared those cores, had 298 and 409 thousand. No run leaked.
 
+The hold costs more on real processes than in the simulator, since a relay reads in batches and a held frame waits for a second one. A
+half-size `witness.toml` had a median of 18 ms and a p99 of 31 ms with 0.2.0. It now had medians of 31, 35 and 36 ms, p99s of 66, 75 and
+44 ms, and 0, 2,507 and 0 blanks per million. Only the last run met the limits. The machine was shared in all three, and the failed runs
+were not repeated on an idle one. The hold makes a frame depend on two passes through the pool, so it probably suffers more from host stalls.
+
 ## Plugins that look across tiles
 
 Known tiles are 16 x 16 samples, so no conformance check ever made a real model act. The new check processes portraits, noise,
