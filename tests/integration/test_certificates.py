@@ -81,14 +81,17 @@ def test_a_revoked_worker_loses_its_connections(cluster, tmp_path):
     worker.start()
     worker.wait_until_ready()
     stream = Stream(cluster, 1)
-    stream.publish_until(lambda: worker.get_metric("connections") >= len(cluster.relays) + 1)
+    connection_count = len(cluster.relays + cluster.controllers)
+    stream.publish_until(lambda: worker.get_metric("connections") == connection_count)
 
     cluster.run_command("keys", "revoke", "--node", worker.name)
     # The Python client loads ca.crt in this way.
     ssl.create_default_context(cadata=(cluster.key_directory / "ca.crt").read_text())
-    reload_certificates([node for node in cluster.nodes if node is not worker], "accepted")
+    # Relays go first: they would also drop a worker that the controllers no longer list.
+    reload_certificates(cluster.relays, "accepted")
     for relay in cluster.relays:
         wait_until(lambda: f"at {worker.address}: certificate revoked" in relay.log_path.read_text())
+    reload_certificates(cluster.controllers, "accepted")
     leader = cluster.find_leader()
     wait_until(lambda: leader.get_json("/v1/status")["worker_count"] == len(cluster.workers) - 1)
     stream.publish_until_verified()
