@@ -88,3 +88,29 @@ passed one round at 700 streams (38 µs against 64, which would be 1.68), and fa
 failed at 600 with 128,646, so the ratio is that of 500 streams, where a frame costs more. The host withheld 93 core-seconds in those 20
 minutes. The 1.53 with OpenSSL 3.0 is no gain of ours: the relay cost about as much as before, and the proxies more. A trial of the
 script on the busy machine, with one round of 2 s at 400 streams, gave 1.25 and 1.13.
+
+## A pool under the same load
+
+The rows "with one backend per worker" above were not the relay's job: `wrk` is closed-loop, and the backends answered at
+once. `http_peers` now gives a proxy what the relay gets: 200 connections that each send 30 frames a second whatever happens,
+and 45 backend processes with 8 slots and the same log-normal service time. I fixed that shape, a relay's share of the
+target, before the first run. Every response is compared with its request. `ratio` keeps its method, and all three programs
+now use libssl for records.
+
+**Both goals of 2.0 are missed.** µs per frame on a 32-core machine, one run each, the two OpenSSL versions at once on 16 cores
+each:
+
+| Round | OpenSSL | Relay; with whole results | HAProxy, nginx with a pool | `pool_ratio`; whole | Streams | Relay; whole | Cheapest proxy | `ratio`; whole |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Both | 110 and 113, with blanks | | None | | | | None |
+| 2 | 3.0 | 93.8; 103.6 | 135.0, 126.4 | 1.35; 1.22 | 400 | 67.7; 60.6 | 70.9 | 1.05; 1.17 |
+| 2 | 3.6 | 95.3; 102.0 | 146.7, 126.1 | 1.32; 1.24 | 400 | 57.6; 62.3 | 64.2 | 1.11; 1.03 |
+| 3 | 3.0 | 65.5; 70.4 | 122.5, 115.0 | 1.76; 1.63 | 300 | 55.1; 57.4 | 64.3 | 1.17; 1.12 |
+| 3 | 3.6 | 68.3; 73.0 | 127.5, 119.2 | 1.74; 1.63 | 500 | 53.9; 59.8 | 63.9 | 1.19; 1.07 |
+
+The host withheld hundreds of core-seconds in rounds 1 and 2, and 3 in round 3. A trial of 2 s on the busy Zen 5 machine gave a
+`pool_ratio` of 2.04, and 1.53 with whole results; it is too short to count.
+
+`ratio` fell from 1.28, although on another machine. The relay gave up its own record layer, and now writes the audit log on
+its one core; I did not separate the two. In round 3 it also missed the delay limit at 600 streams with 3.6 and at 400 with
+3.0, with a p99 of up to 150 ms. I did not find the cause.
