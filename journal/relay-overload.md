@@ -119,7 +119,17 @@ My first version also reset the interval at any sample with 3% idle time. On rea
 (550 streams, a third of a core, one run each): 653,259 blanks per million against 353,700, and 6 s instead of 1 s until the kept streams
 were intact. I believe that dropping expired frames gave the loop moments of idle time, which reset the interval and raised the limit; I did
 not trace it. Such a sample now resets nothing, only time without late frames counts against the interval, and the limit does not rise
-while frames are late. With 300 streams and a fifth of a core that took 2 s (one run, on shared cores).
+while frames are late.
+
+| 550 streams, a third of a core for 10 s; one run each, not alternated | Blank per million | Until the kept streams are intact | p99 delay |
+| --- | --- | --- | --- |
+| Release 0.2.0 | 353,700 | 1 s | 180 ms |
+| First version | 653,259 | 6 s | 909 ms |
+| Now | 471,421 | 4 s | 918 ms |
+
+So a sudden, lasting shortage on one relay is still clearly worse than it was. The backlog of the first second must be read and decrypted
+before shedding helps, and the limit is halved twice more meanwhile. Raising the limit is then fast. An earlier first step for a backlog that
+keeps growing would help here, but is what a burst of steal looks like too.
 
 Two relays with 40 streams, left under 1% of one core for 3 s:
 

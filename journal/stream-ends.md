@@ -94,7 +94,10 @@ normal operation it never writes. With that, the case above gives 90 of 90 outpu
 
 40,000 ends at once take 40 writes and 2 s. With 200 scripted relays, both relays of each stream reporting, they cost the leader
 1.8 s of CPU on a busy machine, and it stayed the leader (`DISABLED_Scale.EveryStreamEnds`, one run). A run of
-`control_plane.toml` on 64 hosts, which ends all its streams together, also had one term only.
+`control_plane.toml` on 64 hosts, which ends all its streams together, also had one term only. But one of three later runs changed
+its leader at that moment, while the old one was alive and also serving the benchmark's read-back of faces. I did not trace it. A renewal
+needs several iterations of a busy loop, and shared one queue with all other store requests and one with their completions, so it now
+bypasses both; and followers give a leader that still answers their pings 4 s instead of 1.4. Neither was measured on those hosts.
 
 | Lines / named constants | Before | After |
 | --- | --- | --- |

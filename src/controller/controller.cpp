@@ -106,6 +106,7 @@ class Controller::Implementation {
                 },
             .on_deposed = [this] { leader_.reset(); },
             .can_lead = [this] { return !health_.is_isolated(); },
+            .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
             .get_admitted_frames_per_second = [this] { return leader_->get_installed_frames_per_second(); }};
   }
 

@@ -12,6 +12,9 @@ constexpr const char* kLeaderKey = "controller/leader";
 constexpr Duration kRenewalPeriod = 250ms;
 constexpr Duration kPollPeriod = 150ms;
 constexpr Duration kTakeoverTimeout = 1400ms;
+// A renewal takes several iterations of the leader's event loop, and waits behind its other store requests. A
+// leader that still answers is more likely busy than cut off from the store, and an election would add load.
+constexpr Duration kResponsiveTakeoverTimeout = 4s;
 // A longer gap between two reads means that the store or this process was stalled. The leader may have
 // been unable to renew for the same reason, so the gap does not count toward the takeover timeout.
 constexpr Duration kMaxReadGap = 750ms;
@@ -69,7 +72,9 @@ bool Election::should_take_over() const {
   // A record with this controller's index was written by an earlier process, or in a term that it has lost.
   return last_read_at_ &&
          (record_revision_ == 0 || record_.has_resigned() ||
-          record_.controller_index() == controller_index_ || unchanged_duration_ >= kTakeoverTimeout);
+          record_.controller_index() == controller_index_ ||
+          unchanged_duration_ >=
+              (callbacks_.is_leader_responsive() ? kResponsiveTakeoverTimeout : kTakeoverTimeout));
 }
 
 StoreTransaction Election::create_swap(std::uint64_t term) const {
@@ -82,7 +87,8 @@ StoreTransaction Election::create_swap(std::uint64_t term) const {
                                                    : record_.admitted_frames_per_second());
   return {.conditions = {{kLeaderKey, record_revision_}},
           .puts = {{kLeaderKey, record.SerializeAsString()}},
-          .reads = {{.begin_key = kLeaderKey}}};
+          .reads = {{.begin_key = kLeaderKey}},
+          .is_urgent = true};
 }
 
 void Election::handle_result(const StoreResult& result, bool is_write) {

@@ -25,6 +25,8 @@ class Election {
     std::function<void()> on_deposed;
     // While it returns false, this controller neither renews nor takes over.
     std::function<bool()> can_lead;
+    // True while the leader answers this controller directly.
+    std::function<bool()> is_leader_responsive;
     std::function<double()> get_admitted_frames_per_second;
   };
 

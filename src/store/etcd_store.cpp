@@ -39,6 +39,11 @@ class EtcdStore : public Store {
 
   void execute(StoreTransaction transaction, std::function<void(StoreResult)> on_result) override {
     Request request{std::move(transaction), std::move(on_result), loop_.now()};
+    if (request.transaction.is_urgent && monitor_.find_leader_address() != nullptr) {
+      queue_.push_front(std::move(request));
+      send_queued_requests();
+      return;
+    }
     if (queue_.size() >= kMaxQueuedTransactions) {
       fail_request(request, queue_overflows_, "too many queued store transactions");
       return;
@@ -72,7 +77,8 @@ class EtcdStore : public Store {
 
   void send_queued_requests() {
     const std::string* address = monitor_.find_leader_address();
-    while (address != nullptr && !queue_.empty() && in_flight_.size() < kMaxTransactionsInFlight) {
+    while (address != nullptr && !queue_.empty() &&
+           (in_flight_.size() < kMaxTransactionsInFlight || queue_.front().transaction.is_urgent)) {
       const auto request = in_flight_.insert(in_flight_.end(), std::move(queue_.front()));
       queue_.pop_front();
       request->call_id =
@@ -140,13 +146,14 @@ class EtcdStore : public Store {
   }
 
   void complete_request(Request& request, StoreResult result) {
-    defer_completion([on_result = std::move(request.on_result), result = std::move(result)]() mutable {
-      on_result(std::move(result));
-    });
+    const bool is_urgent = request.transaction.is_urgent;
+    defer_completion([on_result = std::move(request.on_result),
+                      result = std::move(result)]() mutable { on_result(std::move(result)); },
+                     is_urgent);
   }
 
-  void defer_completion(std::function<void()> completion) {
-    completions_.push_back(std::move(completion));
+  void defer_completion(std::function<void()> completion, bool is_urgent = false) {
+    completions_.insert(is_urgent ? completions_.begin() : completions_.end(), std::move(completion));
     completion_timer_->arm_at(loop_.now());
   }
 

@@ -37,6 +37,7 @@ struct StoreTransaction {
   std::vector<Put> puts;              // Applied if every condition holds.
   std::vector<StoreRange> deletions;  // Applied if every condition holds.
   std::vector<StoreRange> reads;      // Evaluated last, whether or not the conditions hold.
+  bool is_urgent = false;             // It does not wait behind this client's other transactions.
 };
 
 struct StoreResult {

@@ -51,6 +51,7 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
     disconnect();
     return;
   }
+  answer_time_ = message.arrival_time;
   clock_offset_ = header->leader_time - message.arrival_time;
   if (const auto entry = requests_.extract(header->forward_id)) {
     // The response to a request that was too old is empty.

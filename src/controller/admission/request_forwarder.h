@@ -39,6 +39,9 @@ class RequestForwarder : private ConnectionHandler {
   // Passes the leader's response to `respond`, or `refusal` if there is none in time.
   void forward_request(const Message& request, const wire::PlacementResponse& refusal, Respond respond);
 
+  // True if the leader has answered within the last second. It is pinged four times as often.
+  [[nodiscard]] bool is_leader_responsive() const { return runtime_.now() - 1s < answer_time_; }
+
  private:
   struct PendingRequest {
     TimePoint deadline;
@@ -60,6 +63,7 @@ class RequestForwarder : private ConnectionHandler {
   // At most the leader's clock minus this controller's. Empty until the leader has answered.
   std::optional<Duration> clock_offset_;
   absl::btree_map<std::uint32_t, PendingRequest> requests_;
+  TimePoint answer_time_ = TimePoint::min();
   std::uint32_t last_forward_id_ = 0;
   PeriodicTimer timer_;
 };

@@ -51,6 +51,20 @@ TEST(Election, LeaderOutlastsAStoreOutageAndReplacesStandbys) {
   EXPECT_EQ(plane.get_leader_status().term, term);
 }
 
+TEST(Election, LeaderThatAnswersIsReplacedOnlyAfterItsRenewalsStopForLong) {
+  ControlPlane plane;
+  plane.network.run_for(1s);
+  const std::size_t leader = plane.wait_for_leader();
+  plane.controller_without_store = leader;
+  plane.network.run_for(2500ms);
+  plane.controller_without_store.reset();
+  plane.network.run_for(5s);
+  EXPECT_EQ(plane.get_leader_status().term, 1);
+  plane.controller_without_store = leader;
+  plane.network.run_for(5s);
+  EXPECT_NE(plane.wait_for_leader(), leader);
+}
+
 TEST(Election, RelaysFenceAResumedLeaderThatCannotReachTheStore) {
   ControlPlane plane;
   const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
