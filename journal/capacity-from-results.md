@@ -59,7 +59,7 @@ On 64 hosts with 200 relays, the three functions of capacity and placement that 
 
 | Lines / named constants | Before | After |
 | --- | --- | --- |
-| `pool_capacity`, `slot_time_estimate`, `slowdown_detector`, `usable_fraction`, `capacity_policy`, `capacity_meter`, `result_accumulator`; now `pool_capacity`, `capacity_policy`, `pool_meter` | 713 / 35 | 407 / 26 |
+| `pool_capacity`, `slot_time_estimate`, `slowdown_detector`, `usable_fraction`, `capacity_policy`, `capacity_meter`, `result_accumulator`; now `pool_capacity`, `capacity_policy`, `pool_meter` | 713 / 35 | 416 / 27 |
 
 ## Open
 

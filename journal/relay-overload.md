@@ -149,7 +149,7 @@ The 10 ms sampling timer is gone too, which saves 100 wake-ups a second on each 
 
 | Lines / named constants | Before | After |
 | --- | --- | --- |
-| `cpu_limiter`, `overload_guard`, `overload_relief`, `stall_detector`; now the first two, `overload_migrator`, `arrival_estimator`, `stall_monitor` | 532 / 30 | 342 / 17 |
+| `cpu_limiter`, `overload_guard`, `overload_relief`, `stall_detector`; now the first two, `overload_migrator`, `arrival_estimator`, `stall_monitor` | 532 / 30 | 349 / 17 |
 
 ## Stalls that many relays share
 

@@ -101,7 +101,7 @@ bypasses both; and followers give a leader that still answers their pings 4 s in
 
 | Lines / named constants | Before | After |
 | --- | --- | --- |
-| `stream_end_log`, `stream_end_backup`, `ended_streams`, `stream_end.h`, `end_notifier`, `end_report.py`; now `stream_end_log`, `ended_streams`, `pending_ends`, `end_file` | 594 / 13 | 488 / 13 |
+| `stream_end_log`, `stream_end_backup`, `ended_streams`, `stream_end.h`, `end_notifier`, `end_report.py`; now `stream_end_log`, `ended_streams`, `pending_ends`, `end_file` | 594 / 13 | 489 / 13 |
 
 That is far from the half that I aimed at. The paths fell from six to two (the relay, and a publisher that has lost every
 relay), but a bounded log with compare-and-swap is longer than one key that is overwritten. Counts are `wc -l` and lines that
