@@ -6,6 +6,7 @@ import base64
 import contextlib
 import itertools
 import os
+import re
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -93,6 +94,8 @@ def run_clients(cluster, binaries, expected_faces):
 def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster, is_upgrade):
     client_binaries = [PREVIOUS_BINARY if is_upgrade else BINARY, BINARY]
     cluster = start_cluster(binary=client_binaries[0], relays=3, failure_domains=3)
+    # The changelog's step for the configuration.
+    cluster.config_path.write_text(re.sub(r"use_openssl_cipher = .*\n", "", cluster.config_path.read_text()))
     faces = [{"creator_id": str(creator), "reference_base64": base64.b64encode(face).decode()}
              for creator, face in IMPORTED_FACES.items()]
     assert cluster.find_leader().send_request("POST", "/v1/faces/import", {"faces": faces},
