@@ -17,7 +17,7 @@ constexpr std::size_t kCallsPerRound = 8192;
 
 struct Sample {
   Buffer input;
-  Verification verification;
+  verify::Verification verification;
   Buffer output;
 };
 
@@ -42,7 +42,7 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
   fmt::print("{} with {}, {} frames in turn\n", kind == VerifierKind::kChecker ? "checker" : "witness",
              transform_name, sample_count);
   const Transform transform = Transform::load(transform_name);
-  const auto verifier = std::move(create_verifiers(kind, {transform_name}).front());
+  const auto verifier = std::move(verify::create_verifiers(kind, {transform_name}).front());
   const auto face = std::make_shared<Face>(Face{.reference = transform.create_reference(1)});
   const LoadedFace loaded_face = transform.load_face(face->reference);
   const auto process_sample = [&](Sample& sample) {
@@ -58,7 +58,7 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
     process_sample(sample);
   }
   // The witness verifier releases no frame before a canary has passed.
-  Verification canary = verifier->prepare_canary({}, {}, face, ++seed);
+  verify::Verification canary = verifier->prepare_canary({}, {}, face, ++seed);
   (void)verifier->verify_result(canary, {canary.binding, canary.expected_output});
   measure_step("relay: validate input", samples,
                [](Sample& sample) { return validate_frame(sample.input.view()).has_value(); });
@@ -66,7 +66,7 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
     return !verifier->prepare_frame({}, {}, sample.input, face, ++seed).payload.empty();
   });
   measure_step("relay: verify results", samples, [&](Sample& sample) {
-    Verification& state = sample.verification;
+    verify::Verification& state = sample.verification;
     state.votes.clear();
     return verifier->verify_result(state, {state.binding, sample.output, {1, 1}}).frame ||
            verifier->verify_result(state, {state.binding, sample.output, {2, 2}}).frame ||

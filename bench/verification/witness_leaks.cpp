@@ -38,14 +38,14 @@ struct Totals {
 };
 
 struct Frame {
-  Verification verification;
+  verify::Verification verification;
   Buffer expected_output;  // Empty for a canary.
   Buffer correct_result;
   TimePoint arrival_time;
   std::uint64_t stranger_count = 0;
   std::uint64_t first_worker = 0;
   std::uint64_t attempt_count = 0;
-  std::multimap<TimePoint, AttemptResult> pending_results;  // By arrival time.
+  std::multimap<TimePoint, verify::AttemptResult> pending_results;  // By arrival time.
 };
 
 // One fresh verifier, from half a second before the onset.
@@ -106,14 +106,14 @@ class Episode {
     const std::uint32_t result_count = verifier_->get_demand(frame.verification).result_count;
     while (frame.pending_results.size() < result_count && frame.attempt_count < kMaxAttemptCount) {
       const std::uint64_t worker = (frame.first_worker + frame.attempt_count++) % kWorkerCount;
-      BoundOutput output{frame.verification.binding, frame.correct_result};
+      worker::BoundOutput output{frame.verification.binding, frame.correct_result};
       if (time >= kOnsetTime && random_.generate_fraction() < skip_rate_) {
         output.frame = Buffer::copy_from(output.frame.view());
-        corrupter_.corrupt_output(FaultMode::kSkipFace, frame.verification.payload, output);
+        corrupter_.corrupt_output(worker::FaultMode::kSkipFace, frame.verification.payload, output);
       }
       frame.pending_results.emplace(
           time + service_time_.draw_frame_time(),
-          AttemptResult{output.binding, output.frame, {worker, worker % kDomainCount}, time});
+          verify::AttemptResult{output.binding, output.frame, {worker, worker % kDomainCount}, time});
     }
   }
 
@@ -124,7 +124,7 @@ class Episode {
       (void)verifier_->verify_result(frame.verification, results.begin()->second);
     }
     send_attempts(frame, now_);
-    const Demand demand = verifier_->get_demand(frame.verification);
+    const verify::Demand demand = verifier_->get_demand(frame.verification);
     const Duration remaining = frame.arrival_time + kFrameDeadline - now_;
     if (frame.expected_output.empty()) {
       return results.empty();
@@ -132,7 +132,7 @@ class Episode {
     if (demand.needs_canary && now_ >= last_canary_time_ + kCanaryInterval) {
       add_canary(frame.first_worker);
     }
-    const std::optional<VerifiedFrame> output =
+    const std::optional<verify::VerifiedFrame> output =
         demand.result_count == 0
             ? verifier_->release_frame(frame.verification, now_, remaining < kCanaryInterval)
             : std::nullopt;
@@ -143,7 +143,7 @@ class Episode {
     return true;
   }
 
-  void record_outcome(const Frame& frame, const std::optional<VerifiedFrame>& output) {
+  void record_outcome(const Frame& frame, const std::optional<verify::VerifiedFrame>& output) {
     totals_.leak_count +=
         output && !std::ranges::equal(output->get_payload().view(), frame.expected_output.view()) ? 1 : 0;
     if (frame.arrival_time < kOnsetTime) {
@@ -156,22 +156,23 @@ class Episode {
       return;
     }
     const auto stranger_count = static_cast<double>(frame.stranger_count);
-    const auto vote_count = std::ranges::count(frame.verification.votes, false, &Vote::is_outvoted);
+    const auto vote_count = std::ranges::count(frame.verification.votes, false, &verify::Vote::is_outvoted);
     totals_.expected_leak_count +=
-        stranger_count * std::pow(skip_rate_ / (stranger_count + kDecoyCount - 1), vote_count);
+        stranger_count * std::pow(skip_rate_ / (stranger_count + verify::kDecoyCount - 1), vote_count);
   }
 
   double skip_rate_;
   SeededRandom random_;
   Totals& totals_;
   Transform transform_ = Transform::load(OPAQUE_PLUGIN_PATH);
-  std::unique_ptr<Verifier> verifier_ =
-      std::move(create_verifiers(VerifierKind::kWitness, {OPAQUE_PLUGIN_PATH}).front());
+  std::unique_ptr<verify::Verifier> verifier_ =
+      std::move(verify::create_verifiers(VerifierKind::kWitness, {OPAQUE_PLUGIN_PATH}).front());
   FacePointer face_ =
       std::make_shared<Face>(Face{.reference = transform_.create_reference(random_.generate())});
   LoadedFace loaded_face_ = transform_.load_face(face_->reference);
-  TileCorrupter corrupter_{transform_, random_.generate()};
-  SyntheticServiceTime service_time_{{.service_median = 13ms, .service_p99 = 26ms}, 1, random_.generate()};
+  worker::TileCorrupter corrupter_{transform_, random_.generate()};
+  worker::SyntheticServiceTime service_time_{
+      {.service_median = 13ms, .service_p99 = 26ms}, 1, random_.generate()};
   std::list<Frame> frames_;
   TimePoint now_;
   TimePoint last_canary_time_;

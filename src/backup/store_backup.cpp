@@ -22,12 +22,12 @@ constexpr std::array kCopiedPrefixes = {std::string_view("controller/"), kRecord
 
 // The pages are read at different revisions, so that no compaction can interrupt a long copy.
 void copy_prefix(const TransactionExecutor& execute, std::string_view prefix, const auto& on_entry) {
-  StoreRange range{
+  store::StoreRange range{
       .begin_key = std::string(prefix), .end_key = std::string(prefix), .limit = kEntriesPerRead};
   ++range.end_key.back();
   while (true) {
-    const StoreResult result = execute({.reads = {range}});
-    for (const StoreEntry& entry : result.ranges[0]) {
+    const store::StoreResult result = execute({.reads = {range}});
+    for (const store::StoreEntry& entry : result.ranges[0]) {
       on_entry(entry);
     }
     if (std::ssize(result.ranges[0]) < kEntriesPerRead) {
@@ -43,12 +43,12 @@ void copy_store(const TransactionExecutor& execute, Database& database) {
   database.execute("CREATE TABLE entries (key, value)");
   database.execute("CREATE TABLE summary (format_version, entry_count)");
   std::uint64_t entry_count = 0;
-  const auto insert_entry = [&](const StoreEntry& entry) {
+  const auto insert_entry = [&](const store::StoreEntry& entry) {
     database.execute("INSERT INTO entries VALUES (?, ?)", {entry.key, entry.value});
     ++entry_count;
   };
   // The head is read first, so every record is at least as recent.
-  const StoreResult head = execute({.reads = {{.begin_key = get_head_key()}}});
+  const store::StoreResult head = execute({.reads = {{.begin_key = registry::get_head_key()}}});
   std::ranges::for_each(head.ranges[0], insert_entry);
   for (const std::string_view prefix : kCopiedPrefixes) {
     copy_prefix(execute, prefix, insert_entry);
@@ -59,7 +59,7 @@ void copy_store(const TransactionExecutor& execute, Database& database) {
 
 }  // namespace
 
-BackupSummary write_backup(const TransactionExecutor& execute, RecordCipher& cipher,
+BackupSummary write_backup(const TransactionExecutor& execute, registry::RecordCipher& cipher,
                            const std::filesystem::path& path) {
   const std::filesystem::path partial_path = fmt::format("{}.{}.partial", path.string(), getpid());
   static_cast<void>(open_file(partial_path, O_WRONLY | O_CREAT | O_EXCL));
@@ -79,11 +79,11 @@ BackupSummary write_backup(const TransactionExecutor& execute, RecordCipher& cip
   }
 }
 
-BackupSummary verify_backup(RecordCipher& cipher, const std::filesystem::path& path) {
+BackupSummary verify_backup(registry::RecordCipher& cipher, const std::filesystem::path& path) {
   BackupSummary summary;
-  read_backup(path, [&](const std::vector<StoreTransaction::Put>& entries) {
+  read_backup(path, [&](const std::vector<store::StoreTransaction::Put>& entries) {
     for (const auto& [key, value] : entries) {
-      if (key == get_head_key()) {
+      if (key == registry::get_head_key()) {
         summary.revision = decode_head_revision(cipher, value);
       } else if (key.starts_with(kRecordPrefix)) {
         static_cast<void>(decode_face_record(cipher, key, value));
@@ -95,7 +95,7 @@ BackupSummary verify_backup(RecordCipher& cipher, const std::filesystem::path& p
 }
 
 void read_backup(const std::filesystem::path& path,
-                 const std::function<void(std::vector<StoreTransaction::Put>)>& on_entries) {
+                 const std::function<void(std::vector<store::StoreTransaction::Put>)>& on_entries) {
   Database database(path);
   bool is_complete = false;
   database.execute(
@@ -105,7 +105,7 @@ void read_backup(const std::filesystem::path& path,
     throw std::runtime_error(
         fmt::format("{} is not a complete backup of format {}", path.string(), kBackupFormatVersion));
   }
-  std::vector<StoreTransaction::Put> entries;
+  std::vector<store::StoreTransaction::Put> entries;
   std::size_t byte_count = 0;
   database.execute("SELECT key, value FROM entries", {}, [&](const Database::Row& row) {
     entries.push_back({row.get_bytes(0), row.get_bytes(1)});
@@ -118,17 +118,19 @@ void read_backup(const std::filesystem::path& path,
   on_entries(std::move(entries));
 }
 
-wire::FaceRecord decode_face_record(RecordCipher& cipher, const std::string& key, const std::string& value) {
-  std::optional<wire::FaceRecord> record = decode_value<wire::FaceRecord>(cipher, key, value);
+wire::FaceRecord decode_face_record(registry::RecordCipher& cipher, const std::string& key,
+                                    const std::string& value) {
+  std::optional<wire::FaceRecord> record = registry::decode_value<wire::FaceRecord>(cipher, key, value);
   if (!record) {
     throw std::runtime_error(fmt::format("the record {} is damaged, or belongs to another face key", key));
   }
   return std::move(*record);
 }
 
-std::uint64_t decode_head_revision(RecordCipher& cipher, const std::string& value) {
+std::uint64_t decode_head_revision(registry::RecordCipher& cipher, const std::string& value) {
   std::string error;
-  const std::optional<wire::LogPosition> position = decode_head(cipher, {get_head_key(), value}, error);
+  const std::optional<wire::LogPosition> position =
+      registry::decode_head(cipher, {registry::get_head_key(), value}, error);
   if (!position) {
     throw std::runtime_error(error);
   }

@@ -12,7 +12,7 @@
 namespace privacy_relay::backup {
 
 // Blocks, retries, and throws instead of returning an error. Its results never go back in revision.
-using TransactionExecutor = std::function<StoreResult(const StoreTransaction&)>;
+using TransactionExecutor = std::function<store::StoreResult(const store::StoreTransaction&)>;
 
 struct BackupSummary {
   std::uint64_t revision = 0;  // The backup has every write up to this one, and possibly later ones.
@@ -20,20 +20,20 @@ struct BackupSummary {
 };
 
 // Replaces `path` once the copy is complete. Faces stay encrypted.
-BackupSummary write_backup(const TransactionExecutor& execute, RecordCipher& cipher,
+BackupSummary write_backup(const TransactionExecutor& execute, registry::RecordCipher& cipher,
                            const std::filesystem::path& path);
 
 // Checks that every record of the backup is intact and can be decrypted.
-[[nodiscard]] BackupSummary verify_backup(RecordCipher& cipher, const std::filesystem::path& path);
+[[nodiscard]] BackupSummary verify_backup(registry::RecordCipher& cipher, const std::filesystem::path& path);
 
 // Invokes `on_entries` with every key and value of the backup, in batches that fit one transaction.
 void read_backup(const std::filesystem::path& path,
-                 const std::function<void(std::vector<StoreTransaction::Put>)>& on_entries);
+                 const std::function<void(std::vector<store::StoreTransaction::Put>)>& on_entries);
 
 // Throws if `value` cannot be decrypted.
-[[nodiscard]] wire::FaceRecord decode_face_record(RecordCipher& cipher, const std::string& key,
+[[nodiscard]] wire::FaceRecord decode_face_record(registry::RecordCipher& cipher, const std::string& key,
                                                   const std::string& value);
 // Throws if `value` has another format or cannot be decrypted.
-[[nodiscard]] std::uint64_t decode_head_revision(RecordCipher& cipher, const std::string& value);
+[[nodiscard]] std::uint64_t decode_head_revision(registry::RecordCipher& cipher, const std::string& value);
 
 }  // namespace privacy_relay::backup

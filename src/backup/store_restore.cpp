@@ -43,8 +43,8 @@ std::optional<std::uint64_t> find_missing_revision(const RecordedChanges& change
 
 class Restore {
  public:
-  Restore(const TransactionExecutor& execute, RecordCipher& cipher, const RestoreOptions& options)
-      : execute_(execute), cipher_(cipher), options_(options), head_(read_entry(get_head_key())) {}
+  Restore(const TransactionExecutor& execute, registry::RecordCipher& cipher, const RestoreOptions& options)
+      : execute_(execute), cipher_(cipher), options_(options), head_(read_entry(registry::get_head_key())) {}
 
   RestoreSummary run() {
     summary_.restored_revision = find_restored_revision();
@@ -63,9 +63,9 @@ class Restore {
   }
 
  private:
-  StoreEntry read_entry(const std::string& key) {
-    const StoreResult result = execute_({.reads = {{.begin_key = key}}});
-    return result.ranges[0].empty() ? StoreEntry{key} : result.ranges[0].front();
+  store::StoreEntry read_entry(const std::string& key) {
+    const store::StoreResult result = execute_({.reads = {{.begin_key = key}}});
+    return result.ranges[0].empty() ? store::StoreEntry{key} : result.ranges[0].front();
   }
 
   std::uint64_t find_restored_revision() {
@@ -122,14 +122,15 @@ class Restore {
   }
 
   // The condition keeps a request that timed out from being applied after a later step.
-  void write_entries(std::vector<StoreTransaction::Put> puts, std::vector<StoreRange> deletions = {}) {
+  void write_entries(std::vector<store::StoreTransaction::Put> puts,
+                     std::vector<store::StoreRange> deletions = {}) {
     const bool replaces_head = !puts.empty() && puts.back().key == head_.key;
     const std::string expected_head = replaces_head ? puts.back().value : head_.value;
-    const StoreResult result = execute_({.conditions = {{head_.key, head_.modification_revision}},
-                                         .puts = std::move(puts),
-                                         .deletions = std::move(deletions),
-                                         .reads = {{.begin_key = head_.key}}});
-    head_ = result.ranges[0].empty() ? StoreEntry{head_.key} : result.ranges[0].front();
+    const store::StoreResult result = execute_({.conditions = {{head_.key, head_.modification_revision}},
+                                                .puts = std::move(puts),
+                                                .deletions = std::move(deletions),
+                                                .reads = {{.begin_key = head_.key}}});
+    head_ = result.ranges[0].empty() ? store::StoreEntry{head_.key} : result.ranges[0].front();
     // If only the reply to a replacement of the head was lost, its retry fails the condition.
     if (!result.conditions_held && (!replaces_head || head_.value != expected_head)) {
       throw std::runtime_error("another process wrote to the registry during the restore");
@@ -137,10 +138,11 @@ class Restore {
   }
 
   void load_backup() {
-    write_entries({{head_.key, kLoadMarker}},
-                  {{get_record_key(CreatorId{0}), get_record_key(CreatorId{UINT64_MAX})}});
-    read_backup(options_.backup_path, [this](std::vector<StoreTransaction::Put> entries) {
-      std::erase_if(entries, [this](const StoreTransaction::Put& entry) { return entry.key == head_.key; });
+    write_entries({{head_.key, kLoadMarker}}, {{registry::get_record_key(CreatorId{0}),
+                                                registry::get_record_key(CreatorId{UINT64_MAX})}});
+    read_backup(options_.backup_path, [this](std::vector<store::StoreTransaction::Put> entries) {
+      std::erase_if(entries,
+                    [this](const store::StoreTransaction::Put& entry) { return entry.key == head_.key; });
       write_entries(std::move(entries));
     });
     raise_term(0);
@@ -160,16 +162,16 @@ class Restore {
   }
 
   void replay_batch(std::span<const RecordedWrite* const> writes) {
-    StoreTransaction read;
+    store::StoreTransaction read;
     for (const RecordedWrite* write : writes) {
-      read.reads.push_back({.begin_key = get_record_key(CreatorId{write->creator_id})});
+      read.reads.push_back({.begin_key = registry::get_record_key(CreatorId{write->creator_id})});
     }
-    const StoreResult stored = execute_(read);
-    std::vector<StoreTransaction::Put> puts;
+    const store::StoreResult stored = execute_(read);
+    std::vector<store::StoreTransaction::Put> puts;
     for (std::size_t index = 0; index < writes.size(); ++index) {
       const RecordedWrite& write = *writes[index];
       const std::string& key = read.reads[index].begin_key;
-      const std::vector<StoreEntry>& entries = stored.ranges[index];
+      const std::vector<store::StoreEntry>& entries = stored.ranges[index];
       const wire::FaceRecord old_record =
           entries.empty() ? wire::FaceRecord() : decode_face_record(cipher_, key, entries[0].value);
       if (old_record.version() >= write.version && !old_record.reference().empty()) {
@@ -200,22 +202,23 @@ class Restore {
     leader.set_has_resigned(true);
     wire::LogBatch empty_batch;
     empty_batch.mutable_previous()->set_revision(summary_.new_revision);
-    write_entries({{kLeaderKey, leader.SerializeAsString()}, encode_batch(cipher_, empty_batch).back()},
-                  {{get_log_key(0), get_log_key(UINT64_MAX)},
-                   {get_groups_key(0), get_groups_key(kMaxControllerCount)}});
+    write_entries(
+        {{kLeaderKey, leader.SerializeAsString()}, registry::encode_batch(cipher_, empty_batch).back()},
+        {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)},
+         {registry::get_groups_key(0), registry::get_groups_key(kMaxControllerCount)}});
   }
 
   const TransactionExecutor& execute_;
-  RecordCipher& cipher_;
+  registry::RecordCipher& cipher_;
   const RestoreOptions& options_;
-  StoreEntry head_;
+  store::StoreEntry head_;
   RecordedChanges changes_;
   RestoreSummary summary_;
 };
 
 }  // namespace
 
-RestoreSummary restore_store(const TransactionExecutor& execute, RecordCipher& cipher,
+RestoreSummary restore_store(const TransactionExecutor& execute, registry::RecordCipher& cipher,
                              const RestoreOptions& options) {
   return Restore(execute, cipher, options).run();
 }

@@ -29,7 +29,7 @@ struct RestoreSummary {
 // Restores the store, repeats the later deletions and overrides, and moves the revision and the term past
 // every value that was used before. No controller may run. It throws std::runtime_error before the first
 // write if an input is unusable, and can be repeated after an interruption.
-RestoreSummary restore_store(const TransactionExecutor& execute, RecordCipher& cipher,
+RestoreSummary restore_store(const TransactionExecutor& execute, registry::RecordCipher& cipher,
                              const RestoreOptions& options);
 
 }  // namespace privacy_relay::backup

@@ -83,7 +83,7 @@ struct OverrideFlags : AdminFlags {
   std::vector<std::string> relay_addresses;
 };
 
-void change_override(const OverrideFlags& flags, const OverrideResource& resource) {
+void change_override(const OverrideFlags& flags, const controller::OverrideResource& resource) {
   std::string target = flags.target;
   std::optional<CreatorId> creator;
   if (resource.kind == wire::OVERRIDE_CREATOR_BLACK) {
@@ -95,7 +95,7 @@ void change_override(const OverrideFlags& flags, const OverrideResource& resourc
   }
   Config config = load_config(flags.config_path);
   std::ranges::copy(flags.relay_addresses, std::back_inserter(config.relay_addresses));
-  std::ranges::copy(list_local_relay_addresses(config.state_directory),
+  std::ranges::copy(directory::list_local_relay_addresses(config.state_directory),
                     std::back_inserter(config.relay_addresses));
   OverrideClient client(config, get_admin_token(flags, config),
                         std::chrono::ceil<Duration>(std::chrono::duration<double>(flags.timeout_seconds)));
@@ -123,7 +123,7 @@ void change_override(const OverrideFlags& flags, const OverrideResource& resourc
                          : fmt::format("{} {}: {}", resource.name, format_cell(flags.target), outcome));
 }
 
-void add_override_command(CLI::App& admin, const OverrideResource& resource) {
+void add_override_command(CLI::App& admin, const controller::OverrideResource& resource) {
   const auto flags = std::make_shared<OverrideFlags>();
   CLI::App& command = *admin.add_subcommand(resource.name, resource.description);
   add_admin_flags(command, *flags);
@@ -169,7 +169,7 @@ void add_admin_command(CLI::App& app) {
                    {"node_name", "address", "failure_domain", "is_ready", "is_draining",
                     "primary_stream_count", "standby_stream_count", "p99_delay_ms"});
   add_list_command(admin, "overrides", {"kind", "target"});
-  for (const OverrideResource& resource : kOverrideResources) {
+  for (const controller::OverrideResource& resource : controller::kOverrideResources) {
     add_override_command(admin, resource);
   }
   add_page_command(admin);

@@ -33,21 +33,21 @@ class StoreSession {
   explicit StoreSession(const Config& config)
       : loop_(config.key_directory, Role::kController),
         cipher_(loop_, load_face_key(config.key_directory)),
-        store_(create_etcd_store(loop_, config, metrics_)) {
+        store_(store::create_etcd_store(loop_, config, metrics_)) {
     spdlog::set_level(spdlog::level::off);  // The default logger writes to standard output.
   }
 
-  [[nodiscard]] RecordCipher& get_cipher() { return cipher_; }
+  [[nodiscard]] registry::RecordCipher& get_cipher() { return cipher_; }
   [[nodiscard]] backup::TransactionExecutor get_executor() {
-    return [this](const StoreTransaction& transaction) { return execute_transaction(transaction); };
+    return [this](const store::StoreTransaction& transaction) { return execute_transaction(transaction); };
   }
 
  private:
-  StoreResult execute_transaction(const StoreTransaction& transaction) {
+  store::StoreResult execute_transaction(const store::StoreTransaction& transaction) {
     const TimePoint deadline = loop_.now() + kStoreTimeout;
     while (true) {
-      std::optional<StoreResult> result;
-      store_->execute(transaction, [&result](StoreResult value) { result = std::move(value); });
+      std::optional<store::StoreResult> result;
+      store_->execute(transaction, [&result](store::StoreResult value) { result = std::move(value); });
       loop_.run_until([&result] { return result.has_value(); });
       if (result->error.empty() && result->revision >= revision_) {
         revision_ = result->revision;
@@ -62,8 +62,8 @@ class StoreSession {
 
   EventLoop loop_;
   Metrics metrics_;
-  RecordCipher cipher_;
-  std::unique_ptr<Store> store_;
+  registry::RecordCipher cipher_;
+  std::unique_ptr<store::Store> store_;
   std::int64_t revision_ = 0;
 };
 

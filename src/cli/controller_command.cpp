@@ -36,11 +36,11 @@ void run_controller(const IndexedNodeFlags& flags) {
   EventLoop& loop = node.get_loop();
   loop.set_coalescing_interval(kCoalescingInterval);
   const TokenAuthority authority(config.key_directory);
-  const std::unique_ptr<Store> store = create_etcd_store(loop, config, node.get_metrics());
+  const std::unique_ptr<store::Store> store = store::create_etcd_store(loop, config, node.get_metrics());
   const std::string face_key = load_face_key(config.key_directory);
   backup::ChangeRecorder change_recorder(
       config.state_directory / backup::get_change_record_name(face_key, flags.index), node.get_metrics());
-  Controller controller(
+  controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
        .listen_address = flags.get_bind_address(addresses.address),
@@ -53,15 +53,16 @@ void run_controller(const IndexedNodeFlags& flags) {
     change_recorder.record_progress(
         {controller.get_registry().get_status().revision, controller.get_status().term});
   });
-  add_admin_routes(node.get_http_server(), controller, authority);
-  add_face_routes(
-      node.get_http_server(), loop, controller.get_registry(), authority,
-      [&config](std::string_view reference) { return find_reference_format_error(config, reference); });
-  overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store, config,
-                                             flags.index, authority, node.get_metrics());
+  controller::add_admin_routes(node.get_http_server(), controller, authority);
+  registry::add_face_routes(node.get_http_server(), loop, controller.get_registry(), authority,
+                            [&config](std::string_view reference) {
+                              return verify::find_reference_format_error(config, reference);
+                            });
+  controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
+                                                         config, flags.index, authority, node.get_metrics());
   audit::SealService seal_service(loop, node.get_http_server(),
                                   audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));
-  StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
+  controller::StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 
   const std::unique_ptr<Timer> resign_timer = loop.create_timer([&node] { node.stop(); });

@@ -46,10 +46,10 @@ class RelayThread {
     const Metrics metrics = loop_count == 1
                                 ? node.get_metrics()
                                 : node.get_metrics().with_label("loop", std::to_string(loop_index));
-    RelayOptions options{.listen_address = offset_port(flags.listen_address, loop_index),
-                         .controller_addresses = config.get_controller_addresses(),
-                         .verifier = config.verifier,
-                         .config = config.relay};
+    relay::RelayOptions options{.listen_address = offset_port(flags.listen_address, loop_index),
+                                .controller_addresses = config.get_controller_addresses(),
+                                .verifier = config.verifier,
+                                .config = config.relay};
     options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
@@ -60,8 +60,9 @@ class RelayThread {
     options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {
-        Relay relay(loop_, options, create_verifiers(config.verifier, config.transforms, config.video),
-                    authorizer, metrics);
+        relay::Relay relay(loop_, options,
+                           verify::create_verifiers(config.verifier, config.transforms, config.video),
+                           authorizer, metrics);
         relay_ = &relay;
         const PeriodicTimer readiness_timer(loop_, 50ms, [&] { is_ready_ = relay.is_ready(); });
         loop_.run();
@@ -90,7 +91,7 @@ class RelayThread {
 
  private:
   EventLoop& loop_;
-  Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
+  relay::Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
   std::atomic<bool> is_ready_ = false;
   std::future<void> result_;  // Its destructor joins the thread.
 };

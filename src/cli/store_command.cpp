@@ -16,7 +16,7 @@ struct StoreFlags {
   std::uint32_t erasure_period_seconds = 3600;
 };
 
-MemberOptions load_member_options(const StoreFlags& flags) {
+store_supervisor::MemberOptions load_member_options(const StoreFlags& flags) {
   const Config config = load_config(flags.node.config_path);
   flags.node.check_index(config.stores.size(), "stores");
   const StoreAddresses& addresses = config.stores[flags.node.index];
@@ -31,19 +31,20 @@ MemberOptions load_member_options(const StoreFlags& flags) {
 }
 
 void run_store(const StoreFlags& flags) {
-  const MemberOptions options = load_member_options(flags);
+  const store_supervisor::MemberOptions options = load_member_options(flags);
   Node node({.role = Role::kStore,
              .name = options.get_name(),
              .key_directory = options.key_directory,
              .http_listen_address = options.bind_addresses.http_address,
              .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
-  StoreSupervisor supervisor(node.create_loop(), node.create_loop(), options, node.get_metrics());
+  store_supervisor::StoreSupervisor supervisor(node.create_loop(), node.create_loop(), options,
+                                               node.get_metrics());
   node.get_http_server().add_route("GET", "/v1/status", [&](const HttpRequest&) {
-    return HttpResponse{.body = encode_member_status(supervisor.get_status())};
+    return HttpResponse{.body = store_supervisor::encode_member_status(supervisor.get_status())};
   });
   node.set_readiness_check([&] {
-    const MemberStatus status = supervisor.get_status();
-    return status.state == MemberState::kVoting && status.has_leader;
+    const store_supervisor::MemberStatus status = supervisor.get_status();
+    return status.state == store_supervisor::MemberState::kVoting && status.has_leader;
   });
   node.set_partition_callback([&](bool is_partitioned) { supervisor.set_partitioned(is_partitioned); });
   const std::jthread thread([&](const std::stop_token& stop_token) {

@@ -31,11 +31,11 @@ std::uint32_t count_usable_cores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-void add_debug_routes(Node& node, Worker& worker) {
+void add_debug_routes(Node& node, worker::Worker& worker) {
   node.add_debug_route("POST", "/debug/fault", [&worker](const HttpRequest& request) {
     try {
-      const Fault fault = parse_fault_json(request.body);
-      spdlog::warn("injected fault mode is now {}", kFaultModeNames[to_integer(fault.mode)]);
+      const worker::Fault fault = worker::parse_fault_json(request.body);
+      spdlog::warn("injected fault mode is now {}", worker::kFaultModeNames[to_integer(fault.mode)]);
       worker.set_fault(fault);
       return HttpResponse{.body = "{}"};
     } catch (const std::invalid_argument& error) {
@@ -43,25 +43,25 @@ void add_debug_routes(Node& node, Worker& worker) {
     }
   });
   node.add_debug_route("GET", "/debug/stats", [&worker](const HttpRequest& /*request*/) {
-    return HttpResponse{.body = format_statistics_json(worker.get_statistics())};
+    return HttpResponse{.body = worker::format_statistics_json(worker.get_statistics())};
   });
 }
 
 void run_worker(const WorkerFlags& flags) {
   Config config = load_config(flags.node.config_path);
   const std::string& name = flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name;
-  std::shared_ptr<const FrameProcessor> processor;
+  std::shared_ptr<const worker::FrameProcessor> processor;
   if (config.verifier == VerifierKind::kRegions) {
     // A detector computes for its whole slot time, so further slots would add delay and no capacity.
     config.worker.slot_count = std::min(config.worker.slot_count, count_usable_cores());
-    processor = create_region_processor(Detector::load_plugin(name), config.video.model_directory,
-                                        config.worker.slot_count);
+    processor = worker::create_region_processor(Detector::load_plugin(name), config.video.model_directory,
+                                                config.worker.slot_count);
   } else {
     const Transform transform = Transform::load(name);
     if (!transform.is_built_in()) {
       require_independent_tiles(transform);
     }
-    processor = create_transform_processor(transform);
+    processor = worker::create_transform_processor(transform);
   }
   const bool is_stand_in = name == "stand-in";
   Node node({.role = Role::kWorker,
@@ -73,20 +73,20 @@ void run_worker(const WorkerFlags& flags) {
   node.get_loop().set_max_input_delay(is_stand_in ? kMaxInputDelay : Duration::zero());
 
   // Declared before the pool, so that the threads are joined before the slots that they use are destroyed.
-  std::optional<Worker> worker;
+  std::optional<worker::Worker> worker;
   // The stand-in takes less time than a hand-over to a thread. A plugin may take milliseconds.
-  ThreadPool pool(is_stand_in ? 0 : config.worker.slot_count,
-                  [&node](std::function<void()> task) { node.get_loop().post(std::move(task)); });
+  worker::ThreadPool pool(is_stand_in ? 0 : config.worker.slot_count,
+                          [&node](std::function<void()> task) { node.get_loop().post(std::move(task)); });
   worker.emplace(node.get_loop(),
-                 WorkerOptions{.name = flags.node.name,
-                               .listen_address = flags.node.listen_address,
-                               .advertised_address = flags.node.get_advertised_address(),
-                               .failure_domain = flags.node.failure_domain,
-                               .controller_addresses = config.get_controller_addresses(),
-                               .config = config.worker,
-                               .slowdown = flags.slowdown,
-                               .processor = processor,
-                               .executor = is_stand_in ? nullptr : &pool},
+                 worker::WorkerOptions{.name = flags.node.name,
+                                       .listen_address = flags.node.listen_address,
+                                       .advertised_address = flags.node.get_advertised_address(),
+                                       .failure_domain = flags.node.failure_domain,
+                                       .controller_addresses = config.get_controller_addresses(),
+                                       .config = config.worker,
+                                       .slowdown = flags.slowdown,
+                                       .processor = processor,
+                                       .executor = is_stand_in ? nullptr : &pool},
                  node.get_metrics());
   add_debug_routes(node, *worker);
   node.set_readiness_check([&] { return worker->is_ready(); });

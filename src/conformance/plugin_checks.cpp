@@ -79,9 +79,9 @@ class PluginChecks {
   void check_decoys() {
     for (const Dimensions dimensions : kCheckedDimensions) {
       const Buffer input = create_noisy_frame(dimensions);
-      const Decoys decoys(transform_, dimensions, reference_, random_.generate());
+      const verify::Decoys decoys(transform_, dimensions, reference_, random_.generate());
       const Buffer output = process(face_, decoys.insert_into(input.view()));
-      require(decoys.check_output(output.view()) == DecoyOutcome::kCorrect,
+      require(decoys.check_output(output.view()) == verify::DecoyOutcome::kCorrect,
               "a decoy's output depends on its position or neighbors");
       require(are_equal(decoys.remove_from(output.view()), process(face_, input)),
               "decoys change the output of the other tiles of a {} x {} frame", dimensions.column_count,

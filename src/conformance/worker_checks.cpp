@@ -42,10 +42,12 @@ class WorkerChecks {
   void check_largest_frame_with_decoys() {
     probe_.load_face(face_);
     const KnownFrame frame = create_frame(kCheckedDimensions.back());
-    const Decoys decoys(transform_, kCheckedDimensions.back(), face_.reference, runtime_.generate_random());
+    const verify::Decoys decoys(transform_, kCheckedDimensions.back(), face_.reference,
+                                runtime_.generate_random());
     const Buffer input = decoys.insert_into(frame.input.view());
     const Buffer output = require_status(create_header(input), input, ResultStatus::kOk);
-    require(output.size() == input.size() && decoys.check_output(output.view()) == DecoyOutcome::kCorrect &&
+    require(output.size() == input.size() &&
+                decoys.check_output(output.view()) == verify::DecoyOutcome::kCorrect &&
                 are_equal(decoys.remove_from(output.view()), frame.expected_output),
             "the output differs from the known answer");
   }

@@ -5,7 +5,7 @@
 #include "controller/admission/capacity_policy.h"
 #include "controller/session.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kHousekeepingPeriod = 250ms;
@@ -14,7 +14,7 @@ constexpr Duration kHousekeepingPeriod = 250ms;
 
 class Controller::Implementation {
  public:
-  Implementation(Runtime& runtime, Store& store, const Authorizer& authorizer, const Config& config,
+  Implementation(Runtime& runtime, store::Store& store, const Authorizer& authorizer, const Config& config,
                  const ControllerOptions& options, const Metrics& metrics)
       : runtime_(runtime),
         metrics_(metrics),
@@ -125,7 +125,7 @@ class Controller::Implementation {
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   std::map<std::uint64_t, std::shared_ptr<Session>> worker_sessions_;  // They need no housekeeping.
   std::uint64_t next_session_id_ = 0;
-  Registry registry_;
+  registry::Registry registry_;
   Overrides overrides_;
   HealthMonitor health_;
   PoolCapacity capacity_;
@@ -140,8 +140,8 @@ class Controller::Implementation {
   PeriodicTimer housekeeping_timer_;
 };
 
-Controller::Controller(Runtime& runtime, Store& store, const Authorizer& authorizer, const Config& config,
-                       const ControllerOptions& options, const Metrics& metrics)
+Controller::Controller(Runtime& runtime, store::Store& store, const Authorizer& authorizer,
+                       const Config& config, const ControllerOptions& options, const Metrics& metrics)
     : implementation_(
           std::make_unique<Implementation>(runtime, store, authorizer, config, options, metrics)) {}
 
@@ -182,7 +182,7 @@ std::vector<StreamSummary> Controller::list_streams(StreamId after, std::size_t 
                                   : std::vector<StreamSummary>();
 }
 
-Registry& Controller::get_registry() {
+registry::Registry& Controller::get_registry() {
   return implementation_->registry_;
 }
 
@@ -194,4 +194,4 @@ void Controller::resign_leadership(std::function<void()> on_done) {
   implementation_->election_.resign(std::move(on_done));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

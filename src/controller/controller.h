@@ -14,10 +14,13 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
+class Registry;
+}
+
+namespace privacy_relay::controller {
 
 class Overrides;
-class Registry;
 
 struct ControllerOptions {
   std::size_t index = 0;       // Into Config::controllers.
@@ -32,7 +35,7 @@ class Controller {
  public:
   // Starts listening. `runtime`, `store` and `authorizer` must outlive the controller, and `store` must
   // not invoke a callback after the controller is destroyed.
-  Controller(Runtime& runtime, Store& store, const Authorizer& authorizer, const Config& config,
+  Controller(Runtime& runtime, store::Store& store, const Authorizer& authorizer, const Config& config,
              const ControllerOptions& options, const Metrics& metrics);
   ~Controller();
 
@@ -44,7 +47,7 @@ class Controller {
   // Returns at most `limit` streams with an ID above `after`, in ID order. Empty unless this is the leader.
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 
-  [[nodiscard]] Registry& get_registry();
+  [[nodiscard]] registry::Registry& get_registry();
   [[nodiscard]] Overrides& get_overrides();
 
   // Stops admitting and lets another controller take over without waiting for a timeout.
@@ -55,4 +58,4 @@ class Controller {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr const char* kLeaderKey = "controller/leader";
@@ -21,7 +21,7 @@ constexpr Duration kMaxReadGap = 750ms;
 
 }  // namespace
 
-Election::Election(Runtime& runtime, Store& store, std::size_t controller_index, Callbacks callbacks)
+Election::Election(Runtime& runtime, store::Store& store, std::size_t controller_index, Callbacks callbacks)
     : runtime_(runtime),
       store_(store),
       controller_index_(static_cast<std::uint32_t>(controller_index)),
@@ -44,21 +44,22 @@ void Election::resign(std::function<void()> on_done) {
     on_done();
     return;
   }
-  StoreTransaction transaction = create_swap(last_own_term_);
+  store::StoreTransaction transaction = create_swap(last_own_term_);
   step_down();
-  store_.execute(std::move(transaction), [on_done = std::move(on_done)](const StoreResult&) { on_done(); });
+  store_.execute(std::move(transaction),
+                 [on_done = std::move(on_done)](const store::StoreResult&) { on_done(); });
 }
 
 void Election::run_round() {
   if (has_resigned_) {
     return;
   }
-  StoreTransaction transaction{.reads = {{.begin_key = kLeaderKey}}};
+  store::StoreTransaction transaction{.reads = {{.begin_key = kLeaderKey}}};
   if (callbacks_.can_lead() && (is_leader_ || should_take_over())) {
     transaction = create_swap(is_leader_ ? last_own_term_ : highest_term_ + 1);
   }
   const bool is_write = !transaction.puts.empty();
-  store_.execute(std::move(transaction), [this, is_write](const StoreResult& result) {
+  store_.execute(std::move(transaction), [this, is_write](const store::StoreResult& result) {
     if (has_resigned_) {
       return;
     }
@@ -77,7 +78,7 @@ bool Election::should_take_over() const {
               (callbacks_.is_leader_responsive() ? kResponsiveTakeoverTimeout : kTakeoverTimeout));
 }
 
-StoreTransaction Election::create_swap(std::uint64_t term) const {
+store::StoreTransaction Election::create_swap(std::uint64_t term) const {
   wire::LeaderRecord record;
   record.set_term(term);
   record.set_controller_index(controller_index_);
@@ -91,12 +92,12 @@ StoreTransaction Election::create_swap(std::uint64_t term) const {
           .is_urgent = true};
 }
 
-void Election::handle_result(const StoreResult& result, bool is_write) {
+void Election::handle_result(const store::StoreResult& result, bool is_write) {
   if (!result.error.empty()) {
     last_read_at_.reset();
     return;
   }
-  const std::vector<StoreEntry>& range = result.ranges.at(0);
+  const std::vector<store::StoreEntry>& range = result.ranges.at(0);
   const std::int64_t revision = range.empty() ? 0 : range.front().modification_revision;
   const TimePoint now = runtime_.now();
   // A stale read is only a hint. At worst it causes a swap, whose result is authoritative.
@@ -130,4 +131,4 @@ void Election::step_down() {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -8,7 +8,7 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Elects the admission leader by compare-and-swap of one store key. Each term has at most one leader.
 // Timing affects only availability: a replaced leader may not know it yet, and relays fence it by term.
@@ -30,7 +30,7 @@ class Election {
     std::function<double()> get_admitted_frames_per_second;
   };
 
-  Election(Runtime& runtime, Store& store, std::size_t controller_index, Callbacks callbacks);
+  Election(Runtime& runtime, store::Store& store, std::size_t controller_index, Callbacks callbacks);
 
   // Reports a term that a relay has seen. A leader with a lower one is deposed.
   void observe_term(std::uint64_t term);
@@ -48,12 +48,12 @@ class Election {
  private:
   void run_round();
   [[nodiscard]] bool should_take_over() const;
-  [[nodiscard]] StoreTransaction create_swap(std::uint64_t term) const;
-  void handle_result(const StoreResult& result, bool is_write);
+  [[nodiscard]] store::StoreTransaction create_swap(std::uint64_t term) const;
+  void handle_result(const store::StoreResult& result, bool is_write);
   void step_down();
 
   Runtime& runtime_;
-  Store& store_;
+  store::Store& store_;
   std::uint32_t controller_index_;
   std::uint64_t incarnation_;
   Callbacks callbacks_;
@@ -70,4 +70,4 @@ class Election {
   bool has_resigned_ = false;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 
 #include "registry/registry.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kRetryPeriod = 250ms;
@@ -18,7 +18,7 @@ constexpr std::size_t kMaxMergedIdCount = 1024;
 
 }  // namespace
 
-Overrides::Overrides(Runtime& runtime, Registry& registry, std::function<void()> on_change)
+Overrides::Overrides(Runtime& runtime, registry::Registry& registry, std::function<void()> on_change)
     : runtime_(runtime),
       registry_(registry),
       on_change_(std::move(on_change)),
@@ -151,4 +151,4 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
   return list;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -11,9 +11,11 @@
 #include "protocol/overrides.pb.h"
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
-
+namespace privacy_relay::registry {
 class Registry;
+}
+
+namespace privacy_relay::controller {
 
 // Administrators' decisions. They are one record of the registry, so a change is acknowledged like a face
 // write: once it is committed, and every relay has applied it or has lost its lease.
@@ -31,7 +33,7 @@ class Overrides {
   };
 
   // `on_change` runs after the entries have changed.
-  Overrides(Runtime& runtime, Registry& registry, std::function<void()> on_change);
+  Overrides(Runtime& runtime, registry::Registry& registry, std::function<void()> on_change);
 
   // After kUnavailable the change may be in effect, or may take effect later.
   void apply_change(Change change, std::function<void(Outcome)> on_done);
@@ -62,7 +64,7 @@ class Overrides {
                                              const std::vector<PendingChange>& changes) const;
 
   Runtime& runtime_;
-  Registry& registry_;
+  registry::Registry& registry_;
   std::function<void()> on_change_;
   wire::OverrideList stored_list_;
   std::optional<FaceVersion> version_;
@@ -74,4 +76,4 @@ class Overrides {
   PeriodicTimer retry_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

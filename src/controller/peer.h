@@ -4,7 +4,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // An accepted connection with a bounded send queue.
 class Peer {
@@ -20,4 +20,4 @@ class Peer {
   }
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr std::size_t kMaxNodeQueuedBytes = std::size_t{32} << 20U;
@@ -275,4 +275,4 @@ void Session::evict_peer(Peer& peer) {
   session.close("replaced by a newer connection");
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

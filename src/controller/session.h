@@ -7,7 +7,7 @@
 #include "controller/admission/placement_service.h"
 #include "controller/admission/request_forwarder.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 class Session;
 
@@ -20,7 +20,7 @@ struct SessionContext {
   PlacementService& placement_service;
   RequestForwarder& forwarder;
   StreamEndLog& stream_ends;
-  Registry& registry;
+  registry::Registry& registry;
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
   prometheus::Counter& send_overflow_counter;
@@ -71,4 +71,4 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   const WorkerMember* worker_ = nullptr;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 void export_status_gauges(const ControllerStatus& status, const Metrics& metrics) {
   const auto set_gauge = [&metrics](const char* name, const char* help, auto value) {
@@ -23,4 +23,4 @@ void export_status_gauges(const ControllerStatus& status, const Metrics& metrics
   set_gauge("shed_streams", "Streams that are black for lack of capacity.", status.shed_stream_count);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

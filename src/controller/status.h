@@ -9,7 +9,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Pool capacity and load are in dispatches per second. Only the leader knows streams and admitted load.
 struct ControllerStatus {
@@ -57,4 +57,4 @@ struct StreamSummary {
 
 void export_status_gauges(const ControllerStatus& status, const Metrics& metrics);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

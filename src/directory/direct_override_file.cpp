@@ -6,7 +6,7 @@
 #include "base/types.h"
 #include "base/write_file.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20U;
@@ -77,4 +77,4 @@ wire::DirectOverrideStatus::Storage DirectOverrideFile::store_list(const wire::D
                            : wire::DirectOverrideStatus::STORAGE_DURABLE;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

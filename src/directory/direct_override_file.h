@@ -7,7 +7,7 @@
 
 #include "protocol/overrides.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // Keeps a relay's direct overrides on its disk until the registry has them. It writes on another thread,
 // because a disk flush would delay frames.
@@ -35,4 +35,4 @@ class DirectOverrideFile {
 [[nodiscard]] std::vector<std::string> list_local_relay_addresses(
     const std::filesystem::path& state_directory);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -1,6 +1,6 @@
 #include "directory/face_cache.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 namespace {
 
 wire::FaceSubscribe make_subscribe_request(CreatorId creator, std::uint64_t subscription_id) {
@@ -144,4 +144,4 @@ void FaceCache::release_face(CreatorId creator) {
   entry.deliver_face();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

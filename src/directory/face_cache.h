@@ -8,7 +8,7 @@
 #include "directory/lease_set.h"
 #include "protocol/registry.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // The faces that a relay subscribes to. A controller *covers* a face once it has answered the subscription in
 // the current session: from then on it confirms no write to that face without this relay. A face comes into
@@ -51,4 +51,4 @@ class FaceCache {
   std::uint64_t last_subscription_id_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

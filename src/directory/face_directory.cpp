@@ -7,7 +7,7 @@
 #include "directory/lease_group_peer.h"
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 namespace {
 
 // Members get a request in every period, and controllers in every second one.
@@ -198,4 +198,4 @@ std::unique_ptr<FaceDirectory> create_face_directory(Runtime& runtime, Controlle
   return std::make_unique<LeasedFaceDirectory>(runtime, links, relay_links, options, metrics);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -12,7 +12,7 @@
 #include "protocol/override_set.h"
 #include "protocol/relay_links.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // The destructor ends the subscription.
 class FaceSubscription {
@@ -56,4 +56,4 @@ struct FaceDirectoryOptions {
                                                                    const FaceDirectoryOptions& options,
                                                                    const Metrics& metrics);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

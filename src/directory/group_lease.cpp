@@ -2,7 +2,7 @@
 
 #include "protocol/lease_rules.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 bool GroupLease::set_delegation(std::size_t link_index, const wire::LeaseGrant& grant) {
   const TimePoint now = runtime_.now();
@@ -87,4 +87,4 @@ TimePoint GroupLease::get_expiry(std::size_t link_index) const {
              : std::min(delegation.expiry, select_quorum_value(std::move(expiries), quorum));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -7,7 +7,7 @@
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // The delegations that a relay holds, one for each controller link, and the members' grants that renew them.
 class GroupLease {
@@ -41,4 +41,4 @@ class GroupLease {
   std::map<std::string, Member> members_;  // Includes every member of delegations_.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

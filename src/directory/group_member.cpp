@@ -2,7 +2,7 @@
 
 #include "protocol/lease_rules.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 wire::GroupFenceResponse GroupMember::apply_fence(const wire::GroupFence& fence, TimePoint now) {
   // An earlier process at this address may have answered any fence below the current serial.
@@ -58,4 +58,4 @@ void GroupMember::add_holder_addresses(std::set<std::string>& addresses) const {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -9,7 +9,7 @@
 #include "base/types.h"
 #include "protocol/registry.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // A relay's part as a member of lease groups: it renews other relays' leases for the controllers that have
 // sent it a fence.
@@ -38,4 +38,4 @@ class GroupMember {
   std::map<std::uint32_t, ControllerState> controllers_;  // By the controller's own index.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

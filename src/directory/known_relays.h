@@ -8,7 +8,7 @@
 #include "base/types.h"
 #include "protocol/registry.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // The relays that the controllers last named to this one. Every relay knows the members of its lease groups,
 // and a member knows every relay with a lease, so an administrator finds them all without a controller.
@@ -59,4 +59,4 @@ class KnownRelays {
   TimePoint last_grant_time_ = TimePoint::min();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

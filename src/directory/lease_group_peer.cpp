@@ -2,7 +2,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 LeaseGroupPeer::LeaseGroupPeer(Runtime& runtime, RelayLinks& links, GroupLease& lease,
                                RelayOverrides& overrides, std::function<void()> on_grant)
@@ -46,4 +46,4 @@ void LeaseGroupPeer::on_relay_message(const std::string& sender_address, const M
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

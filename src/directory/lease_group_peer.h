@@ -7,7 +7,7 @@
 #include "directory/relay_overrides.h"
 #include "protocol/relay_links.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // Exchanges a relay's group lease messages, as a holder and as a member. They carry the direct overrides in
 // both directions, so a relay that renews its lease has every one that the member had.
@@ -31,4 +31,4 @@ class LeaseGroupPeer : private RelayLinks::Observer {
   GroupMember member_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -2,7 +2,7 @@
 
 #include "protocol/lease_rules.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 void LeaseSet::apply_grant(std::size_t link_index, const wire::LeaseGrant& grant) {
   Session& session = sessions_[link_index];
@@ -62,4 +62,4 @@ void LeaseSet::update_expiry() {
   group_expiry_ = select_quorum_value(std::move(group_expiries), majority);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

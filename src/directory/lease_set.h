@@ -4,7 +4,7 @@
 
 #include "directory/group_lease.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // A relay's lease from each controller. A lease counts only while its session covers every face in use. It
 // lasts until the controller's grant expires, or for as long as that controller's lease group renews it.
@@ -52,4 +52,4 @@ class LeaseSet {
   TimePoint group_expiry_ = TimePoint::min();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

@@ -5,7 +5,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 namespace {
 
 // Every group lease message carries the direct overrides.
@@ -103,4 +103,4 @@ void RelayOverrides::on_closed(Connection& connection, const std::string& /*reas
   std::erase_if(connections_, [&](const auto& candidate) { return candidate.get() == &connection; });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

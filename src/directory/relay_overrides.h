@@ -9,7 +9,7 @@
 #include "protocol/override_set.h"
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::directory {
 
 // Combines the registry's overrides with the direct ones into an OverrideSet, and accepts direct overrides
 // from administrators.
@@ -49,4 +49,4 @@ class RelayOverrides : private ConnectionHandler {
   std::vector<std::unique_ptr<Connection>> connections_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::directory

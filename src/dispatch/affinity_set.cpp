@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // A displaced worker keeps the face for this long, so that a worker that flaps causes no repeated loads.
@@ -77,4 +77,4 @@ void AffinitySet::prepare_members() {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -4,7 +4,7 @@
 
 #include "dispatch/worker_pool.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The workers that serve one creator, with the creator's face kept loaded on them.
 class AffinitySet {
@@ -40,4 +40,4 @@ class AffinitySet {
   absl::InlinedVector<Member, kAffinitySetSize + 2> members_;  // Ranked members first, best first.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 bool AttemptSender::try_start_attempt(PendingFrame& frame, TimePoint now) {
   const StreamContext& stream = *frame.stream;
@@ -113,4 +113,4 @@ void AttemptSender::send_attempt(PendingFrame& frame, const WorkerChoice& select
   frame.add_attempt(attempt);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -3,7 +3,7 @@
 #include "dispatch/scheduler_context.h"
 #include "dispatch/worker_selection.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Starts one more attempt of a frame, if a worker, the remaining time and the retry budget allow it.
 class AttemptSender {
@@ -24,4 +24,4 @@ class AttemptSender {
   RetryBudget budget_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // An overloaded worker refuses a canary that it cannot finish within the budget. The gap between the
@@ -43,7 +43,7 @@ void CanaryProber::run_maintenance() {
 CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
   const auto [entry, is_new] = probes_.try_emplace(link.get_source().worker_incarnation);
   if (is_new) {
-    Verifier& verifier = link.get_verifier();
+    verify::Verifier& verifier = link.get_verifier();
     FacePointer& face = faces_[verifier.get_transform_version()];
     if (!face) {
       face = std::make_shared<Face>(Face{CreatorId{runtime_.generate_random() | kCanaryIdBit}, FaceVersion{1},
@@ -148,4 +148,4 @@ bool CanaryProber::is_own_fault_likely() const {
          unconfirmed_count > std::ssize(members) / 2;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

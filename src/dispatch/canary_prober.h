@@ -7,7 +7,7 @@
 
 #include "dispatch/verdict_exchange.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Sends canaries to every worker that this relay uses, at most one at a time to each, over the connection and
 // face path of real frames.
@@ -27,7 +27,7 @@ class CanaryProber {
     WorkerLink* link = nullptr;
     FacePointer face;
     FaceHold* hold = nullptr;
-    std::optional<Verification> canary;  // The outstanding one.
+    std::optional<verify::Verification> canary;  // The outstanding one.
     std::uint64_t attempt_id = 0;
     TimePoint send_time;
   };
@@ -51,4 +51,4 @@ class CanaryProber {
   prometheus::Counter& refused_counter_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

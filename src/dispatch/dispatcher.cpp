@@ -6,7 +6,7 @@
 #include "dispatch/frame_scheduler.h"
 #include "dispatch/isolation_detector.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 constexpr Duration kMaintenancePeriod = 10ms;
@@ -17,7 +17,7 @@ constexpr std::size_t kRefreshPeriodCount = 16;
 class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
  public:
   PoolDispatcher(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
-                 const std::string& node_name, std::vector<std::unique_ptr<Verifier>> verifiers,
+                 const std::string& node_name, std::vector<std::unique_ptr<verify::Verifier>> verifiers,
                  const Metrics& metrics)
       : runtime_(runtime),
         placeholder_reference_(verifiers.at(0)->needs_reference()
@@ -160,10 +160,10 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
 std::unique_ptr<Dispatcher> create_dispatcher(Runtime& runtime, ControllerLinks& controller_links,
                                               RelayLinks& relay_links, const std::string& node_name,
-                                              std::vector<std::unique_ptr<Verifier>> verifiers,
+                                              std::vector<std::unique_ptr<verify::Verifier>> verifiers,
                                               const Metrics& metrics) {
   return std::make_unique<PoolDispatcher>(runtime, controller_links, relay_links, node_name,
                                           std::move(verifiers), metrics);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -14,7 +14,7 @@
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Receives exactly one outcome for each submitted frame, in any order, at the latest at its deadline.
 // A callback may run inside Route::submit_frame(), and must not destroy a Route.
@@ -22,7 +22,7 @@ class OutcomeSink {
  public:
   virtual ~OutcomeSink() = default;
   // `worker_names` has the workers whose results agreed, separated by zero bytes.
-  virtual void on_frame_verified(VerifiedFrame frame, const std::string& worker_names) = 0;
+  virtual void on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) = 0;
   virtual void on_frame_failed(SequenceNumber sequence, BlackReason reason) = 0;
   // Optional: adds the objects that the outcome of the last submitted frame will access.
   virtual void list_outcome_working_set(WorkingSet& /*working_set*/) const {}
@@ -61,6 +61,7 @@ class Dispatcher {
 // Registers itself with both kinds of links. `verifiers` has one entry for each transform version in use.
 [[nodiscard]] std::unique_ptr<Dispatcher> create_dispatcher(
     Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
-    const std::string& node_name, std::vector<std::unique_ptr<Verifier>> verifiers, const Metrics& metrics);
+    const std::string& node_name, std::vector<std::unique_ptr<verify::Verifier>> verifiers,
+    const Metrics& metrics);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

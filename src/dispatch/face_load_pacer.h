@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Measures the latency of face loads, and limits the share of the workers that background loads take.
 class FaceLoadPacer {
@@ -45,4 +45,4 @@ class FaceLoadPacer {
   double tokens_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

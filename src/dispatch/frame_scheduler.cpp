@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // One scan of the frames in flight replaces several timer operations for each frame.
@@ -49,7 +49,7 @@ void FrameScheduler::on_result(WorkerLink& link, const ResultHeader& header, con
   if (frame == nullptr) {
     return;
   }
-  std::optional<VerifiedFrame> verified =
+  std::optional<verify::VerifiedFrame> verified =
       result_handler_.handle_result(*frame, *attempt, link, header, body, arrival_time);
   const TimePoint now = context_.runtime.now();
   if (verified && now <= frame->deadline) {
@@ -108,7 +108,7 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
   if (frame.stream == nullptr) {
     return;
   }
-  Demand demand = frame.get_demand();
+  verify::Demand demand = frame.get_demand();
   if (demand.quorum_size > context_.pool.get_quorum_size()) {
     shedder_.record_raised_quorum(now);
   }
@@ -153,7 +153,7 @@ void FrameScheduler::advance_held_frame(PendingFrame& frame, TimePoint now) {
   }
   // A tick may be late, so a frame that only waits for time to pass is released well before its deadline.
   const bool is_near_deadline = now + kMinCanaryInterval > frame.deadline;
-  std::optional<VerifiedFrame> verified =
+  std::optional<verify::VerifiedFrame> verified =
       frame.verifier->release_frame(frame.verification, now, is_near_deadline);
   if (verified && now <= frame.deadline) {
     complete_frame(frame, std::move(*verified));
@@ -168,7 +168,7 @@ void FrameScheduler::send_canary_if_needed(PendingFrame& frame, TimePoint now) {
     return;
   }
   // While the frame's results are outstanding, so is that of a canary that was sent after them.
-  const Demand demand = frame.get_demand();
+  const verify::Demand demand = frame.get_demand();
   if (demand.needs_canary &&
       (demand.result_count == 0 || frame.attempts.back().send_time >= last_canary_time_)) {
     last_canary_time_ = now;
@@ -178,7 +178,7 @@ void FrameScheduler::send_canary_if_needed(PendingFrame& frame, TimePoint now) {
   }
 }
 
-void FrameScheduler::complete_frame(PendingFrame& frame, VerifiedFrame verified) {
+void FrameScheduler::complete_frame(PendingFrame& frame, verify::VerifiedFrame verified) {
   StreamContext& stream = *frame.stream;
   std::string worker_names;
   for (const SentAttempt& attempt : frame.attempts) {
@@ -215,4 +215,4 @@ void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {
   stream.sink.on_frame_failed(frame.sequence, reason);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 #include "dispatch/quorum_shedder.h"
 #include "dispatch/result_handler.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Decides when each frame needs another attempt, and reports its outcome.
 class FrameScheduler {
@@ -25,7 +25,7 @@ class FrameScheduler {
   void advance_frame(PendingFrame& frame, TimePoint now);
   void advance_held_frame(PendingFrame& frame, TimePoint now);
   void send_canary_if_needed(PendingFrame& frame, TimePoint now);
-  void complete_frame(PendingFrame& frame, VerifiedFrame verified);
+  void complete_frame(PendingFrame& frame, verify::VerifiedFrame verified);
   void fail_frame(PendingFrame& frame, TimePoint now);
 
   SchedulerContext context_;
@@ -37,4 +37,4 @@ class FrameScheduler {
   std::unique_ptr<Timer> tick_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

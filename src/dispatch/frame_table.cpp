@@ -1,6 +1,6 @@
 #include "dispatch/frame_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 PendingFrame& FrameTable::add_frame() {
   if (free_frames_.empty()) {
@@ -42,4 +42,4 @@ void FrameTable::remove_finished_frames() {
   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 
 #include "dispatch/pending_frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Owns the frames in flight, reuses their memory and finds them by attempt ID.
 class FrameTable {
@@ -41,4 +41,4 @@ class FrameTable {
   std::vector<PendingFrame*> active_frames_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -4,7 +4,7 @@
 #include <bit>
 #include <cmath>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // Standard normal quantiles.
@@ -87,4 +87,4 @@ bool RetryBudget::has_token(bool is_low_priority) const {
   return tokens_ >= (is_low_priority ? capacity_ / 2 : 1.0);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

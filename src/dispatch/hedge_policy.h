@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Derives hedge delays from the latencies of recent correct results.
 class HedgeTiming {
@@ -63,4 +63,4 @@ class RetryBudget {
   double tokens_ = kMinCapacity;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

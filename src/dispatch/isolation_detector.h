@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Decides whether this relay lacks usable workers for a reason that another relay would not share.
 // It counts the periods of a timer, which skips those that the relay has missed, so a stall counts as one
@@ -50,4 +50,4 @@ class IsolationDetector {
   Duration outage_{};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

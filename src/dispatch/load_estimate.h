@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Averages over all workers, which stand in for a worker that has no recent samples.
 struct PoolAverages {
@@ -92,4 +92,4 @@ class LoadEstimate {
   TimePoint service_time_ = kNever;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -4,7 +4,7 @@
 
 #include "frame/frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 void PendingFrame::start(StreamContext& owner, SequenceNumber frame_sequence, Buffer frame_input,
                          TimePoint frame_deadline, double max_unfinished_count) {
@@ -97,4 +97,4 @@ void PendingFrame::prepare_reuse() {
   generation = (generation + 1) & 0x7fff'ffffU;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

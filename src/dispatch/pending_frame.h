@@ -6,7 +6,7 @@
 #include "dispatch/affinity_set.h"
 #include "dispatch/dispatcher.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // What the scheduler knows about a stream.
 struct StreamContext {
@@ -41,7 +41,7 @@ struct SentAttempt {
   }
 
   WorkerLink* link = nullptr;  // Valid only while is_held_by_link().
-  ResultSource source;
+  verify::ResultSource source;
   TimePoint send_time;
   TimePoint hedge_time;
   TimePoint overdue_time;
@@ -65,8 +65,8 @@ struct PendingFrame {
   // A canary uses the workers of `owner`, and has no outcome.
   void start_canary(StreamContext& owner, TimePoint now);
 
-  [[nodiscard]] Demand get_demand() const {
-    return verifier == nullptr ? Demand{} : verifier->get_demand(verification);
+  [[nodiscard]] verify::Demand get_demand() const {
+    return verifier == nullptr ? verify::Demand{} : verifier->get_demand(verification);
   }
   [[nodiscard]] std::uint32_t count_remaining_attempts() const;
 
@@ -104,10 +104,10 @@ struct PendingFrame {
   std::uint32_t generation = 0;  // Distinguishes successive frames at one index.
   SequenceNumber sequence{};
   Buffer input;
-  Verifier* verifier = nullptr;  // Null until the first attempt.
-  WorkingSet working_set;        // What a result will access.
-  Verification verification;
+  verify::Verifier* verifier = nullptr;  // Null until the first attempt.
+  WorkingSet working_set;                // What a result will access.
+  verify::Verification verification;
   absl::InlinedVector<SentAttempt, kMaxAttemptCount> attempts;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

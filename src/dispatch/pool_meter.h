@@ -6,7 +6,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/worker_messages.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The workers of the whole pool, not only of this relay's subset, that may receive frames.
 struct PoolSize {
@@ -71,4 +71,4 @@ class PoolMeter {
   TimePoint report_time_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

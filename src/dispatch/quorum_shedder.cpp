@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // A longer wait leaves no time for the second round of attempts that a dissent needs.
@@ -28,4 +28,4 @@ void QuorumShedder::update_selection(TimePoint now, Duration elapsed, Duration p
   first_shed_stream_ = shed_count == 0 ? kNoStream : *std::prev(streams_.end(), shed_count);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -4,7 +4,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Admission counts the smallest quorum. While a verifier needs a larger one and the pool has a backlog, this
 // selects the newest streams of the relay to be black, so that the others keep their deadlines.
@@ -33,4 +33,4 @@ class QuorumShedder {
   StreamId first_shed_stream_ = kNoStream;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

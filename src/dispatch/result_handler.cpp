@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 using State = SentAttempt::State;
 
-std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, SentAttempt& attempt,
-                                                          WorkerLink& link, const ResultHeader& header,
-                                                          const Buffer& body, TimePoint arrival_time) {
+std::optional<verify::VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, SentAttempt& attempt,
+                                                                  WorkerLink& link,
+                                                                  const ResultHeader& header,
+                                                                  const Buffer& body,
+                                                                  TimePoint arrival_time) {
   // A result counts once, and only from the connection that the attempt was sent on:
   // FrameScheduler::on_link_failed() has ended every attempt of an earlier connection.
   if (!attempt.is_unanswered() || !attempt.is_from(link)) {
@@ -29,9 +31,11 @@ std::optional<VerifiedFrame> ResultHandler::handle_result(PendingFrame& frame, S
   return std::nullopt;
 }
 
-std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, SentAttempt& attempt,
-                                                          WorkerLink& link, const ResultHeader& header,
-                                                          const Buffer& body, TimePoint arrival_time) {
+std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, SentAttempt& attempt,
+                                                                  WorkerLink& link,
+                                                                  const ResultHeader& header,
+                                                                  const Buffer& body,
+                                                                  TimePoint arrival_time) {
   const Duration latency = std::max(arrival_time - attempt.send_time, Duration::zero());
   const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
   const Duration service = latency - wait;
@@ -39,10 +43,10 @@ std::optional<VerifiedFrame> ResultHandler::handle_output(PendingFrame& frame, S
     link.record_service_lower_bound(arrival_time, service);
     return std::nullopt;
   }
-  AttemptResult result = assemble_result(header, body, frame.verification.payload);
+  verify::AttemptResult result = verify::assemble_result(header, body, frame.verification.payload);
   result.source = attempt.source;
   result.start_time = attempt.send_time + wait;
-  Verdict verdict = frame.verifier->verify_result(frame.verification, result);
+  verify::Verdict verdict = frame.verifier->verify_result(frame.verification, result);
   for (const std::uint64_t incarnation : verdict.wrong_worker_incarnations) {
     mark_wrong(frame, incarnation);
   }
@@ -113,4 +117,4 @@ void ResultHandler::report_wrong_workers(const PendingFrame& frame) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -3,7 +3,7 @@
 #include "dispatch/pending_frame.h"
 #include "dispatch/scheduler_context.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Ends attempts: passes outputs to the verifier, and turns results and timeouts into knowledge of workers.
 class ResultHandler {
@@ -11,9 +11,11 @@ class ResultHandler {
   explicit ResultHandler(SchedulerContext& context) : context_(context) {}
 
   // Returns the frame if this result completes its verification.
-  [[nodiscard]] std::optional<VerifiedFrame> handle_result(PendingFrame& frame, SentAttempt& attempt,
-                                                           WorkerLink& link, const ResultHeader& header,
-                                                           const Buffer& body, TimePoint arrival_time);
+  [[nodiscard]] std::optional<verify::VerifiedFrame> handle_result(PendingFrame& frame, SentAttempt& attempt,
+                                                                   WorkerLink& link,
+                                                                   const ResultHeader& header,
+                                                                   const Buffer& body,
+                                                                   TimePoint arrival_time);
   // Also applies to cancelled attempts; otherwise successful hedges would hide a slow worker.
   void expire_attempts(PendingFrame& frame, TimePoint now);
   // Requires that `frame` was verified. Only then is its input known to be processable, so that a wrong
@@ -21,13 +23,15 @@ class ResultHandler {
   void report_wrong_workers(const PendingFrame& frame);
 
  private:
-  [[nodiscard]] std::optional<VerifiedFrame> handle_output(PendingFrame& frame, SentAttempt& attempt,
-                                                           WorkerLink& link, const ResultHeader& header,
-                                                           const Buffer& body, TimePoint arrival_time);
+  [[nodiscard]] std::optional<verify::VerifiedFrame> handle_output(PendingFrame& frame, SentAttempt& attempt,
+                                                                   WorkerLink& link,
+                                                                   const ResultHeader& header,
+                                                                   const Buffer& body,
+                                                                   TimePoint arrival_time);
   void handle_refusal(PendingFrame& frame, WorkerLink& link, ResultStatus status);
   void mark_wrong(PendingFrame& frame, std::uint64_t worker_incarnation);
 
   SchedulerContext& context_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

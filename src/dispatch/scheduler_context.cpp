@@ -1,6 +1,6 @@
 #include "dispatch/scheduler_context.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 prometheus::Counter& add_attempt_counter(const Metrics& metrics, const std::string& kind) {
@@ -26,4 +26,4 @@ AttemptCounters::AttemptCounters(const Metrics& metrics)
       budget_denials(metrics.add_counter("retry_budget_denials_total",
                                          "Times that a hedge or retry was deferred for lack of budget.")) {}
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -3,7 +3,7 @@
 #include "dispatch/hedge_policy.h"
 #include "dispatch/worker_pool.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 struct AttemptCounters {
   explicit AttemptCounters(const Metrics& metrics);
@@ -28,4 +28,4 @@ struct SchedulerContext {
   PoolWaitEstimate pool_wait;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 #include "base/hash_text.h"
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 VerdictExchange::VerdictExchange(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
                                  const std::string& node_name, WorkerDirectory& directory, WorkerPool& pool)
@@ -168,4 +168,4 @@ void VerdictExchange::send_peer_reports() {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

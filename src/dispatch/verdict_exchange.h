@@ -7,7 +7,7 @@
 #include "protocol/relay_links.h"
 #include "protocol/verdict_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The relay's side of health.proto. It sends this relay's verdicts to the other relays that may use the
 // worker, directly and through the controllers, applies theirs, and keeps the directory current.
@@ -51,4 +51,4 @@ class VerdictExchange : ControllerLinks::Observer, RelayLinks::Observer {
   PeriodicTimer report_timer_;  // In phase with the relay's load reports, so that both share a write.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -6,7 +6,7 @@
 #include "base/hash_text.h"
 #include "base/mix_bits.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // A restarted controller lists a node only once that node has reconnected. So a node is removed only while a
@@ -179,4 +179,4 @@ std::vector<std::string> WorkerDirectory::list_recipients(std::uint64_t worker_i
   return addresses;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

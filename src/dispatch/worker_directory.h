@@ -12,7 +12,7 @@
 
 #include "dispatch/worker_health.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // A relay's copy of the controllers' lists of workers and relays, and its order of preference for the
 // workers. Each worker ranks all relays by rendezvous hashing, and a relay prefers the workers that rank it
@@ -99,4 +99,4 @@ class WorkerDirectory {
   std::uint32_t recipient_count_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -6,7 +6,7 @@
 #include "protocol/pool_parameters.h"
 #include "protocol/verdict_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 constexpr Duration kRefusalRetryDelay = 50ms;
@@ -113,4 +113,4 @@ void WorkerHealth::block_frames(TimePoint release_time, std::uint32_t pass_count
   required_pass_count_ = std::max(required_pass_count_, pass_count);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

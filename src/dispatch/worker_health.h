@@ -5,7 +5,7 @@
 #include "base/types.h"
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Whether one relay may send frames to one worker, and when it sends the next canary. tests/model/health.pml
 // is the model of these rules. A canary's outcome counts from the time at which the canary was sent.
@@ -74,4 +74,4 @@ class WorkerHealth {
   wire::QuarantineCause quarantine_cause_ = wire::CAUSE_UNSPECIFIED;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 #include "base/hash_text.h"
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20U;
@@ -23,7 +23,7 @@ constexpr Duration kRampDuration = 1s;
 
 }  // namespace
 
-WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, Verifier& verifier)
+WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier)
     : slot_count_(std::max(1U, hello.slot_count())),
       source_{hello.incarnation(), hash_text(hello.failure_domain())},
       verifier_(verifier),
@@ -133,8 +133,8 @@ void WorkerLink::load_face(FaceHold& hold, const Face& face) {
   }
 }
 
-void WorkerLink::send_attempt(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
-                              std::uint32_t flags) {
+void WorkerLink::send_attempt(std::uint64_t attempt_id, const verify::Verification& verification,
+                              Duration remaining, std::uint32_t flags) {
   send_dispatch(attempt_id, verification, remaining, flags);
   connection_->set_delivery_deadline(health_.get_delivery_deadline());
   new_frame_count_ += is_canary_id(verification.binding.stream) ? 0 : 1;
@@ -147,8 +147,8 @@ std::uint32_t WorkerLink::take_frame_count() {
   return std::exchange(new_frame_count_, 0);
 }
 
-void WorkerLink::send_dispatch(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
-                               std::uint32_t flags) {
+void WorkerLink::send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification,
+                               Duration remaining, std::uint32_t flags) {
   const DispatchHeader header{
       .attempt_id = attempt_id,
       .binding = verification.binding,
@@ -223,4 +223,4 @@ void WorkerLink::on_closed(Connection& /*connection*/, const std::string& reason
   context_.delegate.on_link_failed(*this);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -11,7 +11,7 @@
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The state of one creator's face on one connection.
 class FaceHold {
@@ -59,7 +59,7 @@ class WorkerLink : ConnectionHandler {
   };
 
   // `context` must outlive the link.
-  WorkerLink(const Context& context, const wire::WorkerHello& hello, Verifier& verifier);
+  WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier);
 
   // Returns true if it has started a connection.
   bool connect_if_due(TimePoint now);
@@ -96,9 +96,9 @@ class WorkerLink : ConnectionHandler {
   // These require is_ready(). load_face() does nothing if the face is loading or loaded.
   void load_face(FaceHold& hold, const Face& face);
   // The connection fails, and its output is discarded, unless the frame arrives by the delivery deadline.
-  void send_attempt(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
+  void send_attempt(std::uint64_t attempt_id, const verify::Verification& verification, Duration remaining,
                     std::uint32_t flags);
-  void send_canary(std::uint64_t attempt_id, const Verification& canary, Duration remaining) {
+  void send_canary(std::uint64_t attempt_id, const verify::Verification& canary, Duration remaining) {
     send_dispatch(attempt_id, canary, remaining, 0);
   }
   void cancel_attempt(std::uint64_t attempt_id);
@@ -133,15 +133,15 @@ class WorkerLink : ConnectionHandler {
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_name_hash() const { return name_hash_; }
-  [[nodiscard]] const ResultSource& get_source() const { return source_; }
+  [[nodiscard]] const verify::ResultSource& get_source() const { return source_; }
   [[nodiscard]] double get_slot_count() const { return slot_count_; }
-  [[nodiscard]] Verifier& get_verifier() const { return verifier_; }
+  [[nodiscard]] verify::Verifier& get_verifier() const { return verifier_; }
 
  private:
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] bool handle_message(const Message& message);
-  void send_dispatch(std::uint64_t attempt_id, const Verification& verification, Duration remaining,
+  void send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification, Duration remaining,
                      std::uint32_t flags);
   void record_load_report(TimePoint now, const ResultHeader& header);
 
@@ -156,8 +156,8 @@ class WorkerLink : ConnectionHandler {
   TimePoint last_attempt_time_;
   LoadEstimate load_;
   double slot_count_;
-  ResultSource source_;
-  Verifier& verifier_;
+  verify::ResultSource source_;
+  verify::Verifier& verifier_;
   WorkerHealth health_;
   std::unique_ptr<Connection> connection_;
   const Context& context_;
@@ -169,4 +169,4 @@ class WorkerLink : ConnectionHandler {
   absl::node_hash_map<CreatorId, FaceHold> faces_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 using State = WorkerHealth::State;
@@ -49,8 +49,8 @@ class PoolSample {
 }  // namespace
 
 WorkerPool::WorkerPool(Runtime& runtime, const WorkerDirectory& directory,
-                       std::vector<std::unique_ptr<Verifier>> verifiers, WorkerLink::Delegate& delegate,
-                       const Metrics& metrics)
+                       std::vector<std::unique_ptr<verify::Verifier>> verifiers,
+                       WorkerLink::Delegate& delegate, const Metrics& metrics)
     : directory_(directory),
       verifiers_(std::move(verifiers)),
       quorum_size_(verifiers_.at(0)->get_demand({}).result_count),
@@ -235,4 +235,4 @@ void WorkerPool::maintain_connections(TimePoint now) {
   connection_gauge_.Set(static_cast<double>(connection_count));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

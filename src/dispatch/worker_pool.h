@@ -11,7 +11,7 @@
 #include "dispatch/worker_ranking.h"
 #include "dispatch/worker_subset.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // A relay's links to its subset of the workers. No periodic work depends on the size of the directory.
 class WorkerPool {
@@ -26,7 +26,7 @@ class WorkerPool {
   using Members = absl::btree_map<std::uint64_t, Member>;  // By worker incarnation.
 
   WorkerPool(Runtime& runtime, const WorkerDirectory& directory,
-             std::vector<std::unique_ptr<Verifier>> verifiers, WorkerLink::Delegate& delegate,
+             std::vector<std::unique_ptr<verify::Verifier>> verifiers, WorkerLink::Delegate& delegate,
              const Metrics& metrics);
 
   [[nodiscard]] const Members& get_members() const { return members_; }
@@ -62,7 +62,7 @@ class WorkerPool {
   void maintain_connections(TimePoint now);
 
   const WorkerDirectory& directory_;
-  std::vector<std::unique_ptr<Verifier>> verifiers_;
+  std::vector<std::unique_ptr<verify::Verifier>> verifiers_;
   std::uint32_t quorum_size_;
   PoolAverages averages_;
   WorkerLink::Context link_context_;
@@ -84,4 +84,4 @@ class WorkerPool {
   prometheus::Gauge& healthy_gauge_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -5,7 +5,7 @@
 
 #include "base/mix_bits.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // The best workers by hash, from which the spread over failure domains is chosen.
@@ -55,4 +55,4 @@ WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate>
   return ranking;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -7,7 +7,7 @@
 #include "dispatch/worker_link.h"
 #include "protocol/pool_parameters.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // Copies of a link's hashes, so that ranking reads contiguous memory.
 struct AffinityCandidate {
@@ -21,4 +21,4 @@ using WorkerRanking = absl::InlinedVector<WorkerLink*, kAffinitySetSize>;
 // Selects a creator's workers by rendezvous hashing, spread over failure domains.
 [[nodiscard]] WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate> candidates);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // The cost of load relative to the service time. It starts below full utilization, where nothing queues
@@ -60,7 +60,7 @@ bool has_partner(const AffinitySet& workers, const WorkerLink& link, TimePoint n
 
 }  // namespace
 
-WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_verifier,
+WorkerChoice select_worker(const PendingFrame& frame, const verify::Verifier* required_verifier,
                            const WorkerPool& pool, TimePoint now) {
   const AffinitySet& workers = frame.stream->workers;
   const PoolAverages& averages = pool.get_averages();
@@ -102,4 +102,4 @@ WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_v
   return best;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -2,7 +2,7 @@
 
 #include "dispatch/pending_frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 struct WorkerChoice {
   const AffinitySet::Member* member = nullptr;  // Null if no worker can take the frame now.
@@ -11,7 +11,7 @@ struct WorkerChoice {
 
 // Selects the member of the stream's affinity set that is expected to finish `frame` first.
 // If `required_verifier` is not null, only workers with its transform version are considered.
-[[nodiscard]] WorkerChoice select_worker(const PendingFrame& frame, const Verifier* required_verifier,
+[[nodiscard]] WorkerChoice select_worker(const PendingFrame& frame, const verify::Verifier* required_verifier,
                                          const WorkerPool& pool, TimePoint now);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

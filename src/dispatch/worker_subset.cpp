@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // Long enough that frames which a stall has only delayed add little to the load.
@@ -78,4 +78,4 @@ void select_subset(const WorkerDirectory& directory, const SubsetSize& size,
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

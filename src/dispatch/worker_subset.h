@@ -5,7 +5,7 @@
 
 #include "dispatch/worker_directory.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The number of working members that the relay's recent peak load calls for.
 class SubsetSize {
@@ -38,4 +38,4 @@ class SubsetSize {
 void select_subset(const WorkerDirectory& directory, const SubsetSize& size,
                    const std::function<bool(const WorkerDirectory::Candidate&)>& add_member);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -9,7 +9,7 @@
 #include "protocol/direct_overrides.h"
 #include "registry/guarded_store_call.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kTickPeriod = 50ms;
@@ -39,7 +39,7 @@ std::string describe_divergence(std::uint64_t revision) {
 
 }  // namespace
 
-ChangeLog::ChangeLog(Runtime& runtime, Store& store, RecordCache& cache, std::size_t controller_index,
+ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
                      std::string_view face_key, Callbacks callbacks, const Metrics& metrics)
     : runtime_(runtime),
       store_(store),
@@ -93,7 +93,7 @@ void ChangeLog::start_read() {
             .required_revision = std::max(get_revision(), observed_revision_),
             .barrier_id = needs_barrier ? requested_barrier_id_ : 0,
             .creators = cache_.take_load_batch(kMaxRecordsPerRead)};
-  StoreTransaction transaction;
+  store::StoreTransaction transaction;
   if (needs_barrier) {
     transaction.puts.push_back({get_barrier_key(controller_index_), ""});
   }
@@ -111,10 +111,10 @@ void ChangeLog::start_read() {
   is_catching_up_ = false;
   execute_guarded(
       store_, lifetime_, std::move(transaction),
-      [this, read = std::move(read)](const StoreResult& result) { on_read_result(read, result); });
+      [this, read = std::move(read)](const store::StoreResult& result) { on_read_result(read, result); });
 }
 
-void ChangeLog::on_read_result(const Read& read, const StoreResult& result) {
+void ChangeLog::on_read_result(const Read& read, const store::StoreResult& result) {
   is_read_in_flight_ = false;
   if (!result.error.empty()) {
     store_error_counter_.Increment();
@@ -135,10 +135,10 @@ void ChangeLog::on_read_result(const Read& read, const StoreResult& result) {
   callbacks_.on_progress();
 }
 
-std::string ChangeLog::apply_snapshot(const Read& read, const StoreResult& result) {
+std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult& result) {
   wire::LogPosition head;
   std::int64_t head_store_revision = 0;
-  for (const StoreEntry& entry : result.ranges[kHeadRange]) {
+  for (const store::StoreEntry& entry : result.ranges[kHeadRange]) {
     std::string error;
     const std::optional<wire::LogPosition> position = decode_head(cipher_, entry, error);
     if (!position) {
@@ -172,7 +172,7 @@ std::string ChangeLog::apply_snapshot(const Read& read, const StoreResult& resul
   return {};
 }
 
-std::string ChangeLog::apply_log_entries(const Read& read, const std::vector<StoreEntry>& entries,
+std::string ChangeLog::apply_log_entries(const Read& read, const std::vector<store::StoreEntry>& entries,
                                          const wire::LogPosition& head) {
   const bool has_gap = entries.empty() || entries.front().key != get_log_key(read.position.revision() + 1);
   if (has_gap && head.revision() > get_revision()) {
@@ -186,7 +186,7 @@ std::string ChangeLog::apply_log_entries(const Read& read, const std::vector<Sto
     return {};
   }
   std::size_t byte_count = 0;
-  for (const StoreEntry& entry : entries) {
+  for (const store::StoreEntry& entry : entries) {
     const auto batch = decode_value<wire::LogBatch>(cipher_, entry.key, entry.value);
     if (!batch) {
       return fmt::format("the log entry {} cannot be decrypted", entry.key);
@@ -204,9 +204,10 @@ std::string ChangeLog::apply_log_entries(const Read& read, const std::vector<Sto
   return {};
 }
 
-void ChangeLog::fill_records(const Read& read, const StoreResult& result, std::uint64_t read_revision) {
+void ChangeLog::fill_records(const Read& read, const store::StoreResult& result,
+                             std::uint64_t read_revision) {
   for (std::size_t index = 0; index < read.creators.size(); ++index) {
-    const std::vector<StoreEntry>& entries = result.ranges[kFirstRecordRange + index];
+    const std::vector<store::StoreEntry>& entries = result.ranges[kFirstRecordRange + index];
     if (entries.empty()) {
       wire::FaceRecord unregistered;
       unregistered.set_creator_id(to_integer(read.creators[index]));
@@ -236,13 +237,13 @@ void ChangeLog::append_batch(std::vector<wire::FaceRecord> records,
     *batch.add_records() = std::move(record);
   }
   // The condition on the head proves that the cache, against which the writes were checked, is current.
-  StoreTransaction transaction{.conditions = {{get_head_key(), head_store_revision_}},
-                               .puts = encode_batch(cipher_, batch)};
+  store::StoreTransaction transaction{.conditions = {{get_head_key(), head_store_revision_}},
+                                      .puts = encode_batch(cipher_, batch)};
   for (const CreatorId creator : absent_creators) {
     transaction.conditions.push_back({get_record_key(creator), 0});
   }
   execute_guarded(store_, lifetime_, std::move(transaction),
-                  [this, committed, on_done = std::move(on_done)](const StoreResult& result) {
+                  [this, committed, on_done = std::move(on_done)](const store::StoreResult& result) {
                     const bool is_committed = result.error.empty() && result.conditions_held;
                     if (is_committed) {
                       batch_counter_.Increment();
@@ -323,7 +324,7 @@ void ChangeLog::trim_log() {
     return;
   }
   execute_guarded(store_, lifetime_, {.deletions = {{get_log_key(0), get_log_key(revision + 1)}}},
-                  [this, revision](const StoreResult& result) {
+                  [this, revision](const store::StoreResult& result) {
                     if (result.error.empty()) {
                       trimmed_revision_ = revision;
                     } else {
@@ -332,4 +333,4 @@ void ChangeLog::trim_log() {
                   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -11,7 +11,7 @@
 #include "registry/record_cache.h"
 #include "registry/store_format.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // Follows the ordered change log in the store and applies it to a RecordCache. It also loads the records
 // that the cache requests, trims the log, and refuses a store that has lost committed writes.
@@ -28,7 +28,7 @@ class ChangeLog {
     std::function<void(const wire::LogBatch&)> on_batch_applied;
   };
 
-  ChangeLog(Runtime& runtime, Store& store, RecordCache& cache, std::size_t controller_index,
+  ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
             std::string_view face_key, Callbacks callbacks, const Metrics& metrics);
 
   // Starts a store read if one is needed and none is in flight. Call it after requesting records.
@@ -65,12 +65,12 @@ class ChangeLog {
   };
 
   void on_tick();
-  void on_read_result(const Read& read, const StoreResult& result);
+  void on_read_result(const Read& read, const store::StoreResult& result);
   // These return the inconsistency that they find, or an empty string.
-  [[nodiscard]] std::string apply_snapshot(const Read& read, const StoreResult& result);
-  [[nodiscard]] std::string apply_log_entries(const Read& read, const std::vector<StoreEntry>& entries,
+  [[nodiscard]] std::string apply_snapshot(const Read& read, const store::StoreResult& result);
+  [[nodiscard]] std::string apply_log_entries(const Read& read, const std::vector<store::StoreEntry>& entries,
                                               const wire::LogPosition& head);
-  void fill_records(const Read& read, const StoreResult& result, std::uint64_t read_revision);
+  void fill_records(const Read& read, const store::StoreResult& result, std::uint64_t read_revision);
   [[nodiscard]] bool is_next_batch(const wire::LogBatch& batch) const;
   void apply_batch(const wire::LogBatch& batch, std::int64_t store_revision);
   void skip_to_position(const wire::LogPosition& position);
@@ -79,7 +79,7 @@ class ChangeLog {
   void trim_log();
 
   Runtime& runtime_;
-  Store& store_;
+  store::Store& store_;
   RecordCache& cache_;
   std::size_t controller_index_;
   RecordCipher cipher_;
@@ -114,4 +114,4 @@ class ChangeLog {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 void ConfirmationQuorum::set_confirmation(std::size_t controller_index, wire::Confirmation confirmation) {
   ControllerState& controller = controllers_[controller_index];
@@ -41,4 +41,4 @@ bool ConfirmationQuorum::is_confirmed_by_majority(CreatorId creator, FaceVersion
   return count > controllers_.size() / 2;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

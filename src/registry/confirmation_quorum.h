@@ -9,7 +9,7 @@
 #include "protocol/registry.pb.h"
 #include "registry/change_log.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // The latest Confirmation of each controller. A confirmation stays true even if its sender restarts.
 class ConfirmationQuorum {
@@ -36,4 +36,4 @@ class ConfirmationQuorum {
   std::vector<ControllerState> controllers_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

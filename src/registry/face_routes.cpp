@@ -9,7 +9,7 @@
 
 #include "security/tokens.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 using nlohmann::json;
@@ -290,4 +290,4 @@ void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, c
   add_route("DELETE", kFacePattern, &FaceRoutes::handle_write);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

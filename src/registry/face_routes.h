@@ -4,7 +4,7 @@
 #include "protocol/authorizer.h"
 #include "registry/registry.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // Returns why a reference face of a valid size is refused, if it is.
 using ReferenceCheck = std::function<std::optional<std::string>(std::string_view)>;
@@ -14,4 +14,4 @@ using ReferenceCheck = std::function<std::optional<std::string>(std::string_view
 void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
                      const ReferenceCheck& find_format_error);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

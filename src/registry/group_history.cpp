@@ -2,7 +2,7 @@
 
 #include "protocol/lease_rules.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 void GroupHistory::add_earlier_group(GroupMembers members, std::uint64_t end_serial) {
   groups_.push_back({.members = std::move(members), .begin_serial = 1, .end_serial = end_serial});
@@ -64,4 +64,4 @@ std::uint64_t GroupHistory::get_fenced_serial(const std::string& member) const {
   return entry == fenced_serials_.end() ? 0 : entry->second;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

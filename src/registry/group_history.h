@@ -6,7 +6,7 @@
 #include "base/types.h"
 #include "registry/group_selection.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // The lease groups that may still renew one controller's leases, and their members' answers to its fences.
 // A serial is *fenced* once no relay can hold a group lease with that serial or a lower one.
@@ -44,4 +44,4 @@ class GroupHistory {
   std::uint64_t min_unfenced_serial_ = 1;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <tuple>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 // Renewals and fences both survive the loss of two members.
@@ -43,4 +43,4 @@ GroupMembers select_group_members(std::vector<const wire::RelayEndpoint*> relays
   return members;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -5,7 +5,7 @@
 
 #include "protocol/common.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // The addresses of a lease group's members, sorted.
 using GroupMembers = std::vector<std::string>;
@@ -14,4 +14,4 @@ using GroupMembers = std::vector<std::string>;
 // result does not depend on their order, so controllers select the same group without agreeing on it.
 [[nodiscard]] GroupMembers select_group_members(std::vector<const wire::RelayEndpoint*> relays);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -8,7 +8,7 @@
 #include "protocol/codec.h"
 #include "protocol/lease_rules.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kMaxPeriod = 250ms;
@@ -29,7 +29,7 @@ Duration get_group_lease(Duration lease) {
 
 }  // namespace
 
-LeaseGroups::LeaseGroups(Runtime& runtime, Store& store, const RegistryOptions& options,
+LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options,
                          const Metrics& metrics)
     : runtime_(runtime),
       options_(options),
@@ -215,4 +215,4 @@ void LeaseGroups::send_fence(const std::string& member) {
   send_proto(*connection, MessageType::kGroupFence, fence);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

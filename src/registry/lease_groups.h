@@ -9,7 +9,7 @@
 #include "registry/relay_list.h"
 #include "registry/stored_groups.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // Delegates the renewal of one controller's leases to a group of relays, and revokes delegations by fences.
 //
@@ -17,7 +17,7 @@ namespace privacy_relay {
 // time keeps a controller that resumes after a pause from fencing relays whose requests it has not read yet.
 class LeaseGroups {
  public:
-  LeaseGroups(Runtime& runtime, Store& store, const RegistryOptions& options, const Metrics& metrics);
+  LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options, const Metrics& metrics);
 
   void add_request(Connection& connection, const wire::LeaseRequest& request);
   // Does nothing until the store has recorded this process's groups.
@@ -77,4 +77,4 @@ class LeaseGroups {
   PeriodicTimer serial_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

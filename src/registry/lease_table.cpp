@@ -4,7 +4,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr std::size_t kMaxSubscriptionsPerSession = 100'000;
@@ -250,4 +250,4 @@ std::size_t LeaseTable::count_leases() const {
   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

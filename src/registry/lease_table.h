@@ -11,7 +11,7 @@
 #include "registry/lease_groups.h"
 #include "registry/record_cache.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // One controller's relay sessions: their leases, their subscriptions, and the updates that they have not
 // applied yet. A write costs one message to each relay that subscribes to its creator, and none to others.
@@ -95,4 +95,4 @@ class LeaseTable {
   std::uint64_t revision_before_gap_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

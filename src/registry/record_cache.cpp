@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 // Tree and list nodes, and the record's write history.
@@ -131,4 +131,4 @@ void RecordCache::set_record(Entry& entry, const wire::FaceRecord& record) {
   on_record_(entry.record);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -10,7 +10,7 @@
 #include "base/types.h"
 #include "protocol/registry.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // The records of some creators, all as of one log revision. Pinned creators are never evicted; the others
 // are evicted in least-recently-used order.
@@ -76,4 +76,4 @@ class RecordCache {
   CreatorId load_cursor_{};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

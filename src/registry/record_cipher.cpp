@@ -7,7 +7,7 @@
 #include <cstring>
 #include <stdexcept>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr std::size_t kNonceBytes = 12;
@@ -73,4 +73,4 @@ std::optional<std::string> RecordCipher::decrypt_value(std::string_view store_ke
   return plaintext;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

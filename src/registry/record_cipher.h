@@ -9,7 +9,7 @@
 
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // AES-256-GCM for stored values: a 12-byte random nonce, the ciphertext and a 16-byte tag.
 // The store key is the associated data, so a value that is copied to another key is rejected.
@@ -31,4 +31,4 @@ class RecordCipher {
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -8,7 +8,7 @@
 #include "registry/request_queue.h"
 #include "registry/restart_guard.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kTickPeriod = 50ms;
@@ -29,7 +29,8 @@ Message make_hello(std::size_t controller_index) {
 // Routes messages to the components, and runs them together once per event loop iteration.
 class Registry::Implementation : public ControllerLinks::Observer {
  public:
-  Implementation(Runtime& runtime, Store& store, const RegistryOptions& options, const Metrics& metrics)
+  Implementation(Runtime& runtime, store::Store& store, const RegistryOptions& options,
+                 const Metrics& metrics)
       : runtime_(runtime),
         controller_index_(options.controller_index),
         controller_count_(options.controller_addresses.size()),
@@ -352,7 +353,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   PeriodicTimer tick_timer_;
 };
 
-Registry::Registry(Runtime& runtime, Store& store, const RegistryOptions& options, const Metrics& metrics) {
+Registry::Registry(Runtime& runtime, store::Store& store, const RegistryOptions& options,
+                   const Metrics& metrics) {
   if (options.controller_index >= options.controller_addresses.size()) {
     throw std::invalid_argument(fmt::format("controller_index is {}, expected less than {}",
                                             options.controller_index, options.controller_addresses.size()));
@@ -411,4 +413,4 @@ RegistryStatus Registry::get_status() const {
   return implementation_->get_status();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

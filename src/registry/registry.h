@@ -13,7 +13,7 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 struct RegistryOptions {
   std::vector<std::string> controller_addresses;  // Wire protocol addresses of all controllers.
@@ -41,7 +41,7 @@ struct RegistryStatus {
 // it, and never after destruction. Store keys start with "registry/".
 class Registry {
  public:
-  Registry(Runtime& runtime, Store& store, const RegistryOptions& options, const Metrics& metrics);
+  Registry(Runtime& runtime, store::Store& store, const RegistryOptions& options, const Metrics& metrics);
   Registry(const Registry&) = delete;
   Registry& operator=(const Registry&) = delete;
   ~Registry();
@@ -76,4 +76,4 @@ class Registry {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -1,6 +1,6 @@
 #include "registry/relay_list.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 void RelayList::add_connection(Connection& connection, const wire::RelayEndpoint& endpoint) {
   remove_connection(connection);
@@ -78,4 +78,4 @@ std::vector<std::string> RelayList::list_leased_addresses() const {
   return addresses;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -10,7 +10,7 @@
 #include "protocol/common.pb.h"
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // The relays that request leases from one controller.
 class RelayList {
@@ -55,4 +55,4 @@ class RelayList {
   std::uint64_t version_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

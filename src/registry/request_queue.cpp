@@ -5,7 +5,7 @@
 
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr std::size_t kMaxRequestCount = 16'384;
@@ -265,4 +265,4 @@ void RequestQueue::complete_request(Request& request, FaceResult result) {
   completions_.push_back({std::move(request.on_result), std::move(result)});
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -10,7 +10,7 @@
 #include "registry/change_log.h"
 #include "registry/confirmation_quorum.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // Executes reads and writes against the cache. The writes that arrive while one batch is being committed
 // form the next batch. A write learns that it has committed by finding its fingerprint in the record,
@@ -87,4 +87,4 @@ class RequestQueue {
   std::uint64_t failed_append_barrier_id_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -7,14 +7,15 @@
 #include "registry/guarded_store_call.h"
 #include "registry/store_format.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
-RestartGuard::RestartGuard(Runtime& runtime, Store& store, std::size_t controller_index, Duration lease)
+RestartGuard::RestartGuard(Runtime& runtime, store::Store& store, std::size_t controller_index,
+                           Duration lease)
     : runtime_(runtime),
       store_(store),
       key_(get_lease_key(controller_index)),
@@ -33,10 +34,10 @@ void RestartGuard::record_lease() {
                   {.conditions = {{key_, key_revision_}},
                    .puts = {{key_, std::to_string(std::max(lease_, previous_lease_).count())}},
                    .reads = {{.begin_key = key_}}},
-                  [this](const StoreResult& result) { on_result(result); });
+                  [this](const store::StoreResult& result) { on_result(result); });
 }
 
-void RestartGuard::on_result(const StoreResult& result) {
+void RestartGuard::on_result(const store::StoreResult& result) {
   if (!result.error.empty()) {
     retry_timer_->arm_at(runtime_.now() + kRetryDelay);
     return;
@@ -49,7 +50,7 @@ void RestartGuard::on_result(const StoreResult& result) {
     return;
   }
   key_revision_ = 0;
-  for (const StoreEntry& entry : result.ranges[0]) {
+  for (const store::StoreEntry& entry : result.ranges[0]) {
     std::uint32_t milliseconds = 0;
     previous_lease_ =
         absl::SimpleAtoi(entry.value, &milliseconds) ? std::chrono::milliseconds(milliseconds) : lease_;
@@ -58,4 +59,4 @@ void RestartGuard::on_result(const StoreResult& result) {
   record_lease();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -7,14 +7,14 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // A restarted controller has forgotten the leases that it granted, so it confirms nothing until they have
 // expired. Their duration is in the store: the configuration may have changed, and a controller that has
 // never run need not wait.
 class RestartGuard {
  public:
-  RestartGuard(Runtime& runtime, Store& store, std::size_t controller_index, Duration lease);
+  RestartGuard(Runtime& runtime, store::Store& store, std::size_t controller_index, Duration lease);
 
   // True once the store has recorded that this controller may hold leases of the configured duration.
   [[nodiscard]] bool can_grant() const { return confirmation_start_time_.has_value(); }
@@ -24,10 +24,10 @@ class RestartGuard {
 
  private:
   void record_lease();
-  void on_result(const StoreResult& result);
+  void on_result(const store::StoreResult& result);
 
   Runtime& runtime_;
-  Store& store_;
+  store::Store& store_;
   std::string key_;
   std::chrono::milliseconds lease_;
   TimePoint start_time_;
@@ -38,4 +38,4 @@ class RestartGuard {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
-StoreTransaction::Put encode_value(RecordCipher& cipher, const std::string& key,
-                                   const google::protobuf::MessageLite& proto) {
+store::StoreTransaction::Put encode_value(RecordCipher& cipher, const std::string& key,
+                                          const google::protobuf::MessageLite& proto) {
   return {key, cipher.encrypt_value(key, proto.SerializeAsString())};
 }
 
@@ -47,8 +47,8 @@ wire::LogPosition get_end_position(const wire::LogBatch& batch) {
   return position;
 }
 
-std::vector<StoreTransaction::Put> encode_batch(RecordCipher& cipher, const wire::LogBatch& batch) {
-  std::vector<StoreTransaction::Put> puts;
+std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher, const wire::LogBatch& batch) {
+  std::vector<store::StoreTransaction::Put> puts;
   for (const wire::FaceRecord& record : batch.records()) {
     puts.push_back(encode_value(cipher, get_record_key(CreatorId{record.creator_id()}), record));
   }
@@ -60,7 +60,7 @@ std::vector<StoreTransaction::Put> encode_batch(RecordCipher& cipher, const wire
   return puts;
 }
 
-std::optional<wire::LogPosition> decode_head(RecordCipher& cipher, const StoreEntry& entry,
+std::optional<wire::LogPosition> decode_head(RecordCipher& cipher, const store::StoreEntry& entry,
                                              std::string& error) {
   wire::StoredHead head;
   if (!head.ParseFromString(entry.value) || head.format_version() != kStoredFormatVersion) {
@@ -75,4 +75,4 @@ std::optional<wire::LogPosition> decode_head(RecordCipher& cipher, const StoreEn
   return position;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

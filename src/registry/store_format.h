@@ -9,7 +9,7 @@
 #include "registry/record_cipher.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 inline constexpr std::uint32_t kStoredFormatVersion = 1;
 
@@ -29,11 +29,12 @@ inline constexpr std::uint32_t kStoredFormatVersion = 1;
 [[nodiscard]] wire::LogPosition get_end_position(const wire::LogBatch& batch);
 
 // Returns the puts that commit `batch`: its records, its log entry and the new head.
-[[nodiscard]] std::vector<StoreTransaction::Put> encode_batch(RecordCipher& cipher,
-                                                              const wire::LogBatch& batch);
+[[nodiscard]] std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher,
+                                                                     const wire::LogBatch& batch);
 
 // Returns nullopt and sets `error` if the format version or the encryption key differs.
-[[nodiscard]] std::optional<wire::LogPosition> decode_head(RecordCipher& cipher, const StoreEntry& entry,
+[[nodiscard]] std::optional<wire::LogPosition> decode_head(RecordCipher& cipher,
+                                                           const store::StoreEntry& entry,
                                                            std::string& error);
 
 template <typename Proto>
@@ -47,4 +48,4 @@ template <typename Proto>
   return proto;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

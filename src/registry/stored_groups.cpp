@@ -5,14 +5,14 @@
 #include "registry/guarded_store_call.h"
 #include "registry/store_format.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
-StoredGroups::StoredGroups(Runtime& runtime, Store& store, std::size_t controller_index,
+StoredGroups::StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index,
                            std::function<void(const wire::StoredLeaseGroups&)> on_read,
                            std::function<void()> on_stored)
     : runtime_(runtime),
@@ -41,15 +41,16 @@ void StoredGroups::write_value() {
                   {.conditions = {{key_, key_revision_}},
                    .puts = {{key_, value_.value_or("")}},
                    .reads = {{.begin_key = key_}}},
-                  [this, value = value_](const StoreResult& result) { on_result(result, value); });
+                  [this, value = value_](const store::StoreResult& result) { on_result(result, value); });
 }
 
-void StoredGroups::on_result(const StoreResult& result, const std::optional<std::string>& written_value) {
+void StoredGroups::on_result(const store::StoreResult& result,
+                             const std::optional<std::string>& written_value) {
   if (!result.error.empty()) {
     retry_timer_->arm_at(runtime_.now() + kRetryDelay);
     return;
   }
-  const StoreEntry entry = result.ranges[0].empty() ? StoreEntry() : result.ranges[0].front();
+  const store::StoreEntry entry = result.ranges[0].empty() ? store::StoreEntry() : result.ranges[0].front();
   if (!value_) {
     wire::StoredLeaseGroups record;
     if (!record.ParseFromString(entry.value)) {
@@ -68,4 +69,4 @@ void StoredGroups::on_result(const StoreResult& result, const std::optional<std:
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

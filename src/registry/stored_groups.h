@@ -9,14 +9,14 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 // One controller's record of its lease groups in the store.
 class StoredGroups {
  public:
   // `on_read` receives the record of the previous process, once. It is empty if there was none.
   // `on_stored` runs whenever is_stored() has become true.
-  StoredGroups(Runtime& runtime, Store& store, std::size_t controller_index,
+  StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index,
                std::function<void(const wire::StoredLeaseGroups&)> on_read, std::function<void()> on_stored);
 
   // Writes `record`, and retries until it is stored or replaced. Requires that `on_read` has been invoked.
@@ -26,10 +26,10 @@ class StoredGroups {
 
  private:
   void write_value();
-  void on_result(const StoreResult& result, const std::optional<std::string>& written_value);
+  void on_result(const store::StoreResult& result, const std::optional<std::string>& written_value);
 
   Runtime& runtime_;
-  Store& store_;
+  store::Store& store_;
   std::string key_;
   std::function<void(const wire::StoredLeaseGroups&)> on_read_;
   std::function<void()> on_stored_;
@@ -40,4 +40,4 @@ class StoredGroups {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Estimates when each frame of one stream reached this host, or would have if the relay had kept reading.
 //
@@ -41,4 +41,4 @@ class ArrivalEstimator {
   TimePoint estimate_ = kNever;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, const OutputSlot& slot) {
   // The message is reused, so that its strings and lists need no allocation for each frame.
@@ -14,16 +14,16 @@ void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, 
   record.set_delay_microseconds(to_wire_microseconds(slot.emission_time - slot.arrival_time));
   record.set_column_count(slot.dimensions.column_count);
   record.set_row_count(slot.dimensions.row_count);
-  if (const auto* black = std::get_if<BlackFrame>(&slot.output)) {
+  if (const auto* black = std::get_if<verify::BlackFrame>(&slot.output)) {
     record.set_black_reason(to_integer(black->reason));
   } else {
-    const auto& frame = std::get<VerifiedFrame>(slot.output);
+    const auto& frame = std::get<verify::VerifiedFrame>(slot.output);
     const std::array hashes = {frame.get_binding().input_hash, frame.get_output_hash()};
     record.mutable_hashes()->assign(reinterpret_cast<const char*>(hashes.data()), sizeof(hashes));
     record.set_face_version(to_integer(frame.get_binding().face_version));
     record.set_transform_version(to_integer(frame.get_binding().transform_version));
     record.set_worker_names(slot.worker_names);
-    for (const ChangedRegions::Rectangle& region : frame.get_changed_regions().get_rectangles()) {
+    for (const verify::ChangedRegions::Rectangle& region : frame.get_changed_regions().get_rectangles()) {
       for (const std::uint16_t edge : {region.left, region.top, region.right, region.bottom}) {
         record.add_regions(edge);
       }
@@ -32,4 +32,4 @@ void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, 
   sink.append_record(record);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -8,7 +8,7 @@
 #include "protocol/codec.h"
 #include "protocol/stream_token.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // Acknowledgments are sent when a frame arrives, so they need no timer and are spread like the frames.
@@ -285,4 +285,4 @@ void ClientSession::close() {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

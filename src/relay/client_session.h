@@ -5,7 +5,7 @@
 
 #include "relay/subscription_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // One client connection: at most one publisher, and any number of subscriptions.
 class ClientSession : private ConnectionHandler, private PublisherPort {
@@ -64,4 +64,4 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   Duration idle_duration_{};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // Longer than the bursts in which a busy hypervisor takes a core away, which shedding would not cure.
@@ -46,4 +46,4 @@ void CpuLimiter::record_sample(Sample sample, StreamRates rates) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

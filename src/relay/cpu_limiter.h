@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Derives the frame rate that a relay's event loop can process, with CoDel's rule: a backlog that clears
 // within an interval is a burst or a stall, and only one that stands for longer is an overload. The rule
@@ -43,4 +43,4 @@ class CpuLimiter {
   std::optional<double> limit_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

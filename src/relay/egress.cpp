@@ -6,7 +6,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // A subscriber is slow if its queue holds more than kBacklogSeconds of output for kBacklogTimeout, or more
@@ -37,15 +37,15 @@ std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window
       }
       header.frame_count = static_cast<std::uint32_t>(gap_size);
       metrics_.unretained_frames.Increment(header.frame_count);
-      send_frame(header, BlackFrame{.reason = BlackReason::kNotRetained});
-    } else if (const auto* verified = std::get_if<VerifiedFrame>(&slot->output)) {
+      send_frame(header, verify::BlackFrame{.reason = BlackReason::kNotRetained});
+    } else if (const auto* verified = std::get_if<verify::VerifiedFrame>(&slot->output)) {
       header.dimensions = slot->dimensions;
       header.relay_delay_milliseconds = static_cast<std::uint16_t>(
           std::clamp<std::int64_t>((slot->emission_time - slot->arrival_time) / 1ms, 0, UINT16_MAX));
       send_frame(header, *verified);
       byte_count += verified->get_payload().size();
     } else {
-      send_frame(header, std::get<BlackFrame>(slot->output));
+      send_frame(header, std::get<verify::BlackFrame>(slot->output));
     }
     next = next + header.frame_count;
   }
@@ -79,14 +79,14 @@ bool Egress::has_queue_space() {
   return !is_slow_;
 }
 
-void Egress::send_frame(OutputFrameHeader header, const VerifiedFrame& frame) {
+void Egress::send_frame(OutputFrameHeader header, const verify::VerifiedFrame& frame) {
   // The verifier has checked the binding against the attempt. This second check covers the code in between.
   const Binding& binding = frame.get_binding();
   if (binding.stream != header.stream || binding.sequence != header.sequence) {
     spdlog::critical("frame {} of stream {} is black because its output is bound to frame {} of stream {}",
                      to_integer(header.sequence), to_integer(header.stream), to_integer(binding.sequence),
                      to_integer(binding.stream));
-    send_frame(header, BlackFrame{header.dimensions, BlackReason::kUnverified});
+    send_frame(header, verify::BlackFrame{header.dimensions, BlackReason::kUnverified});
     return;
   }
   header.face_version = binding.face_version;
@@ -94,11 +94,11 @@ void Egress::send_frame(OutputFrameHeader header, const VerifiedFrame& frame) {
   send_header(connection_, MessageType::kOutputFrame, header, frame.get_payload().buffer_);
 }
 
-void Egress::send_frame(OutputFrameHeader header, const BlackFrame& frame) {
+void Egress::send_frame(OutputFrameHeader header, const verify::BlackFrame& frame) {
   header.dimensions = frame.dimensions;
   header.is_black = 1;
   header.black_reason = frame.reason;
   send_header(connection_, MessageType::kOutputFrame, header);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

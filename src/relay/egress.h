@@ -7,7 +7,7 @@
 #include "relay/output_window.h"
 #include "relay/relay_context.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // One subscription's position in a stream.
 struct EgressCursor {
@@ -36,8 +36,8 @@ class Egress {
 
  private:
   [[nodiscard]] bool has_queue_space();
-  void send_frame(OutputFrameHeader header, const VerifiedFrame& frame);
-  void send_frame(OutputFrameHeader header, const BlackFrame& frame);
+  void send_frame(OutputFrameHeader header, const verify::VerifiedFrame& frame);
+  void send_frame(OutputFrameHeader header, const verify::BlackFrame& frame);
 
   RelayMetrics& metrics_;
   Connection& connection_;
@@ -46,4 +46,4 @@ class Egress {
   bool is_slow_ = false;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

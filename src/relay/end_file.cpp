@@ -6,7 +6,7 @@
 #include "base/types.h"
 #include "base/write_file.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{4} << 20U;
@@ -41,4 +41,4 @@ bool EndFile::start_write(const wire::StreamEnds& ends) {
   return true;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

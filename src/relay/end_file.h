@@ -5,7 +5,7 @@
 
 #include "protocol/admission.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Keeps a relay's unconfirmed stream ends across a restart of its process. Failures are only logged: no
 // publisher is told of an end because of this file.
@@ -22,4 +22,4 @@ class EndFile {
   std::future<void> write_;  // Its destructor waits for the write.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

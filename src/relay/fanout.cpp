@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // About 1 ms of encryption and system calls for each iteration of the event loop.
@@ -137,4 +137,4 @@ void Fanout::send_status(StreamSubscription& subscription) {
   subscription.egress->send_update(status_);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -8,7 +8,7 @@
 
 #include "relay/egress.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 class Fanout;
 
@@ -81,4 +81,4 @@ class Fanout {
   SequenceNumber sent_end_{};   // The round_end_ of the last complete round.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -5,7 +5,7 @@
 #include "frame/picture.h"
 #include "relay/audit_record.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // Headroom over the declared rates for clock drift and encoder variance.
@@ -68,7 +68,7 @@ void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, T
   const std::optional<BlackReason> black_reason =
       age >= kFrameDeadline ? BlackReason::kExpired : find_black_reason(slot, input, now);
   if (black_reason) {
-    slot.output = BlackFrame{slot.dimensions, *black_reason};
+    slot.output = verify::BlackFrame{slot.dimensions, *black_reason};
   }
   if (!window_.append_slot(std::move(slot))) {
     context_.metrics.skipped_frames.Increment();
@@ -149,7 +149,7 @@ void FramePipeline::sweep(TimePoint now) {
   }
 }
 
-void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& worker_names) {
+void FramePipeline::on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) {
   const Binding& binding = frame.get_binding();
   OutputSlot* slot = binding.stream == stream_ ? window_.find_unresolved_slot(binding.sequence) : nullptr;
   if (slot == nullptr) {
@@ -158,10 +158,10 @@ void FramePipeline::on_frame_verified(VerifiedFrame frame, const std::string& wo
   }
   const TimePoint now = context_.runtime.now();
   if (now > slot->deadline) {
-    slot->output = BlackFrame{slot->dimensions, BlackReason::kDeadline};
+    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kDeadline};
   } else if (!context_.faces.has_quorum_lease(now)) {
     // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
-    slot->output = BlackFrame{slot->dimensions, BlackReason::kNoLease};
+    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
   } else {
     slot->output = std::move(frame);
     if (context_.options.audit_sink != nullptr) {
@@ -177,7 +177,7 @@ void FramePipeline::on_frame_failed(SequenceNumber sequence, BlackReason reason)
     context_.metrics.discarded_outcomes.Increment();
     return;
   }
-  slot->output = BlackFrame{slot->dimensions, reason};
+  slot->output = verify::BlackFrame{slot->dimensions, reason};
   emit_resolved_slots(context_.runtime.now());
 }
 
@@ -192,7 +192,7 @@ void FramePipeline::emit_resolved_slots(TimePoint now) {
 }
 
 void FramePipeline::record_emission(const OutputSlot& slot) {
-  const auto* black = std::get_if<BlackFrame>(&slot.output);
+  const auto* black = std::get_if<verify::BlackFrame>(&slot.output);
   const Duration delay = slot.emission_time - slot.arrival_time;
   context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt, delay);
   if (context_.options.audit_sink != nullptr) {
@@ -200,4 +200,4 @@ void FramePipeline::record_emission(const OutputSlot& slot) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

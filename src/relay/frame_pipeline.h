@@ -8,11 +8,11 @@
 #include "relay/output_window.h"
 #include "relay/relay_context.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Turns each input frame of one stream into exactly one output slot, verified or black, in order.
 // An input goes only to the Route; the window receives only what the Route's verifier returns.
-class FramePipeline : private OutcomeSink {
+class FramePipeline : private dispatch::OutcomeSink {
  public:
   class Delegate {
    public:
@@ -53,7 +53,7 @@ class FramePipeline : private OutcomeSink {
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
 
  private:
-  void on_frame_verified(VerifiedFrame frame, const std::string& worker_names) override;
+  void on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) override;
   void on_frame_failed(SequenceNumber sequence, BlackReason reason) override;
   void list_outcome_working_set(WorkingSet& working_set) const override;
 
@@ -76,8 +76,8 @@ class FramePipeline : private OutcomeSink {
   bool may_omit_payloads_ = false;
   OutputWindow window_;
   SequenceNumber announced_end_{};
-  std::unique_ptr<Route> route_;
-  std::unique_ptr<FaceSubscription> face_subscription_;  // Its callback uses route_.
+  std::unique_ptr<dispatch::Route> route_;
+  std::unique_ptr<directory::FaceSubscription> face_subscription_;  // Its callback uses route_.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

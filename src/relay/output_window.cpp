@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // A frame that was verified in time can still wait behind an earlier one while the relay is stalled. P2
@@ -44,8 +44,9 @@ const OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
   if (slot == nullptr || !slot->is_resolved()) {
     return nullptr;
   }
-  if (now > slot->deadline + kMaxEmissionDelay && std::holds_alternative<VerifiedFrame>(slot->output)) {
-    slot->output = BlackFrame{slot->dimensions, BlackReason::kDeadline};
+  if (now > slot->deadline + kMaxEmissionDelay &&
+      std::holds_alternative<verify::VerifiedFrame>(slot->output)) {
+    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kDeadline};
   }
   slot->emission_time = now;
   ++emitted_count_;
@@ -60,7 +61,7 @@ void OutputWindow::list_append_working_set(WorkingSet& working_set) const {
   for (const std::size_t index : {std::size_t{0}, std::size_t{1}, slots_.size()}) {
     working_set.add_object(slots_[index]);
   }
-  if (const auto* frame = std::get_if<VerifiedFrame>(&slots_[0].output)) {
+  if (const auto* frame = std::get_if<verify::VerifiedFrame>(&slots_[0].output)) {
     working_set.add_range(frame->get_payload().get_reference_count_address(), 1);
   }
 }
@@ -74,8 +75,8 @@ void OutputWindow::evict_emitted_before(TimePoint time, SequenceNumber sequence_
 void OutputWindow::discard_output(BlackReason reason) {
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     OutputSlot& slot = slots_[index];
-    if (!std::holds_alternative<BlackFrame>(slot.output)) {
-      slot.output = BlackFrame{slot.dimensions, reason};
+    if (!std::holds_alternative<verify::BlackFrame>(slot.output)) {
+      slot.output = verify::BlackFrame{slot.dimensions, reason};
     }
   }
 }
@@ -99,4 +100,4 @@ void OutputWindow::evict_oldest_slot() {
   --emitted_count_;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -7,7 +7,7 @@
 #include "base/working_set.h"
 #include "verify/verified_frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // The output of one ingested frame. It never holds the input.
 struct OutputSlot {
@@ -16,8 +16,9 @@ struct OutputSlot {
   TimePoint arrival_time;
   TimePoint deadline;
   TimePoint emission_time;
-  std::variant<std::monostate, VerifiedFrame, BlackFrame> output;  // std::monostate until it is resolved.
-  std::string worker_names;                                        // Only with an audit log.
+  std::variant<std::monostate, verify::VerifiedFrame, verify::BlackFrame>
+      output;                // std::monostate until it is resolved.
+  std::string worker_names;  // Only with an audit log.
 
   [[nodiscard]] bool is_resolved() const { return output.index() != 0; }
 };
@@ -71,4 +72,4 @@ class OutputWindow {
   SequenceNumber next_sequence_{};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

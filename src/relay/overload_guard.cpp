@@ -5,7 +5,7 @@
 #include <limits>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
     : context_(context),
@@ -52,4 +52,4 @@ void OverloadGuard::fill_load(wire::RelayLoad& load) const {
   load.set_frames_per_second_limit(limiter_.get_limit().value_or(0));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -3,7 +3,7 @@
 #include "relay/cpu_limiter.h"
 #include "relay/stream_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Sheds the newest streams of a relay that lacks CPU time, so that the others meet their deadlines (P5).
 class OverloadGuard {
@@ -26,4 +26,4 @@ class OverloadGuard {
   prometheus::Counter& overload_counter_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

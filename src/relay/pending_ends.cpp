@@ -4,7 +4,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr Duration kResendPeriod = 500ms;
@@ -59,4 +59,4 @@ void PendingEnds::resend_ends() {
   overdue_ends_.merge(std::exchange(new_ends_, {}));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -8,7 +8,7 @@
 #include "protocol/controller_links.h"
 #include "relay/end_file.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Owns the ends of this relay's streams until the store holds them, by repeating them to every controller.
 class PendingEnds : private ControllerLinks::Observer {
@@ -32,4 +32,4 @@ class PendingEnds : private ControllerLinks::Observer {
   PeriodicTimer resend_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -14,7 +14,7 @@
 #include "relay/stall_monitor.h"
 #include "verify/create_verifiers.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // Each period of delay in noticing isolation adds to the black frames of every stream on the relay.
@@ -30,7 +30,7 @@ Message create_hello(Runtime& runtime, const RelayOptions& options) {
   wire::RelayHello hello;
   *hello.mutable_endpoint() = options.endpoint;
   hello.set_incarnation(runtime.generate_random());
-  hello.set_dispatches_per_frame(get_dispatches_per_frame(options.verifier));
+  hello.set_dispatches_per_frame(verify::get_dispatches_per_frame(options.verifier));
   hello.set_max_frames_per_second(options.config.max_frames_per_second);
   hello.set_max_bytes_per_second(options.config.max_ingress_bytes_per_second);
   return {MessageType::kRelayHello, serialize_proto(hello)};
@@ -38,15 +38,16 @@ Message create_hello(Runtime& runtime, const RelayOptions& options) {
 
 // The arguments must outlive the result.
 RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
-                            std::vector<std::unique_ptr<Verifier>>& verifiers, const Metrics& metrics) {
+                            std::vector<std::unique_ptr<verify::Verifier>>& verifiers,
+                            const Metrics& metrics) {
   RelayBackend backend;
   backend.create_dispatcher = [&](ControllerLinks& links, RelayLinks& relay_links) {
-    return create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(), std::move(verifiers),
-                             metrics);
+    return dispatch::create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(),
+                                       std::move(verifiers), metrics);
   };
   backend.create_face_directory = [&](ControllerLinks& links, RelayLinks& relay_links) {
-    return create_face_directory(runtime, links, relay_links,
-                                 {options.endpoint, options.state_directory, options.file_name}, metrics);
+    return directory::create_face_directory(
+        runtime, links, relay_links, {options.endpoint, options.state_directory, options.file_name}, metrics);
   };
   return backend;
 }
@@ -184,7 +185,7 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_subscriber_count(context_.receiver_count);
     load_.set_has_stalled_recently(stall_monitor_.has_stalled_recently(context_.runtime.now()));
     overload_guard_.fill_load(load_);
-    const PoolSize pool_size = dispatcher_->get_pool_size();
+    const dispatch::PoolSize pool_size = dispatcher_->get_pool_size();
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);
     load_.mutable_pool()->set_slot_count(pool_size.slot_count);
     dispatcher_->fill_pool_report(*load_.mutable_pool());
@@ -195,8 +196,8 @@ class Relay::Server : private ControllerLinks::Observer {
   RelayOptions options_;
   ControllerLinks links_;
   RelayLinks relay_links_;
-  std::unique_ptr<Dispatcher> dispatcher_;
-  std::unique_ptr<FaceDirectory> faces_;
+  std::unique_ptr<dispatch::Dispatcher> dispatcher_;
+  std::unique_ptr<directory::FaceDirectory> faces_;
   RelayContext context_;
   StreamTable streams_;
   OverloadGuard overload_guard_;
@@ -216,8 +217,9 @@ class Relay::Server : private ControllerLinks::Observer {
   TimePoint drain_deadline_;
 };
 
-Relay::Relay(Runtime& runtime, const RelayOptions& options, std::vector<std::unique_ptr<Verifier>> verifiers,
-             const Authorizer& authorizer, const Metrics& metrics)
+Relay::Relay(Runtime& runtime, const RelayOptions& options,
+             std::vector<std::unique_ptr<verify::Verifier>> verifiers, const Authorizer& authorizer,
+             const Metrics& metrics)
     : Relay(runtime, options, create_backend(runtime, options, verifiers, metrics), authorizer, metrics) {}
 
 Relay::Relay(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend,
@@ -234,4 +236,4 @@ void Relay::start_drain(std::function<void()> on_drained) {
   server_->start_drain(std::move(on_drained));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

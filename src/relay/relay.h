@@ -12,11 +12,11 @@
 #include "protocol/authorizer.h"
 #include "protocol/common.pb.h"
 
-namespace privacy_relay {
-
-namespace audit {
+namespace privacy_relay::audit {
 class Sink;
 }
+
+namespace privacy_relay::relay {
 
 struct RelayOptions {
   wire::RelayEndpoint endpoint;  // What clients and controllers see.
@@ -31,16 +31,18 @@ struct RelayOptions {
 
 // Creates the parts of a relay that talk to workers and to the registry.
 struct RelayBackend {
-  std::function<std::unique_ptr<Dispatcher>(ControllerLinks&, RelayLinks&)> create_dispatcher;
-  std::function<std::unique_ptr<FaceDirectory>(ControllerLinks&, RelayLinks&)> create_face_directory;
+  std::function<std::unique_ptr<dispatch::Dispatcher>(ControllerLinks&, RelayLinks&)> create_dispatcher;
+  std::function<std::unique_ptr<directory::FaceDirectory>(ControllerLinks&, RelayLinks&)>
+      create_face_directory;
 };
 
 // One event loop's relay: accepts publishers and subscribers, and emits verified or black frames in order.
 class Relay {
  public:
   // Listens and connects to the controllers. `authorizer` must outlive the relay.
-  Relay(Runtime& runtime, const RelayOptions& options, std::vector<std::unique_ptr<Verifier>> verifiers,
-        const Authorizer& authorizer, const Metrics& metrics);
+  Relay(Runtime& runtime, const RelayOptions& options,
+        std::vector<std::unique_ptr<verify::Verifier>> verifiers, const Authorizer& authorizer,
+        const Metrics& metrics);
   Relay(Runtime& runtime, const RelayOptions& options, const RelayBackend& backend,
         const Authorizer& authorizer, const Metrics& metrics);
   ~Relay();
@@ -57,4 +59,4 @@ class Relay {
   std::unique_ptr<Server> server_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -5,7 +5,7 @@
 #include "relay/relay.h"
 #include "relay/relay_metrics.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // The period at which a relay visits every stream and connection. Timeouts are counted in sweeps, not in
 // elapsed time, so that a process that resumes after a pause does not blame its peers for the silence.
@@ -23,8 +23,8 @@ struct RelayContext {
   Runtime& runtime;
   const RelayOptions& options;
   const Authorizer& authorizer;
-  Dispatcher& dispatcher;
-  FaceDirectory& faces;
+  dispatch::Dispatcher& dispatcher;
+  directory::FaceDirectory& faces;
   RelayMetrics metrics;
   RequestQuotas subscribe_quotas = create_subscribe_quotas(options.config);
 
@@ -41,4 +41,4 @@ struct RelayContext {
   TimePoint poll_time = runtime.now();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr Duration kLateFrameDelay = kFrameDeadline * 2 / 3;
@@ -125,4 +125,4 @@ void RelayMetrics::count_client_error(wire::ErrorCode code) const {
       .Increment();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

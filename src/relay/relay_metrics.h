@@ -9,7 +9,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/black_reason.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Accumulates per-frame statistics in plain integers. The Prometheus series, which are atomic or locked,
 // are updated only by flush().
@@ -79,4 +79,4 @@ struct RelayMetrics {
   prometheus::Gauge& readiness;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -2,7 +2,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // Notices when a relay's thread did not run for about as long as its publishers wait before they move.
 class StallMonitor {
@@ -26,4 +26,4 @@ class StallMonitor {
   TimePoint expiry_ = TimePoint::min();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

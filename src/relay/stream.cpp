@@ -8,7 +8,7 @@
 #include "protocol/codec.h"
 #include "relay/stall_monitor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 // How long the primary waits for a publisher that has no connection to it and sends no ResumeRequest.
@@ -396,4 +396,4 @@ wire::Error Stream::make_stream_error(wire::ErrorCode code, const std::string& d
   return error;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -6,7 +6,7 @@
 #include "relay/fanout.h"
 #include "relay/frame_pipeline.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // A stream's view of its publisher's connection.
 class PublisherPort {
@@ -134,4 +134,4 @@ class Stream : private FramePipeline::Delegate {
   std::uint64_t standby_connection_count_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -8,7 +8,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 std::optional<EndFile> create_end_file(const RelayOptions& options) {
@@ -182,4 +182,4 @@ void StreamTable::on_status_change(const Stream& stream) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

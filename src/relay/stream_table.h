@@ -7,7 +7,7 @@
 #include "relay/pending_ends.h"
 #include "relay/stream.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 [[nodiscard]] wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t creator_id);
 
@@ -46,4 +46,4 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   std::map<StreamId, Stream> streams_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

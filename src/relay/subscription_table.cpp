@@ -5,7 +5,7 @@
 #include "protocol/codec.h"
 #include "protocol/stream_token.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr std::uint32_t kMaxSubscriptionsPerRelay = 100'000;
@@ -147,4 +147,4 @@ SubscriptionTable::Entry SubscriptionTable::erase_subscription(Entry entry) {
   return subscriptions_.erase(entry);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -4,7 +4,7 @@
 
 #include "relay/stream_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // The subscriptions of one connection, and their share of the relay's egress capacity.
 class SubscriptionTable {
@@ -42,4 +42,4 @@ class SubscriptionTable {
   std::map<std::uint32_t, StreamSubscription> subscriptions_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

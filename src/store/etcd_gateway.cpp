@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 using nlohmann::json;
 
@@ -61,4 +61,4 @@ EtcdStatus decode_status(const HttpResult& result) {
           .errors = fmt::format("{}", fmt::join(response.value("errors", std::vector<std::string>()), "; "))};
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

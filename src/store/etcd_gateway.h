@@ -8,7 +8,7 @@
 
 #include "http/http_client.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 struct EtcdStatus {
   std::uint64_t cluster_id = 0;
@@ -34,4 +34,4 @@ struct EtcdStatus {
 [[nodiscard]] std::uint64_t decode_integer(const nlohmann::json& object, const char* name);
 [[nodiscard]] EtcdStatus decode_status(const HttpResult& result);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -4,7 +4,7 @@
 
 #include "store/etcd_gateway.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 namespace {
 
 constexpr Duration kProbePeriod = 100ms;
@@ -64,4 +64,4 @@ void EtcdLeaderMonitor::handle_probe_result(std::size_t index, const HttpResult&
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

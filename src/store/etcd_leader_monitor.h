@@ -8,7 +8,7 @@
 #include "config/config.h"
 #include "http/http_client.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 // Tracks the etcd leader by polling member status. A paused leader closes no connection, so the other
 // members are polled as soon as it is slow, and it is replaced when one of them leads in a later term.
@@ -44,4 +44,4 @@ class EtcdLeaderMonitor {
   PeriodicTimer probe_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

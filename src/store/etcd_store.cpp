@@ -7,7 +7,7 @@
 #include "store/etcd_leader_monitor.h"
 #include "store/etcd_transaction.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 namespace {
 
 // Longer than an election.
@@ -190,4 +190,4 @@ std::unique_ptr<Store> create_etcd_store(EventLoop& loop, const Config& config, 
   return std::make_unique<EtcdStore>(loop, config, metrics);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -7,7 +7,7 @@
 #include "net/event_loop.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 // Returns a Store that sends each transaction at most once, to the etcd leader among config.stores.
 // `loop`, which must have a controller or store certificate, and `metrics` must outlive it.
@@ -16,4 +16,4 @@ namespace privacy_relay {
 [[nodiscard]] std::unique_ptr<Store> create_etcd_store(EventLoop& loop, const Config& config,
                                                        const Metrics& metrics);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -8,7 +8,7 @@
 
 #include "store/etcd.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 namespace {
 
 // A gRPC message follows a compression flag and a big-endian 32-bit length.
@@ -102,4 +102,4 @@ StoreResult decode_transaction_result(const HttpResult& result, std::size_t read
   return decoded;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

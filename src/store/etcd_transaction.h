@@ -7,7 +7,7 @@
 #include "http/http_client.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 [[nodiscard]] HttpCall make_transaction_call(const std::string& address, const StoreTransaction& transaction,
                                              Duration timeout);
@@ -15,4 +15,4 @@ namespace privacy_relay {
 // Throws std::runtime_error for a failed call or a malformed response.
 [[nodiscard]] StoreResult decode_transaction_result(const HttpResult& result, std::size_t read_count);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 struct StoreEntry {
   std::string key;
@@ -59,4 +59,4 @@ class Store {
   virtual void watch(const std::string& key, std::function<void()> on_change) = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

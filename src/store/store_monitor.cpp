@@ -2,7 +2,7 @@
 
 #include "store/etcd_gateway.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 namespace {
 
 constexpr Duration kProbePeriod = 1s;
@@ -64,4 +64,4 @@ void StoreMonitor::send_write_probe() {
   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -9,7 +9,7 @@
 #include "http/http_client.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 
 struct StoreMemberHealth {
   std::string address;
@@ -47,4 +47,4 @@ class StoreMonitor {
   PeriodicTimer probe_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -11,7 +11,7 @@
 
 #include "store_supervisor/member_directory.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 namespace fs = std::filesystem;
@@ -130,8 +130,8 @@ void Eraser::run_round(const std::stop_token& stop_token) {
 // appended to the log and leaves the database unchanged, so such padding fills the segment and causes one.
 void Eraser::rotate_log(const std::stop_token& stop_token) {
   const auto append_entries = [&](std::size_t entry_count, std::size_t value_bytes) {
-    const StoreTransaction padding{.conditions = {{kErasureKey, 0}},
-                                   .puts = {{kErasureKey, std::string(value_bytes, '\0')}}};
+    const store::StoreTransaction padding{.conditions = {{kErasureKey, 0}},
+                                          .puts = {{kErasureKey, std::string(value_bytes, '\0')}}};
     for (std::size_t count = 0; count <= entry_count; count += kConcurrentWriteCount) {
       client_.execute_transactions(options_.index, padding, kConcurrentWriteCount);
       sleep_unless_stopped(stop_token, {});
@@ -141,4 +141,4 @@ void Eraser::rotate_log(const std::stop_token& stop_token) {
   append_entries(kEtcdSnapshotEntryCount + kConcurrentWriteCount, 0);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

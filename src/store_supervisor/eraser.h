@@ -10,7 +10,7 @@
 #include "store_supervisor/file_shredder.h"
 #include "store_supervisor/member_client.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // Starts a round, on its own thread, whenever the last complete one began more than
 // MemberOptions::erasure_period ago. Stop etcd before destroying it, or it waits for the current request.
@@ -40,4 +40,4 @@ class Eraser {
   std::jthread thread_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -3,7 +3,7 @@
 #include "net/socket.h"
 #include "security/keys.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 // etcd binds only to an IP address.
@@ -63,4 +63,4 @@ std::vector<std::string> make_etcd_arguments(const MemberOptions& options,
   };
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

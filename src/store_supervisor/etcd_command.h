@@ -8,7 +8,7 @@
 
 #include "config/config.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // etcd takes a snapshot after this many log entries, and can then delete older log segments.
 inline constexpr std::size_t kEtcdSnapshotEntryCount = 1000;
@@ -37,4 +37,4 @@ inline constexpr const char* kEtcdAuthorityFile = "trusted-ca.crt";
                                                            const std::filesystem::path& replica_path,
                                                            bool accepts_controllers);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

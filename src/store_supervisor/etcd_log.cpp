@@ -10,7 +10,7 @@
 #include "process/system_call.h"
 #include "store_supervisor/etcd_log_segment.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 // Newest first.
@@ -88,4 +88,4 @@ void commit_log_for_recovery(const std::filesystem::path& etcd_directory, std::u
   check_system_call(fsync(file.get()), "fsync " + path.string());
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

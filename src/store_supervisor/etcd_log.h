@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <optional>
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // Raft's order: the greater position is the more recent log.
 struct LogPosition {
@@ -33,4 +33,4 @@ struct LogSummary {
 // Appends an entry of `term` that makes this member a voter if it is a learner, and commits the whole log.
 void commit_log_for_recovery(const std::filesystem::path& etcd_directory, std::uint64_t term);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstring>
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 using etcd_log::Record;
@@ -118,4 +118,4 @@ std::string encode_log_record(Record::Type type, const google::protobuf::Message
          std::string(padding_length, '\0');
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -9,7 +9,7 @@
 #include "store_supervisor/etcd_log.h"
 #include "store_supervisor/etcd_log.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // The state after the valid prefix of a segment.
 struct LogSegment {
@@ -31,4 +31,4 @@ struct LogSegment {
                                             const google::protobuf::MessageLite& message,
                                             std::uint32_t& checksum);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -10,7 +10,7 @@
 
 #include "process/pipe.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 constexpr std::string_view kSupportedVersionPrefix = "etcd Version: 3.4.";
@@ -91,4 +91,4 @@ std::optional<std::string> EtcdProcess::wait_for_exit(Duration timeout) const {
   return fmt::format("etcd exited with {}: {}", *exit_code, last_message_.get());
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

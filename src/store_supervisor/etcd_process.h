@@ -9,7 +9,7 @@
 
 #include "process/child_process.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // Returns the first `etcd` in PATH. Throws std::runtime_error if there is none, or if its minor version is
 // not the one whose log format etcd_log.h implements.
@@ -32,4 +32,4 @@ class EtcdProcess {
   std::unique_ptr<ChildProcess> child_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -7,7 +7,7 @@
 
 #include "process/system_call.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 constexpr off_t kWriteBytes = off_t{1} << 20U;
@@ -51,4 +51,4 @@ void FileShredder::shred_deleted_files() {
   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -7,7 +7,7 @@
 
 #include "base/file_descriptor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // Overwrites files with zeros after their deletion, which alone would leave their content in free blocks.
 // It keeps them open until then. Methods throw std::system_error after an I/O error.
@@ -22,4 +22,4 @@ class FileShredder {
   std::map<ino_t, FileDescriptor> files_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

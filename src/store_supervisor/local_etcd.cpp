@@ -9,7 +9,7 @@
 
 #include "store_supervisor/store_authorities.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 void LocalEtcd::start(const std::filesystem::path& replica_path, bool accepts_controllers,
                       const std::vector<std::string>& extra_arguments) {
@@ -59,4 +59,4 @@ void LocalEtcd::set_partitioned(bool is_partitioned) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -6,7 +6,7 @@
 #include "store_supervisor/etcd_command.h"
 #include "store_supervisor/etcd_process.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // Starts and stops this member's etcd. Only set_partitioned() may be called from another thread.
 class LocalEtcd {
@@ -37,4 +37,4 @@ class LocalEtcd {
   bool is_partitioned_ = false;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

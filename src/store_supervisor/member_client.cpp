@@ -8,7 +8,7 @@
 #include "http/send_calls.h"
 #include "store/etcd_transaction.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 using nlohmann::json;
@@ -20,7 +20,7 @@ constexpr Duration kMaintenanceTimeout = 600s;
 std::vector<EtcdMember> decode_members(const json& response) {
   std::vector<EtcdMember> members;
   for (const json& member : response.at("members")) {
-    members.push_back({.id = decode_integer(member, "ID"),
+    members.push_back({.id = store::decode_integer(member, "ID"),
                        .name = member.value("name", ""),
                        .peer_url = member.at("peerURLs").at(0),
                        .is_learner = member.value("isLearner", false)});
@@ -49,10 +49,10 @@ std::vector<std::optional<MemberStatus>> MemberClient::get_supervisor_statuses()
   return statuses;
 }
 
-std::optional<EtcdStatus> MemberClient::get_etcd_status(std::size_t index) {
+std::optional<store::EtcdStatus> MemberClient::get_etcd_status(std::size_t index) {
   const HttpResult result =
-      send_calls(loop_, client_, {make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
-  return result.response.status == 200 ? std::optional(decode_status(result)) : std::nullopt;
+      send_calls(loop_, client_, {store::make_status_call(stores_[index].client_address, kStatusTimeout)})[0];
+  return result.response.status == 200 ? std::optional(store::decode_status(result)) : std::nullopt;
 }
 
 std::vector<EtcdMember> MemberClient::list_members(std::size_t index) {
@@ -77,7 +77,7 @@ void MemberClient::update_peer_url(std::size_t index, std::uint64_t member_id, c
 }
 
 void MemberClient::hand_over_leadership(std::size_t index) {
-  if (!get_etcd_status(index).value_or(EtcdStatus{}).is_leader()) {
+  if (!get_etcd_status(index).value_or(store::EtcdStatus{}).is_leader()) {
     return;
   }
   const std::vector<std::optional<MemberStatus>> statuses = get_supervisor_statuses();
@@ -90,13 +90,13 @@ void MemberClient::hand_over_leadership(std::size_t index) {
   }
 }
 
-std::int64_t MemberClient::execute_transactions(std::size_t index, const StoreTransaction& transaction,
+std::int64_t MemberClient::execute_transactions(std::size_t index, const store::StoreTransaction& transaction,
                                                 std::size_t count) {
   const HttpCall call =
-      make_transaction_call(stores_[index].client_address, transaction, kTransactionTimeout);
+      store::make_transaction_call(stores_[index].client_address, transaction, kTransactionTimeout);
   std::int64_t revision = 0;
   for (const HttpResult& result : send_calls(loop_, grpc_client_, std::vector(count, call))) {
-    revision = decode_transaction_result(result, transaction.reads.size()).revision;
+    revision = store::decode_transaction_result(result, transaction.reads.size()).revision;
   }
   return revision;
 }
@@ -112,11 +112,12 @@ void MemberClient::defragment_database(std::size_t index) {
 json MemberClient::call_etcd(std::size_t index, const std::string& method_path, const json& request,
                              Duration timeout) {
   try {
-    return decode_json_response(send_calls(
-        loop_, client_, {make_etcd_call(stores_[index].client_address, method_path, request, timeout)})[0]);
+    return store::decode_json_response(
+        send_calls(loop_, client_,
+                   {store::make_etcd_call(stores_[index].client_address, method_path, request, timeout)})[0]);
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{} on member {} failed: {}", method_path, index, error.what()));
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

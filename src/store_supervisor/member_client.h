@@ -12,7 +12,7 @@
 #include "store/store.h"
 #include "store_supervisor/member_status.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 struct EtcdMember {
   std::uint64_t id = 0;
@@ -30,7 +30,7 @@ class MemberClient {
   // One element for each member; empty if it does not answer.
   [[nodiscard]] std::vector<std::optional<MemberStatus>> get_supervisor_statuses();
   // etcd answers only once it has caught up with the cluster after its start.
-  [[nodiscard]] std::optional<EtcdStatus> get_etcd_status(std::size_t index);
+  [[nodiscard]] std::optional<store::EtcdStatus> get_etcd_status(std::size_t index);
 
   [[nodiscard]] std::vector<EtcdMember> list_members(std::size_t index);
   // Returns all members, the new one included.
@@ -42,7 +42,7 @@ class MemberClient {
   void hand_over_leadership(std::size_t index);
 
   // Sends `count` copies of `transaction` at once, and returns the store's revision after one of them.
-  std::int64_t execute_transactions(std::size_t index, const StoreTransaction& transaction,
+  std::int64_t execute_transactions(std::size_t index, const store::StoreTransaction& transaction,
                                     std::size_t count);
   // Both return once member `index` has finished.
   void compact_history(std::size_t index, std::int64_t revision);
@@ -58,4 +58,4 @@ class MemberClient {
   HttpClient grpc_client_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -7,7 +7,7 @@
 #include "process/system_call.h"
 #include "store_supervisor/file_shredder.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 namespace fs = std::filesystem;
@@ -106,4 +106,4 @@ void write_erasure_time(const fs::path& replica_path, std::int64_t erasure_time)
   std::ofstream(replica_path / kErasureTimeFile) << erasure_time << '\n';
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

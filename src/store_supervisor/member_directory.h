@@ -6,7 +6,7 @@
 #include "base/file_descriptor.h"
 #include "store_supervisor/etcd_log.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // A member's --data-directory. Each join uses a new replica, the etcd data directory "replica-<number>".
 // The most recent older replica is kept until the new one votes, because it may hold the only other copy
@@ -42,4 +42,4 @@ class MemberDirectory {
 [[nodiscard]] std::int64_t read_erasure_time(const std::filesystem::path& replica_path);
 void write_erasure_time(const std::filesystem::path& replica_path, std::int64_t erasure_time);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kJoining, "joining"},  // Also any unknown state.
                                            {MemberState::kWaiting, "waiting"},
@@ -72,4 +72,4 @@ SeedDecision select_seed(const std::vector<MemberStatus>& members) {
   return decision;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -9,7 +9,7 @@
 
 #include "store_supervisor/etcd_log.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 enum class MemberState : std::uint8_t {
   kWaiting,  // etcd is stopped.
@@ -55,4 +55,4 @@ struct SeedDecision {
 // Selects the member with the most recent log. `members` has every member, and all are waiting.
 [[nodiscard]] SeedDecision select_seed(const std::vector<MemberStatus>& members);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -11,7 +11,7 @@
 #include "security/certificates.h"
 #include "security/keys.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 constexpr std::string_view kGeneratedNamePrefix = "privacy-relay store-ca";
@@ -52,4 +52,4 @@ std::string read_store_authorities(const std::filesystem::path& key_directory) {
   return text;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

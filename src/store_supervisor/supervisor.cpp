@@ -8,7 +8,7 @@
 #include <stdexcept>
 #include <thread>
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 constexpr Duration kRecoveryPollPeriod = 40ms;
@@ -164,7 +164,7 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, c
                                                     const std::optional<Replica>& old_replica) {
   publish_status({.state = MemberState::kJoining});
   join_counter_.Increment();
-  const std::optional<EtcdStatus> contact = client_.get_etcd_status(contact_index);
+  const std::optional<store::EtcdStatus> contact = client_.get_etcd_status(contact_index);
   if (!contact) {
     throw std::runtime_error(fmt::format("etcd of member {} does not answer", contact_index));
   }
@@ -193,7 +193,7 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, c
   TimePoint last_contact_time = loop_.now();
   while (true) {
     sleep_while_running(kRecoveryPollPeriod);
-    const std::optional<EtcdStatus> status = client_.get_etcd_status(options_.index);
+    const std::optional<store::EtcdStatus> status = client_.get_etcd_status(options_.index);
     if (status && !status->is_learner) {
       return path;
     }
@@ -235,7 +235,7 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
     directory_.set_bootstrapping(true);
     etcd_.start(path, false, {fmt::format("--initial-cluster-token={}", loop_.generate_random())});
   }
-  std::optional<EtcdStatus> status;
+  std::optional<store::EtcdStatus> status;
   while (!status || !status->is_leader()) {
     sleep_while_running(kRecoveryPollPeriod);
     status = client_.get_etcd_status(options_.index);
@@ -285,9 +285,9 @@ void StoreSupervisor::restart_etcd(const std::filesystem::path& replica_path) {
   etcd_.start(replica_path, true);
 }
 
-std::optional<EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
-                                                     const std::filesystem::path& replica_path) {
-  const std::optional<EtcdStatus> status = client_.get_etcd_status(options_.index);
+std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
+                                                            const std::filesystem::path& replica_path) {
+  const std::optional<store::EtcdStatus> status = client_.get_etcd_status(options_.index);
   const std::int64_t erasure_time = eraser_ ? eraser_->get_erasure_time() : read_erasure_time(replica_path);
   const bool has_leader = status && status->leader_id != 0;
   publish_status({.state = state,
@@ -345,4 +345,4 @@ void StoreSupervisor::publish_status(MemberStatus status) {
   status_ = std::move(status);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

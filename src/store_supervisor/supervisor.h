@@ -19,7 +19,7 @@
 #include "store_supervisor/member_directory.h"
 #include "store_supervisor/member_status.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 
 // run() blocks one thread, which owns `loop`; another runs `eraser_loop`. The other methods are thread-safe.
 class StoreSupervisor {
@@ -50,7 +50,7 @@ class StoreSupervisor {
                                                           MemberStatus& status) const;
   [[nodiscard]] std::optional<std::size_t> find_contact(const Statuses& statuses) const;
   // Polls the local etcd and publishes its status. Throws if only a full recovery can restore a quorum.
-  std::optional<EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
+  std::optional<store::EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
   void hand_over_leadership();
 
   void restart_etcd(const std::filesystem::path& replica_path);
@@ -81,4 +81,4 @@ class StoreSupervisor {
   MemberStatus status_{.state = MemberState::kJoining};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

@@ -5,7 +5,7 @@
 
 #include "frame/frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 ChangedRegions ChangedRegions::compare_tiles(ByteView input, ByteView output) {
   const Dimensions dimensions = parse_dimensions(input).value();
@@ -38,4 +38,4 @@ void ChangedRegions::add_rectangle(const Rectangle& rectangle) {
           std::max(last.right, rectangle.right), std::max(last.bottom, rectangle.bottom)};
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

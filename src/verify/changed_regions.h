@@ -6,7 +6,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Rectangles that cover what processing changed in a frame, for the audit log. No check depends on them.
 class ChangedRegions {
@@ -33,4 +33,4 @@ class ChangedRegions {
   std::uint8_t count_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

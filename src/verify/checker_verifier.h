@@ -2,7 +2,7 @@
 
 #include "verify/transform_verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Accepts one result that satisfies the transform's postcondition. Requires Transform::has_checker().
 class CheckerVerifier final : public TransformVerifier {
@@ -28,4 +28,4 @@ class CheckerVerifier final : public TransformVerifier {
   }
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -8,7 +8,7 @@
 #include "verify/region_verifier.h"
 #include "verify/witness_verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 // Also returns the name of the transform's version.
@@ -48,4 +48,4 @@ std::vector<std::unique_ptr<Verifier>> create_verifiers(VerifierKind kind,
   return verifiers;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

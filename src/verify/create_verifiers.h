@@ -7,7 +7,7 @@
 #include "config/config.h"
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Returns one verifier for each of Config::transforms, for use on one thread. Throws std::runtime_error
 // if a transform cannot be loaded, if two have the same version, or if one lacks the checker `kind` needs.
@@ -19,4 +19,4 @@ namespace privacy_relay {
   return kind == VerifierKind::kChecker ? 1 : 2;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -5,7 +5,7 @@
 
 #include "transform/seeded_random.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 Decoys::Decoys(const Transform& transform, Dimensions dimensions, std::string_view reference,
                std::uint64_t seed)
@@ -82,4 +82,4 @@ Buffer Decoys::remove_from(ByteView output) const {
   return frame;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -9,7 +9,7 @@
 #include "frame/frame.h"
 #include "transform/transform.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // One shows the creator and the others show strangers. journal/witness.md has the figures for this count.
 inline constexpr std::size_t kDecoyCount = 8;
@@ -53,4 +53,4 @@ class Decoys {
   std::array<Decoy, kDecoyCount> decoys_;  // In increasing order of tile_index.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -6,7 +6,7 @@
 
 #include "verify/decoys.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 // The expected leaks that are accepted from the start of an episode until its rate is known.
@@ -125,4 +125,4 @@ void FaultMonitor::update_episode_end() {
   episode_end_index_ = result_count_ + kEpisodeEndFactor * std::max<std::uint64_t>(gaps[gaps.size() / 2], 1);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -10,7 +10,7 @@
 
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Time is counted in results, so the same evidence has the same effect on a busy and on an idle relay.
 class FaultMonitor {
@@ -51,4 +51,4 @@ class FaultMonitor {
   std::deque<WorkerFault> worker_faults_;  // Newest first.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

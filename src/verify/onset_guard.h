@@ -5,7 +5,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Decides how long a confirmed frame is held. The first frames after the onset of a common fault are
 // confirmed before FaultMonitor has seen that fault, so each waits for the outcome of attempts that started
@@ -41,4 +41,4 @@ class OnsetGuard {
   TimePoint canary_start_time_ = TimePoint::min();
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -7,7 +7,7 @@
 #include "transform/reference_format.h"
 #include "transform/stand_in.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 std::optional<std::string> find_reference_format_error(const Config& config, std::string_view reference) {
   if (config.verifier == VerifierKind::kRegions) {
@@ -28,4 +28,4 @@ std::optional<std::string> find_reference_format_error(const Config& config, std
       *format, kIdentityBytes);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -4,7 +4,7 @@
 #include "detect/canary_scene.h"
 #include "picture/drawing.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 constexpr std::uint32_t kQuorumSize = 2;
@@ -153,4 +153,4 @@ Mask RegionVerifier::compute_mask(const Verification& verification) {
   return mask;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -6,7 +6,7 @@
 #include "picture/mask.h"
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Verifies pictures. Workers receive a reduced copy with decoys and return only regions. Once workers in two
 // failure domains have found the decoys, this class masks the input, so no pixel of a worker reaches the
@@ -49,4 +49,4 @@ class RegionVerifier final : public Verifier {
   RegionHistory history_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -4,7 +4,7 @@
 #include "transform/known_frame.h"
 #include "transform/seeded_random.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 Verification TransformVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                                std::uint64_t secret_seed) {
@@ -24,4 +24,4 @@ bool TransformVerifier::has_valid_format(const Buffer& payload, const Buffer& ou
   return dimensions && dimensions == parse_dimensions(payload.view(), kMaxDispatchedTileCount);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -3,7 +3,7 @@
 #include "transform/transform.h"
 #include "verify/verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // The parts that do not depend on the content check: the binding and canaries.
 class TransformVerifier : public Verifier {
@@ -33,4 +33,4 @@ class TransformVerifier : public Verifier {
   Transform transform_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -7,7 +7,11 @@
 #include "protocol/worker_messages.h"
 #include "verify/changed_regions.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
+class Egress;
+}
+
+namespace privacy_relay::verify {
 
 // Read-only bytes. A copy of a Buffer is writable, so only Egress gets one, to share it with a connection.
 class VerifiedPayload {
@@ -19,7 +23,7 @@ class VerifiedPayload {
   }
 
  private:
-  friend class Egress;
+  friend class relay::Egress;
   friend class Verifier;
   explicit VerifiedPayload(Buffer buffer) : buffer_(std::move(buffer)) {}
 
@@ -56,4 +60,4 @@ struct BlackFrame {
   BlackReason reason = BlackReason::kDeadline;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

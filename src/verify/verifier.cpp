@@ -3,7 +3,7 @@
 #include "frame/frame.h"
 #include "frame/patch.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 AttemptResult assemble_result(const ResultHeader& header, const Buffer& body, const Buffer& payload) {
   if (header.status != ResultStatus::kPatch) {
@@ -38,4 +38,4 @@ bool Verifier::is_canary_correct(const Verification& canary, const Binding& clai
          to_string_view(output.view()) == to_string_view(canary.expected_output.view());
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

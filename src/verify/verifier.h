@@ -10,7 +10,7 @@
 #include "base/face.h"
 #include "verify/verified_frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // The worker at the other end of the authenticated connection that a result arrived on.
 struct ResultSource {
@@ -119,4 +119,4 @@ class Verifier {
   }
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 bool is_canary(const Verification& verification) {
@@ -163,4 +163,4 @@ std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& 
   return accept_output(binding, std::move(output), regions);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

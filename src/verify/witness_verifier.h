@@ -5,7 +5,7 @@
 #include "verify/onset_guard.h"
 #include "verify/transform_verifier.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 // Accepts an output whose decoys are correct and on which a quorum of workers in at least two failure domains
 // agrees, once later results have shown no common fault. Each dissent needs one more agreeing worker.
@@ -45,4 +45,4 @@ class WitnessVerifier final : public TransformVerifier {
   OnsetGuard onset_guard_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 20U;
@@ -42,4 +42,4 @@ Attempt AttemptQueue::remove(const Attempt* attempt) {
   return removed;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -6,7 +6,7 @@
 #include "base/buffer.h"
 #include "worker/face_cache.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 struct Attempt {
   SessionId session{};
@@ -55,4 +55,4 @@ class AttemptQueue {
   std::size_t byte_count_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

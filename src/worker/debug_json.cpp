@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 constexpr double kMaxSeconds = 86'400;
@@ -65,4 +65,4 @@ std::string format_statistics_json(const WorkerStatistics& statistics) {
       .dump();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -5,7 +5,7 @@
 
 #include "worker/worker.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Parses {"mode", "probability", "delay_ms", "period_s"}. Throws std::invalid_argument that names the key.
 [[nodiscard]] Fault parse_fault_json(const std::string& text);
@@ -13,4 +13,4 @@ namespace privacy_relay {
 // Times are CLOCK_BOOTTIME nanoseconds, or 0 if the event has not occurred.
 [[nodiscard]] std::string format_statistics_json(const WorkerStatistics& statistics);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

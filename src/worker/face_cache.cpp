@@ -2,7 +2,7 @@
 
 #include "frame/frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 CachedFacePointer WorkerFaceCache::acquire_face(const FaceKey& key, ByteView reference) {
   const Hash128 hash = compute_hash(reference);
@@ -33,4 +33,4 @@ LoadedFace WorkerFaceCache::find_other_face(const FaceKey& key) const {
   return nullptr;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

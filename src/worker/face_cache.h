@@ -10,7 +10,7 @@
 #include "protocol/worker_messages.h"
 #include "transform/transform.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Identifies one connection from a relay. IDs are never reused.
 enum class SessionId : std::uint64_t {};
@@ -47,4 +47,4 @@ class WorkerFaceCache {
   std::map<CacheKey, std::weak_ptr<CachedFace>> faces_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -7,7 +7,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // docs/benchmarks.md defines the modes.
 enum class FaultMode : std::uint8_t {
@@ -44,4 +44,4 @@ struct Fault {
   double duty = 0.5;       // The active fraction of `period`.
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

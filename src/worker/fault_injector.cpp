@@ -1,6 +1,6 @@
 #include "worker/fault_injector.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 FaultInjector::FaultInjector(Runtime& runtime, const WorkerOptions& options, JobRunner& runner,
                              const WorkerFaceCache& faces, WorkerMetrics& metrics)
@@ -89,4 +89,4 @@ void FaultInjector::finish_job(std::size_t slot_index) {
   on_finished_(slot_index);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -7,7 +7,7 @@
 #include "worker/worker.h"
 #include "worker/worker_metrics.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // A decorator that delays, drops or corrupts the attempts of another runner. It treats canaries like real
 // frames.
@@ -50,4 +50,4 @@ class FaultInjector final : public JobRunner {
   FinishCallback on_finished_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -4,7 +4,7 @@
 
 #include "worker/tile_corrupter.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 class TransformProcessor final : public FrameProcessor {
@@ -43,4 +43,4 @@ std::shared_ptr<const FrameProcessor> create_transform_processor(const Transform
   return std::make_shared<TransformProcessor>(transform);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

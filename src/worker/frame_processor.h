@@ -9,7 +9,7 @@
 #include "transform/transform.h"
 #include "worker/fault.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 struct BoundOutput {
   Binding binding;
@@ -41,4 +41,4 @@ class FrameProcessor {
 
 [[nodiscard]] std::shared_ptr<const FrameProcessor> create_transform_processor(const Transform& transform);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -2,7 +2,7 @@
 
 #include "frame/patch.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 void encode_patch(Job& job) {
   if (job.status != ResultStatus::kOk || (job.attempt.header.flags & kDispatchAllowPatch) == 0) {
@@ -14,4 +14,4 @@ void encode_patch(Job& job) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -5,7 +5,7 @@
 #include "worker/attempt_queue.h"
 #include "worker/frame_processor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // The work of one slot. From JobRunner::start_job() until its callback, only the runner touches it.
 struct Job {
@@ -34,4 +34,4 @@ class JobRunner {
 // Replaces the output of a successful attempt with a patch, if the attempt allows one and it is smaller.
 void encode_patch(Job& job);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -2,7 +2,7 @@
 
 #include "frame/frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 ProcessorRunner::ProcessorRunner(Runtime& runtime, const WorkerOptions& options)
     : runtime_(runtime),
@@ -71,4 +71,4 @@ void ProcessorRunner::finish_job(std::size_t slot_index, TimePoint now) {
   on_finished_(slot_index);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

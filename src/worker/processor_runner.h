@@ -6,7 +6,7 @@
 #include "worker/service_time.h"
 #include "worker/worker.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Runs each job on the worker's FrameProcessor, and then holds its slot for the synthetic time.
 class ProcessorRunner final : public JobRunner {
@@ -37,4 +37,4 @@ class ProcessorRunner final : public JobRunner {
   FinishCallback on_finished_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -2,7 +2,7 @@
 
 #include "detect/decoy_band.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 Buffer encode_output(const Regions& regions) {
@@ -51,4 +51,4 @@ Buffer RegionCorrupter::skip_strangers(const Buffer& input, const Buffer& output
   return encode_output(kept);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

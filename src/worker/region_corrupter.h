@@ -4,7 +4,7 @@
 #include "transform/seeded_random.h"
 #include "worker/frame_processor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Corrupts encoded Regions. It never changes the binding, so only a check of the content can expose it.
 class RegionCorrupter final : public OutputCorrupter {
@@ -22,4 +22,4 @@ class RegionCorrupter final : public OutputCorrupter {
   Buffer previous_output_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -5,7 +5,7 @@
 
 #include "worker/region_corrupter.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 class RegionProcessor final : public FrameProcessor {
@@ -69,4 +69,4 @@ std::shared_ptr<const FrameProcessor> create_region_processor(const PrivacyRelay
   return std::make_shared<RegionProcessor>(plugin, model_directory, slot_count);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -8,7 +8,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 // A relay that stops reading results is not read from, which bounds its send queue. The connections
@@ -221,4 +221,4 @@ void RelayServer::send_face_loaded(SessionId session, const FaceKey& key) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

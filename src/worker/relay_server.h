@@ -8,7 +8,7 @@
 #include "worker/processor_runner.h"
 #include "worker/scheduler.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Accepts connections from relays and translates between their messages and the Scheduler, which it owns.
 class RelayServer : private ReplySink {
@@ -51,4 +51,4 @@ class RelayServer : private ReplySink {
   std::unique_ptr<Listener> listener_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

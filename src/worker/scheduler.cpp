@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 using State = CachedFace::State;
@@ -257,4 +257,4 @@ void Scheduler::send_result(const Attempt& attempt, ResultStatus status, const B
   sink_.send_result(attempt.session, header, output.frame);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -10,7 +10,7 @@
 #include "worker/worker.h"
 #include "worker/worker_metrics.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Must not call the Scheduler. A message for a session that has closed is dropped.
 class ReplySink {
@@ -78,4 +78,4 @@ class Scheduler {
   SchedulerTotals totals_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numbers>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 SyntheticServiceTime::SyntheticServiceTime(const WorkerConfig& config, double slowdown, std::uint64_t seed)
     : median_seconds_(to_seconds(config.service_median) * slowdown),
@@ -26,4 +26,4 @@ Duration SyntheticServiceTime::draw_frame_time() {
   return from_seconds(median_seconds_ * std::exp(log_deviation_ * normal));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

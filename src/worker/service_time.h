@@ -5,7 +5,7 @@
 #include "config/config.h"
 #include "transform/seeded_random.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // The synthetic times of WorkerConfig, which stand in for an accelerator.
 class SyntheticServiceTime {
@@ -43,4 +43,4 @@ class ServiceTimeEstimate {
   Duration deviation_{};
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Runs plugin calls away from the thread of a Runtime.
 class TaskExecutor {
@@ -13,4 +13,4 @@ class TaskExecutor {
   virtual void execute(std::function<void()> task, std::function<void()> on_complete) = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 ThreadPool::ThreadPool(std::size_t thread_count, PostFunction post) : post_(std::move(post)) {
   for (std::size_t index = 0; index < thread_count; ++index) {
@@ -31,4 +31,4 @@ void ThreadPool::run_tasks(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -8,7 +8,7 @@
 
 #include "worker/task_executor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // With one thread for each slot, no task waits, and the queue is bounded by the slot count.
 // The destructor waits for running tasks and discards the others.
@@ -36,4 +36,4 @@ class ThreadPool : public TaskExecutor {
   std::vector<std::jthread> threads_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

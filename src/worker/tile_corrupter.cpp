@@ -8,7 +8,7 @@
 #include "transform/known_frame.h"
 #include "transform/stand_in.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 Dimensions get_dimensions(ByteView frame) {
@@ -100,4 +100,4 @@ void TileCorrupter::maybe_update_checksum(MutableByteView frame) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

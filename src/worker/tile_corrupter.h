@@ -5,7 +5,7 @@
 #include "transform/seeded_random.h"
 #include "worker/frame_processor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // Corrupts the output frames of a Transform.
 class TileCorrupter final : public OutputCorrupter {
@@ -27,4 +27,4 @@ class TileCorrupter final : public OutputCorrupter {
   BoundOutput previous_output_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

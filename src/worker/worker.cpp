@@ -12,7 +12,7 @@
 #include "protocol/pool_parameters.h"
 #include "worker/relay_server.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 constexpr Duration kMetricsPeriod = 250ms;
@@ -189,4 +189,4 @@ WorkerStatistics Worker::get_statistics() const {
   return implementation_->get_server().get_statistics();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

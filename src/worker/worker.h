@@ -13,7 +13,7 @@
 #include "worker/frame_processor.h"
 #include "worker/task_executor.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 struct WorkerOptions {
   std::string name;
@@ -62,4 +62,4 @@ class Worker {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -1,6 +1,6 @@
 #include "worker/worker_metrics.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 WorkerMetrics::WorkerMetrics(const Metrics& metrics)
     : registry(metrics),
@@ -24,4 +24,4 @@ WorkerMetrics::WorkerMetrics(const Metrics& metrics)
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

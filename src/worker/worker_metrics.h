@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "protocol/worker_messages.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 inline constexpr auto kResultStatusNames = std::to_array<const char*>(
     {"ok", "overloaded", "expired", "cancelled", "face_missing", "invalid_input", "draining"});
@@ -29,4 +29,4 @@ struct WorkerMetrics {
   prometheus::Gauge& service_seconds;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

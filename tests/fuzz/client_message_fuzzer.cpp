@@ -102,11 +102,11 @@ void run_clients(FuzzedDataProvider& input) {
   RecordingPeer controller(network.add_node("controller", Role::kController));
   controller.listen("controller:1");
   SimulatedRuntime& runtime = network.add_node("relay", Role::kRelay);
-  RelayOptions options{.listen_address = kRelayAddress, .controller_addresses = {"controller:1"}};
+  relay::RelayOptions options{.listen_address = kRelayAddress, .controller_addresses = {"controller:1"}};
   options.endpoint.set_address(kRelayAddress);
   FakeBackendState backend;
   const PermissiveAuthorizer authorizer;
-  const Relay relay(runtime, options, create_fake_backend(runtime, backend), authorizer, Metrics());
+  const relay::Relay relay(runtime, options, create_fake_backend(runtime, backend), authorizer, Metrics());
   network.run_for(5ms);
   Connection& leader = *controller.get_connections().at(0).connection;
   send_assignment(leader, 1);

@@ -58,10 +58,10 @@ Buffer seal_patch(ByteView input, ByteView regions) {
 // `bytes` is combined with the correct output by XOR, so short inputs are near misses.
 void fuzz_verifier(VerifierKind kind, ByteView bytes) {
   const Transform transform = Transform::load("stand-in");
-  const auto verifier = std::move(create_verifiers(kind, {"stand-in"}).front());
+  const auto verifier = std::move(verify::create_verifiers(kind, {"stand-in"}).front());
   const auto face = std::make_shared<Face>(Face{.reference = transform.create_reference(1)});
   const KnownFrame frame = create_known_frame(transform, {3, 1}, face->reference, 2);
-  Verification verification = verifier->prepare_frame({}, {}, frame.input, face, 3);
+  verify::Verification verification = verifier->prepare_frame({}, {}, frame.input, face, 3);
   Buffer correct = Buffer::allocate(verification.payload.size());
   require_true(transform.process_frame(transform.load_face(face->reference).get(),
                                        verification.payload.view(), correct.mutable_view()));
@@ -72,14 +72,14 @@ void fuzz_verifier(VerifierKind kind, ByteView bytes) {
   Buffer resealed = Buffer::copy_from(modified.view());
   write_frame_header(resealed.mutable_view(), parse_dimensions(correct.view()).value());
 
-  Verification canary = verifier->prepare_canary({}, {}, face, 4);
+  verify::Verification canary = verifier->prepare_canary({}, {}, face, 4);
   (void)verifier->verify_result(canary, {canary.binding, canary.expected_output});
 
   // The faulty workers have failure domain 1, and each correct worker has its own.
   bool is_accepted = false;
   std::uint64_t index = 0;
   const auto assemble_patch = [&](const Buffer& patch) {
-    return assemble_result({.status = ResultStatus::kPatch}, patch, verification.payload).output;
+    return verify::assemble_result({.status = ResultStatus::kPatch}, patch, verification.payload).output;
   };
   for (const Buffer& output :
        {Buffer::copy_from(bytes), assemble_patch(seal_patch(verification.payload.view(), bytes)), modified,
@@ -87,7 +87,7 @@ void fuzz_verifier(VerifierKind kind, ByteView bytes) {
         assemble_patch(create_patch(verification.payload.view(), correct.view()).value_or(Buffer())), correct,
         correct}) {
     ++index;
-    std::optional<VerifiedFrame> verified =
+    std::optional<verify::VerifiedFrame> verified =
         verifier->verify_result(verification, {verification.binding, output, {index, index <= 4 ? 1 : index}})
             .frame;
     if (!verified) {

@@ -41,10 +41,11 @@ HttpCall consume_call(FuzzedDataProvider& input) {
 class ApiHost {
  public:
   ApiHost() {
-    Controller& controller = *cluster_.get_node({NodeKind::kController, 0}).controller;
-    add_admin_routes(server_, controller, authorizer_);
-    add_face_routes(server_, loop_, controller.get_registry(), authorizer_,
-                    [](std::string_view reference) { return find_reference_format_error({}, reference); });
+    controller::Controller& controller = *cluster_.get_node({NodeKind::kController, 0}).controller;
+    controller::add_admin_routes(server_, controller, authorizer_);
+    registry::add_face_routes(
+        server_, loop_, controller.get_registry(), authorizer_,
+        [](std::string_view reference) { return verify::find_reference_format_error({}, reference); });
     network_.run_for(10s);
   }
 

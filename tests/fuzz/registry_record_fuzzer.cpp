@@ -25,9 +25,9 @@ class RegistryHost {
   void restart_registry() {
     registry_.reset();
     store_ = backend.create_client(runtime);
-    const RegistryOptions options{
+    const registry::RegistryOptions options{
         .controller_addresses = {"controller:1"}, .lease = 1s, .face_key = kFaceKey};
-    registry_ = std::make_unique<Registry>(runtime, *store_, options, metrics_);
+    registry_ = std::make_unique<registry::Registry>(runtime, *store_, options, metrics_);
   }
 
   FaceResult read_face() {
@@ -55,31 +55,33 @@ class RegistryHost {
 
   Metrics metrics_;
   std::optional<FaceResult> result_;
-  std::unique_ptr<Store> store_;
-  std::unique_ptr<Registry> registry_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<registry::Registry> registry_;
 };
 
 // Returns the puts of a batch that follows the head, but whose record is arbitrary.
-std::vector<StoreTransaction::Put> encode_next_batch(RegistryHost& host, RecordCipher& cipher,
-                                                     const std::string& record_bytes) {
-  const auto heads = host.backend.apply_transaction({.reads = {{get_head_key()}}}).ranges.at(0);
+std::vector<store::StoreTransaction::Put> encode_next_batch(RegistryHost& host,
+                                                            registry::RecordCipher& cipher,
+                                                            const std::string& record_bytes) {
+  const auto heads = host.backend.apply_transaction({.reads = {{registry::get_head_key()}}}).ranges.at(0);
   std::string error;
   wire::LogBatch batch;
-  *batch.mutable_previous() = decode_head(cipher, heads.at(0), error).value_or(wire::LogPosition());
+  *batch.mutable_previous() = registry::decode_head(cipher, heads.at(0), error).value_or(wire::LogPosition());
   wire::FaceRecord& record = *batch.add_records();
   record.set_creator_id(to_integer(kCreator));
   record.set_version(batch.previous().revision() + 1);
   std::ignore = record.MergeFromString(record_bytes);
-  return encode_batch(cipher, batch);
+  return registry::encode_batch(cipher, batch);
 }
 
 void run_registry(FuzzedDataProvider& input) {
   RegistryHost host;
-  RecordCipher cipher(host.runtime, kFaceKey);
+  registry::RecordCipher cipher(host.runtime, kFaceKey);
   if (host.write_face(FaceVersion{}).status != FaceStatus::kOk) {
     std::abort();
   }
-  const std::array keys = {get_head_key(), get_record_key(kCreator), get_log_key(2), get_lease_key(0)};
+  const std::array keys = {registry::get_head_key(), registry::get_record_key(kCreator),
+                           registry::get_log_key(2), registry::get_lease_key(0)};
   const bool is_authentic = input.ConsumeBool();
   for (int step = 0; step < 3 && input.remaining_bytes() > 0; ++step) {
     const std::string& key = keys.at(input.ConsumeIntegralInRange<std::size_t>(0, keys.size() - 1));
@@ -88,8 +90,8 @@ void run_registry(FuzzedDataProvider& input) {
     if (cipher.decrypt_value(key, ciphertext) != bytes || cipher.decrypt_value("another key", ciphertext)) {
       std::abort();
     }
-    std::vector<StoreTransaction::Put> puts = {{key, is_authentic ? ciphertext : bytes}};
-    if (is_authentic && key == get_head_key()) {
+    std::vector<store::StoreTransaction::Put> puts = {{key, is_authentic ? ciphertext : bytes}};
+    if (is_authentic && key == registry::get_head_key()) {
       puts = encode_next_batch(host, cipher, bytes);
     }
     host.backend.apply_transaction({.puts = std::move(puts)});

@@ -9,15 +9,17 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;
   const HttpResult result{.response = {.body = std::string(to_string_view({data, size}))}};
-  const std::optional<MemberStatus> status = decode_member_status(result.response.body);
-  if (status && decode_member_status(encode_member_status(*status)) != status) {
+  const std::optional<store_supervisor::MemberStatus> status =
+      store_supervisor::decode_member_status(result.response.body);
+  if (status &&
+      store_supervisor::decode_member_status(store_supervisor::encode_member_status(*status)) != status) {
     std::abort();
   }
   try {
-    if (decode_transaction_result(result, 1).ranges.size() != 1) {
+    if (store::decode_transaction_result(result, 1).ranges.size() != 1) {
       std::abort();
     }
-    static_cast<void>(decode_status(result));
+    static_cast<void>(store::decode_status(result));
   } catch (const std::exception&) {
     // The documented result for a malformed response.
   }

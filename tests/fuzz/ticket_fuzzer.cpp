@@ -7,15 +7,16 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;
   const std::string input(to_string_view({data, size}));
-  if (verify_ticket(input, "key")) {
+  if (controller::verify_ticket(input, "key")) {
     std::abort();
   }
   wire::TicketContent content;
   if (content.ParseFromString(input)) {
-    std::string ticket = sign_ticket(content, "key");
-    const bool is_valid = verify_ticket(ticket, "key") && !verify_ticket(ticket, "other key");
+    std::string ticket = controller::sign_ticket(content, "key");
+    const bool is_valid =
+        controller::verify_ticket(ticket, "key") && !controller::verify_ticket(ticket, "other key");
     ticket[size % ticket.size()] ^= 1;
-    if (!is_valid || verify_ticket(ticket, "key")) {
+    if (!is_valid || controller::verify_ticket(ticket, "key")) {
       std::abort();
     }
   }

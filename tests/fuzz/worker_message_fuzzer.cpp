@@ -11,8 +11,8 @@
 namespace privacy_relay {
 namespace {
 
-void run_step(FuzzedDataProvider& data, const Transform& transform, SimulatedNetwork& network, Worker& worker,
-              WorkerProbe& relay) {
+void run_step(FuzzedDataProvider& data, const Transform& transform, SimulatedNetwork& network,
+              worker::Worker& worker, WorkerProbe& relay) {
   const auto version = data.ConsumeIntegralInRange<std::uint64_t>(0, 2);
   const Face face{CreatorId{data.ConsumeIntegralInRange<std::uint64_t>(1, 3)}, FaceVersion{version},
                   version == 0 ? "" : transform.create_reference(version)};
@@ -41,13 +41,13 @@ void run_step(FuzzedDataProvider& data, const Transform& transform, SimulatedNet
       break;
     }
     case 5:
-      worker.set_fault({.mode = static_cast<FaultMode>(
-                            data.ConsumeIntegralInRange<std::size_t>(0, kFaultModeNames.size() - 1)),
+      worker.set_fault({.mode = static_cast<worker::FaultMode>(
+                            data.ConsumeIntegralInRange<std::size_t>(0, worker::kFaultModeNames.size() - 1)),
                         .delay = data.ConsumeIntegral<std::uint8_t>() * 1ms});
       break;
     case 6:
       try {
-        (void)parse_fault_json(data.ConsumeRandomLengthString());
+        (void)worker::parse_fault_json(data.ConsumeRandomLengthString());
       } catch (const std::invalid_argument&) {
         // The expected outcome for most inputs.
       }
@@ -59,11 +59,11 @@ void run_step(FuzzedDataProvider& data, const Transform& transform, SimulatedNet
 
 void fuzz_worker(FuzzedDataProvider& data) {
   SimulatedNetwork network;
-  const WorkerOptions options{.listen_address = "worker:1",
-                              .config = {.slot_count = 2,
-                                         .service_median = data.ConsumeBool() ? 5ms : 0ms,
-                                         .reference_load = data.ConsumeBool() ? 8ms : 0ms}};
-  Worker worker(network.add_node("worker", Role::kWorker), options, Metrics());
+  const worker::WorkerOptions options{.listen_address = "worker:1",
+                                      .config = {.slot_count = 2,
+                                                 .service_median = data.ConsumeBool() ? 5ms : 0ms,
+                                                 .reference_load = data.ConsumeBool() ? 8ms : 0ms}};
+  worker::Worker worker(network.add_node("worker", Role::kWorker), options, Metrics());
   Runtime& relay_node = network.add_node("relay", Role::kRelay);
   const auto run_until = [&](const std::function<bool()>& is_done, Duration timeout) {
     return network.run_until(is_done, timeout);

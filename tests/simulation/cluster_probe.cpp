@@ -104,7 +104,7 @@ void ClusterProbe::sample_workers() {
   std::uint64_t load_count = 0;
   Duration busy_time{};
   for (std::uint32_t index = 0; index < workers_.size(); ++index) {
-    const Worker* const worker = cluster_.get_node({NodeKind::kWorker, index}).worker.get();
+    const worker::Worker* const worker = cluster_.get_node({NodeKind::kWorker, index}).worker.get();
     if (worker == nullptr) {
       continue;
     }
@@ -112,7 +112,7 @@ void ClusterProbe::sample_workers() {
     if (std::exchange(record.incarnation, worker->get_incarnation()) != worker->get_incarnation()) {
       record.statistics = {};
     }
-    const WorkerStatistics previous = std::exchange(record.statistics, worker->get_statistics());
+    const worker::WorkerStatistics previous = std::exchange(record.statistics, worker->get_statistics());
     load_count += record.statistics.reference_load_count - previous.reference_load_count;
     busy_time += record.statistics.busy_slot_time - previous.busy_slot_time;
   }

@@ -36,7 +36,7 @@ class ClusterProbe {
     std::optional<TimePoint> fault_start_time;  // Set during an event that requires a quarantine.
     std::optional<TimePoint> fault_end_time;    // Set from the end of that event to the next real frame.
     std::uint64_t incarnation = 0;
-    WorkerStatistics statistics;
+    worker::WorkerStatistics statistics;
   };
   struct CpuRecord {
     Duration cpu_time{};          // At the last sample.

@@ -109,13 +109,13 @@ class ScheduleGenerator {
     }
   }
 
-  Fault draw_worker_fault() {
-    Fault fault{
-        .mode = static_cast<FaultMode>(1 + random_.generate_below(to_integer(FaultMode::kWrongReference)))};
+  worker::Fault draw_worker_fault() {
+    worker::Fault fault{.mode = static_cast<worker::FaultMode>(
+                            1 + random_.generate_below(to_integer(worker::FaultMode::kWrongReference)))};
     fault.probability = select_element(std::array{1.0, 1.0, 1.0, 0.3, 0.01});
     fault.period = select_element(std::array<Duration, 5>{0s, 0s, 0s, 400ms, 3s});
-    if (fault.mode == FaultMode::kSlow ||
-        (fault.mode == FaultMode::kStall && random_.generate_below(2) == 0)) {
+    if (fault.mode == worker::FaultMode::kSlow ||
+        (fault.mode == worker::FaultMode::kStall && random_.generate_below(2) == 0)) {
       fault.delay = draw_log_uniform(random_, 40ms, 2s);
     }
     return fault;

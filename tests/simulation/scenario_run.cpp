@@ -29,8 +29,9 @@ ScheduledFault create_fault(const bench::Event& event) {
       return {.action = FaultAction::kIsolate};
     case EventAction::kFault:
       return {.action = FaultAction::kWorkerFault,
-              .worker_fault = {parse_fault_mode(event.mode).value_or(FaultMode::kNone), event.probability,
-                               event.delay.value_or(0s), event.period.value_or(0s), event.duty}};
+              .worker_fault = {worker::parse_fault_mode(event.mode).value_or(worker::FaultMode::kNone),
+                               event.probability, event.delay.value_or(0s), event.period.value_or(0s),
+                               event.duty}};
     default:
       return {.action = FaultAction::kKill};
   }
@@ -164,7 +165,7 @@ std::vector<double> ScenarioRun::get_selection_scores(const bench::Event& event)
     return count_relay_streams();
   }
   if (event.target != NodeKind::kStore) {
-    const Controller* const leader = cluster_.find_leader();
+    const controller::Controller* const leader = cluster_.find_leader();
     std::ranges::transform(cluster_.get_nodes(event.target), scores.begin(),
                            [leader](const SimulatedNode& node) {
                              return node.worker ? node.worker->get_statistics().real_frame_count

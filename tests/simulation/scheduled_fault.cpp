@@ -58,9 +58,9 @@ std::string format_fault(const ScheduledFault& fault) {
     text += host != nullptr ? " " + host->get_name() : "";
   }
   if (fault.action == FaultAction::kWorkerFault) {
-    const Fault& worker_fault = fault.worker_fault;
+    const worker::Fault& worker_fault = fault.worker_fault;
     text += fmt::format(" mode={} probability={} delay_s={:.3f} period_s={}",
-                        kFaultModeNames.at(to_integer(worker_fault.mode)), worker_fault.probability,
+                        worker::kFaultModeNames.at(to_integer(worker_fault.mode)), worker_fault.probability,
                         to_seconds(worker_fault.delay), to_seconds(worker_fault.period));
   } else if (fault.action == FaultAction::kSlowCpu) {
     text += fmt::format(" factor={:.0f}", fault.cpu_slowdown);
@@ -78,8 +78,8 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
   switch (fault.action) {
     case FaultAction::kWorkerFault:
       // With timer jitter, this fault can overlap an adjacent one that kills the worker.
-      if (Worker* worker = cluster.get_node(fault.node).worker.get()) {
-        worker->set_fault(is_active ? fault.worker_fault : Fault{});
+      if (worker::Worker* worker = cluster.get_node(fault.node).worker.get()) {
+        worker->set_fault(is_active ? fault.worker_fault : worker::Fault{});
       }
       return;
     case FaultAction::kSlowCpu:
@@ -104,7 +104,7 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
 }
 
 bool is_always_corrupt(const ScheduledFault& fault) {
-  return fault.action == FaultAction::kWorkerFault && fault.worker_fault.mode >= FaultMode::kEcho &&
+  return fault.action == FaultAction::kWorkerFault && fault.worker_fault.mode >= worker::FaultMode::kEcho &&
          fault.worker_fault.probability == 1 && fault.worker_fault.period == Duration::zero();
 }
 

@@ -39,7 +39,7 @@ struct ScheduledFault {
   SimulatedRuntime* peer = nullptr;  // For partitions: `host` cannot send to it.
   Duration latency{};
   double cpu_slowdown = 1;
-  Fault worker_fault;
+  worker::Fault worker_fault;
   std::vector<std::pair<SimulatedRuntime*, SimulatedRuntime*>> cut_links;  // For kSplit: sender and receiver.
 };
 

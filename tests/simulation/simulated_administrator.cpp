@@ -57,13 +57,13 @@ void SimulatedAdministrator::send_change() {
     return;
   }
   // As with the command line, the expected version keeps a delayed attempt from reverting a later change.
-  const Overrides::Change change{
+  const controller::Overrides::Change change{
       .entry = {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator_->creator))},
       .is_present = !is_undoing_,
       .expected_version = node.controller->get_overrides().get_version()};
   node.controller->get_overrides().apply_change(
-      change, [this, index = change_index_](Overrides::Outcome outcome) {
-        if (outcome == Overrides::Outcome::kStored && index == change_index_) {
+      change, [this, index = change_index_](controller::Overrides::Outcome outcome) {
+        if (outcome == controller::Overrides::Outcome::kStored && index == change_index_) {
           finish_change();
         }
       });

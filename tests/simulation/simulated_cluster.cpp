@@ -72,11 +72,11 @@ bool SimulatedCluster::start_data_plane() {
 }
 
 bool SimulatedCluster::is_ready() const {
-  const Controller* const leader = find_leader();
+  const controller::Controller* const leader = find_leader();
   if (leader == nullptr) {
     return false;
   }
-  const ControllerStatus status = leader->get_status();
+  const controller::ControllerStatus status = leader->get_status();
   return status.is_admitting && status.healthy_worker_count == scenario_.worker_count &&
          status.ready_relay_count == scenario_.relay_count &&
          std::ranges::all_of(get_nodes(NodeKind::kRelay),
@@ -84,18 +84,18 @@ bool SimulatedCluster::is_ready() const {
 }
 
 std::string SimulatedCluster::format_state() const {
-  const Controller* const leader = find_leader();
+  const controller::Controller* const leader = find_leader();
   if (leader == nullptr) {
     return "no controller leads";
   }
-  const ControllerStatus status = leader->get_status();
+  const controller::ControllerStatus status = leader->get_status();
   return fmt::format("term {}, is_admitting {}, {} of {} workers healthy, {} of {} relays ready, {} streams",
                      status.term, status.is_admitting, status.healthy_worker_count, scenario_.worker_count,
                      status.ready_relay_count, scenario_.relay_count, status.stream_count);
 }
 
-const Controller* SimulatedCluster::find_leader() const {
-  const Controller* leader = nullptr;
+const controller::Controller* SimulatedCluster::find_leader() const {
+  const controller::Controller* leader = nullptr;
   for (const SimulatedNode& node : get_nodes(NodeKind::kController)) {
     if (node.controller && node.controller->get_status().is_leader &&
         (leader == nullptr || node.controller->get_status().term > leader->get_status().term)) {
@@ -106,7 +106,7 @@ const Controller* SimulatedCluster::find_leader() const {
 }
 
 bool SimulatedCluster::has_reservation(CreatorId creator) const {
-  const auto is_of_creator = [creator](const StreamSummary& stream) {
+  const auto is_of_creator = [creator](const controller::StreamSummary& stream) {
     return CreatorId{stream.assignment.placement().creator_id()} == creator;
   };
   return std::ranges::any_of(get_nodes(NodeKind::kController), [&](const SimulatedNode& node) {
@@ -119,34 +119,34 @@ void SimulatedCluster::start_process(NodeId id) {
   SimulatedRuntime& runtime = *node.runtime;
   const std::string failure_domain = fmt::format("domain-{}", scenario_.get_failure_domain(id.index));
   if (id.kind == NodeKind::kWorker) {
-    node.worker =
-        std::make_unique<Worker>(runtime,
-                                 WorkerOptions{.name = runtime.get_name(),
-                                               .listen_address = get_address(runtime),
-                                               .failure_domain = failure_domain,
-                                               .controller_addresses = config_.get_controller_addresses(),
-                                               .config = config_.worker,
-                                               .slowdown = scenario_.get_worker_slowdown(id.index),
-                                               .transform = transform_},
-                                 metrics_);
+    node.worker = std::make_unique<worker::Worker>(
+        runtime,
+        worker::WorkerOptions{.name = runtime.get_name(),
+                              .listen_address = get_address(runtime),
+                              .failure_domain = failure_domain,
+                              .controller_addresses = config_.get_controller_addresses(),
+                              .config = config_.worker,
+                              .slowdown = scenario_.get_worker_slowdown(id.index),
+                              .transform = transform_},
+        metrics_);
   } else if (id.kind == NodeKind::kRelay) {
-    RelayOptions options{.listen_address = get_address(runtime),
-                         .controller_addresses = config_.get_controller_addresses(),
-                         .verifier = config_.verifier,
-                         .config = config_.relay};
+    relay::RelayOptions options{.listen_address = get_address(runtime),
+                                .controller_addresses = config_.get_controller_addresses(),
+                                .verifier = config_.verifier,
+                                .config = config_.relay};
     options.endpoint.set_address(get_address(runtime));
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);
-    node.relay =
-        std::make_unique<Relay>(runtime, options, create_verifiers(config_.verifier, config_.transforms),
-                                authorizer_, metrics_.with_label("node", runtime.get_name()));
+    node.relay = std::make_unique<relay::Relay>(
+        runtime, options, verify::create_verifiers(config_.verifier, config_.transforms), authorizer_,
+        metrics_.with_label("node", runtime.get_name()));
   } else {
     node.store = store_.create_client(runtime, [&runtime] { return !runtime.is_isolated(); });
-    const ControllerOptions options{.index = id.index,
-                                    .ticket_key = std::string(kKeyBytes, 't'),
-                                    .face_key = std::string(kKeyBytes, 'f')};
-    node.controller =
-        std::make_unique<Controller>(runtime, *node.store, authorizer_, config_, options, metrics_);
+    const controller::ControllerOptions options{.index = id.index,
+                                                .ticket_key = std::string(kKeyBytes, 't'),
+                                                .face_key = std::string(kKeyBytes, 'f')};
+    node.controller = std::make_unique<controller::Controller>(runtime, *node.store, authorizer_, config_,
+                                                               options, metrics_);
   }
 }
 

@@ -35,10 +35,10 @@ struct NodeId {
 // A host and its process. At most one of the state machines is set, and none while the process is down.
 struct SimulatedNode {
   SimulatedRuntime* runtime = nullptr;
-  std::unique_ptr<Worker> worker;
-  std::unique_ptr<Relay> relay;
-  std::unique_ptr<Store> store;
-  std::unique_ptr<Controller> controller;
+  std::unique_ptr<worker::Worker> worker;
+  std::unique_ptr<relay::Relay> relay;
+  std::unique_ptr<store::Store> store;
+  std::unique_ptr<controller::Controller> controller;
 };
 
 class SimulatedCluster {
@@ -70,7 +70,7 @@ class SimulatedCluster {
     return nodes_.at(to_integer(kind));
   }
   // Returns the controller that leads with the highest term, or null.
-  [[nodiscard]] const Controller* find_leader() const;
+  [[nodiscard]] const controller::Controller* find_leader() const;
   // True if a controller reserves capacity for a stream of `creator`.
   [[nodiscard]] bool has_reservation(CreatorId creator) const;
   [[nodiscard]] MemoryStoreBackend& get_store() { return store_; }

@@ -23,7 +23,7 @@ void SimulatedFaceClient::write_face(CreatorId creator, std::string reference,
                   .expected_version = expected_version.value_or(acknowledged_versions_[creator]),
                   .request_id = std::to_string(++write_count_)};
   start_call({.execute =
-                  [write = std::move(write)](Registry& registry, FaceResultCallback on_attempt) {
+                  [write = std::move(write)](registry::Registry& registry, FaceResultCallback on_attempt) {
                     registry.write_face(write, std::move(on_attempt));
                   },
               .on_result =
@@ -35,7 +35,7 @@ void SimulatedFaceClient::write_face(CreatorId creator, std::string reference,
 
 void SimulatedFaceClient::read_face(CreatorId creator, FaceResultCallback on_result) {
   start_call({.execute =
-                  [creator](Registry& registry, FaceResultCallback on_attempt) {
+                  [creator](registry::Registry& registry, FaceResultCallback on_attempt) {
                     registry.read_face(creator, std::move(on_attempt));
                   },
               .on_result = std::move(on_result)});

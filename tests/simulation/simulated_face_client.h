@@ -9,9 +9,11 @@
 #include "bench/write_load.h"
 #include "simulation/simulated_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 class Registry;
 }
+
+namespace privacy_relay {}
 
 namespace privacy_relay::simulation {
 
@@ -33,7 +35,7 @@ class SimulatedFaceClient : public bench::FaceApi {
 
  private:
   struct Call {
-    std::function<void(Registry&, FaceResultCallback)> execute;
+    std::function<void(registry::Registry&, FaceResultCallback)> execute;
     FaceResultCallback on_result;  // Null once the call has completed.
     Duration cpu_cost{};
     std::uint32_t controller_index = 0;

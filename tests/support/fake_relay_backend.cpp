@@ -9,9 +9,10 @@
 namespace privacy_relay {
 namespace {
 
-class FakeRoute : public Route {
+class FakeRoute : public dispatch::Route {
  public:
-  FakeRoute(Runtime& runtime, FakeBackendState& state, Verifier& verifier, StreamId stream, OutcomeSink& sink)
+  FakeRoute(Runtime& runtime, FakeBackendState& state, verify::Verifier& verifier, StreamId stream,
+            dispatch::OutcomeSink& sink)
       : runtime_(runtime), state_(state), verifier_(verifier), stream_(stream), sink_(sink) {
     ++state_.open_route_count;
   }
@@ -31,9 +32,9 @@ class FakeRoute : public Route {
  private:
   void complete_frame(SequenceNumber sequence, const Buffer& input, bool fails) {
     Buffer output = Buffer::allocate(input.size());
-    Verdict verdict;
+    verify::Verdict verdict;
     if (!fails && Transform::load("stand-in").process_frame(nullptr, input.view(), output.mutable_view())) {
-      Verification verification = verifier_.prepare_frame(stream_, sequence, input, face_, 0);
+      verify::Verification verification = verifier_.prepare_frame(stream_, sequence, input, face_, 0);
       verdict = verifier_.verify_result(verification, {verification.binding, output});
     }
     if (verdict.frame) {
@@ -46,39 +47,41 @@ class FakeRoute : public Route {
 
   Runtime& runtime_;
   FakeBackendState& state_;
-  Verifier& verifier_;
+  verify::Verifier& verifier_;
   StreamId stream_;
-  OutcomeSink& sink_;
+  dispatch::OutcomeSink& sink_;
   FacePointer face_;
   std::map<SequenceNumber, std::unique_ptr<Timer>> timers_;
 };
 
-class FakeDispatcher : public Dispatcher {
+class FakeDispatcher : public dispatch::Dispatcher {
  public:
   FakeDispatcher(Runtime& runtime, FakeBackendState& state) : runtime_(runtime), state_(state) {}
 
-  std::unique_ptr<Route> open_route(StreamId stream, CreatorId /*creator*/, double /*frames_per_second*/,
-                                    OutcomeSink& sink) override {
+  std::unique_ptr<dispatch::Route> open_route(StreamId stream, CreatorId /*creator*/,
+                                              double /*frames_per_second*/,
+                                              dispatch::OutcomeSink& sink) override {
     return std::make_unique<FakeRoute>(runtime_, state_, *verifiers_.front(), stream, sink);
   }
   [[nodiscard]] bool is_isolated() const override { return state_.is_isolated; }
   void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
-  [[nodiscard]] PoolSize get_pool_size() const override { return {}; }
+  [[nodiscard]] dispatch::PoolSize get_pool_size() const override { return {}; }
   void fill_pool_report(wire::PoolReport& /*report*/) override {}
 
  private:
   Runtime& runtime_;
   FakeBackendState& state_;
-  std::vector<std::unique_ptr<Verifier>> verifiers_ = create_verifiers(VerifierKind::kChecker, {"stand-in"});
+  std::vector<std::unique_ptr<verify::Verifier>> verifiers_ =
+      verify::create_verifiers(VerifierKind::kChecker, {"stand-in"});
 };
 
-class FakeFaceDirectory : public FaceDirectory {
+class FakeFaceDirectory : public directory::FaceDirectory {
  public:
   explicit FakeFaceDirectory(FakeBackendState& state) : state_(state) { state.overrides = &get_overrides(); }
 
-  std::unique_ptr<FaceSubscription> subscribe(CreatorId creator, FaceCallback on_face) override {
+  std::unique_ptr<directory::FaceSubscription> subscribe(CreatorId creator, FaceCallback on_face) override {
     on_face(std::make_shared<Face>(Face{.creator = creator, .version = FaceVersion{7}}));
-    return std::make_unique<FaceSubscription>();
+    return std::make_unique<directory::FaceSubscription>();
   }
   [[nodiscard]] bool has_quorum_lease(TimePoint /*now*/) const override { return state_.has_lease; }
   [[nodiscard]] bool is_lease_ending(TimePoint /*now*/) const override { return state_.is_lease_ending; }
@@ -90,7 +93,7 @@ class FakeFaceDirectory : public FaceDirectory {
 
 }  // namespace
 
-RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state) {
+relay::RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state) {
   return {.create_dispatcher = [&](ControllerLinks&,
                                    RelayLinks&) { return std::make_unique<FakeDispatcher>(runtime, state); },
           .create_face_directory = [&](ControllerLinks&,

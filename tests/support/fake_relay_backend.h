@@ -22,7 +22,7 @@ struct FakeBackendState {
 };
 
 // `runtime` and `state` must outlive the relay.
-[[nodiscard]] RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state);
+[[nodiscard]] relay::RelayBackend create_fake_backend(Runtime& runtime, FakeBackendState& state);
 
 // A valid frame that depends on `seed` and shows a stranger, and its output without a reference face.
 [[nodiscard]] Buffer create_test_input(std::uint64_t seed, Dimensions dimensions = {2, 2});

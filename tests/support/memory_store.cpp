@@ -29,7 +29,7 @@ class MemoryStoreBackend::TaskQueue {
   std::multimap<TimePoint, std::function<void()>> tasks_;
 };
 
-class MemoryStoreBackend::Client : public Store {
+class MemoryStoreBackend::Client : public store::Store {
  public:
   Client(MemoryStoreBackend& backend, Runtime& runtime, std::function<bool()> is_reachable)
       : backend_(backend),
@@ -42,7 +42,8 @@ class MemoryStoreBackend::Client : public Store {
   Client& operator=(const Client&) = delete;
   ~Client() override { backend_.clients_.erase(id_); }
 
-  void execute(StoreTransaction transaction, std::function<void(StoreResult)> on_result) override {
+  void execute(store::StoreTransaction transaction,
+               std::function<void(store::StoreResult)> on_result) override {
     const std::uint64_t request_id = next_request_id_++;
     callbacks_[request_id] = std::move(on_result);
     tasks_.schedule_task(backend_.faults.timeout,
@@ -56,7 +57,7 @@ class MemoryStoreBackend::Client : public Store {
     watches_.emplace(key, std::move(on_change));
   }
 
-  void send_reply(std::uint64_t request_id, StoreResult result) {
+  void send_reply(std::uint64_t request_id, store::StoreResult result) {
     if (is_connected()) {
       tasks_.schedule_task(backend_.draw_latency(), [this, request_id, result = std::move(result)]() mutable {
         complete_request(request_id, std::move(result));
@@ -77,7 +78,7 @@ class MemoryStoreBackend::Client : public Store {
     return !backend_.faults.is_unavailable && (!is_reachable_ || is_reachable_());
   }
 
-  void complete_request(std::uint64_t request_id, StoreResult result) {
+  void complete_request(std::uint64_t request_id, store::StoreResult result) {
     if (const auto node = callbacks_.extract(request_id)) {
       node.mapped()(std::move(result));
     }
@@ -87,7 +88,7 @@ class MemoryStoreBackend::Client : public Store {
   std::uint64_t id_;
   TaskQueue tasks_;
   std::function<bool()> is_reachable_;
-  std::map<std::uint64_t, std::function<void(StoreResult)>> callbacks_;
+  std::map<std::uint64_t, std::function<void(store::StoreResult)>> callbacks_;
   std::multimap<std::string, std::function<void()>> watches_;
   std::uint64_t next_request_id_ = 0;
 };
@@ -97,12 +98,12 @@ MemoryStoreBackend::MemoryStoreBackend(Runtime& runtime)
 
 MemoryStoreBackend::~MemoryStoreBackend() = default;
 
-std::unique_ptr<Store> MemoryStoreBackend::create_client(Runtime& runtime,
-                                                         std::function<bool()> is_reachable) {
+std::unique_ptr<store::Store> MemoryStoreBackend::create_client(Runtime& runtime,
+                                                                std::function<bool()> is_reachable) {
   return std::make_unique<Client>(*this, runtime, std::move(is_reachable));
 }
 
-StoreResult MemoryStoreBackend::apply_transaction(const StoreTransaction& transaction) {
+store::StoreResult MemoryStoreBackend::apply_transaction(const store::StoreTransaction& transaction) {
   return apply_at_revision(transaction, revision_);
 }
 
@@ -113,21 +114,21 @@ void MemoryStoreBackend::roll_back(std::int64_t revision) {
   revision_ = revision;
 }
 
-StoreResult MemoryStoreBackend::apply_at_revision(const StoreTransaction& transaction,
-                                                  std::int64_t revision) {
-  for (const StoreRange& range : transaction.reads) {
+store::StoreResult MemoryStoreBackend::apply_at_revision(const store::StoreTransaction& transaction,
+                                                         std::int64_t revision) {
+  for (const store::StoreRange& range : transaction.reads) {
     if (range.revision > revision || (range.revision != 0 && range.revision < compacted_revision_)) {
       return {.error = "revision " + std::to_string(range.revision) + " is compacted or in the future"};
     }
   }
-  StoreResult result{.revision = revision};
+  store::StoreResult result{.revision = revision};
   result.conditions_held = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
     const auto entries = read_range({.begin_key = condition.key}, revision);
     return (entries.empty() ? 0 : entries[0].modification_revision) == condition.modification_revision;
   });
   if (result.conditions_held) {
-    for (const StoreRange& range : transaction.deletions) {
-      for (const StoreEntry& entry : read_range({range.begin_key, range.end_key}, revision)) {
+    for (const store::StoreRange& range : transaction.deletions) {
+      for (const store::StoreEntry& entry : read_range({range.begin_key, range.end_key}, revision)) {
         write_value(entry.key, std::nullopt, revision + 1);
         result.revision = revision + 1;
       }
@@ -137,15 +138,16 @@ StoreResult MemoryStoreBackend::apply_at_revision(const StoreTransaction& transa
       result.revision = revision + 1;
     }
   }
-  for (const StoreRange& range : transaction.reads) {
+  for (const store::StoreRange& range : transaction.reads) {
     result.ranges.push_back(read_range(range, range.revision != 0 ? range.revision : result.revision));
   }
   return result;
 }
 
-std::vector<StoreEntry> MemoryStoreBackend::read_range(const StoreRange& range, std::int64_t revision) const {
+std::vector<store::StoreEntry> MemoryStoreBackend::read_range(const store::StoreRange& range,
+                                                              std::int64_t revision) const {
   const std::string end_key = range.end_key.empty() ? range.begin_key + '\0' : range.end_key;
-  std::vector<StoreEntry> entries;
+  std::vector<store::StoreEntry> entries;
   for (auto entry = histories_.lower_bound(range.begin_key);
        entry != histories_.end() && entry->first < end_key &&
        (range.limit == 0 || std::ssize(entries) < range.limit);
@@ -168,7 +170,7 @@ void MemoryStoreBackend::write_value(const std::string& key, std::optional<std::
 }
 
 void MemoryStoreBackend::submit_request(std::uint64_t client_id, std::uint64_t request_id,
-                                        StoreTransaction transaction) {
+                                        store::StoreTransaction transaction) {
   const bool is_late = draw_fraction() < faults.late_commit_probability;
   const Duration delay =
       is_late ? faults.timeout + draw_duration(1ms, faults.max_late_commit_delay) : draw_latency();
@@ -179,7 +181,7 @@ void MemoryStoreBackend::submit_request(std::uint64_t client_id, std::uint64_t r
       const auto lag = draw_fraction() * static_cast<double>(faults.max_stale_revision_count + 1);
       revision = std::max({revision - static_cast<std::int64_t>(lag), compacted_revision_, std::int64_t{1}});
     }
-    StoreResult result = apply_at_revision(transaction, revision);
+    store::StoreResult result = apply_at_revision(transaction, revision);
     const auto client = clients_.find(client_id);
     if (client != clients_.end() && draw_fraction() >= faults.lost_reply_probability) {
       client->second->send_reply(request_id, std::move(result));

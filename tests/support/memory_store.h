@@ -46,11 +46,11 @@ class MemoryStoreBackend {
   ~MemoryStoreBackend();
 
   // Callbacks run on timers of `runtime`. `is_reachable`, if set, can partition this client alone.
-  [[nodiscard]] std::unique_ptr<Store> create_client(Runtime& runtime,
-                                                     std::function<bool()> is_reachable = {});
+  [[nodiscard]] std::unique_ptr<store::Store> create_client(Runtime& runtime,
+                                                            std::function<bool()> is_reachable = {});
 
   // Executes a transaction synchronously and without faults.
-  StoreResult apply_transaction(const StoreTransaction& transaction);
+  store::StoreResult apply_transaction(const store::StoreTransaction& transaction);
   [[nodiscard]] std::int64_t get_revision() const { return revision_; }
   // Reads at a revision below `revision` fail from now on.
   void compact_history(std::int64_t revision) { compacted_revision_ = revision; }
@@ -65,10 +65,11 @@ class MemoryStoreBackend {
   // Revision to value; an empty optional is a deletion.
   using History = std::map<std::int64_t, std::optional<std::string>>;
 
-  StoreResult apply_at_revision(const StoreTransaction& transaction, std::int64_t revision);
-  [[nodiscard]] std::vector<StoreEntry> read_range(const StoreRange& range, std::int64_t revision) const;
+  store::StoreResult apply_at_revision(const store::StoreTransaction& transaction, std::int64_t revision);
+  [[nodiscard]] std::vector<store::StoreEntry> read_range(const store::StoreRange& range,
+                                                          std::int64_t revision) const;
   void write_value(const std::string& key, std::optional<std::string> value, std::int64_t revision);
-  void submit_request(std::uint64_t client_id, std::uint64_t request_id, StoreTransaction transaction);
+  void submit_request(std::uint64_t client_id, std::uint64_t request_id, store::StoreTransaction transaction);
   [[nodiscard]] double draw_fraction();
   [[nodiscard]] Duration draw_duration(Duration minimum, Duration maximum);
   [[nodiscard]] Duration draw_latency() { return draw_duration(faults.min_latency, faults.max_latency); }

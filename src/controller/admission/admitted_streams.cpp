@@ -1,6 +1,6 @@
 #include "controller/admission/admitted_streams.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 StreamRecord& AdmittedStreams::insert(const wire::Assignment& assignment) {
   StreamRecord& stream = streams_[StreamId{assignment.placement().stream_id()}];
@@ -55,4 +55,4 @@ void AdmittedStreams::shed_down_to(double frames_per_second) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -7,7 +7,7 @@
 
 #include "controller/admission/relay_allocations.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // A stream ID or generation is the leader's term followed by a counter, so both increase across leaders.
 inline constexpr unsigned kTermShift = 40;
@@ -80,4 +80,4 @@ class AdmittedStreams {
   std::optional<StreamId> first_shed_id_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -3,7 +3,7 @@
 #include <limits>
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr double kTargetUtilization = 0.84;
@@ -46,4 +46,4 @@ void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 #include "controller/admission/admitted_streams.h"
 #include "controller/admission/pool_capacity.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The rest is the reserve for the loss of a tenth of the workers, and for errors of the measurement.
 inline constexpr double kAdmissionUtilization = 0.785;
@@ -44,4 +44,4 @@ class LoadShedder {
   bool has_decided_ = false;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

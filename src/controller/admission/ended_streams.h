@@ -6,7 +6,7 @@
 #include "base/types.h"
 #include "protocol/common.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Why the leader has recently removed each stream. The frame counts are in StreamEndLog.
 class EndedStreams {
@@ -68,4 +68,4 @@ class EndedStreams {
   std::deque<std::pair<TimePoint, StreamId>> end_times_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -7,7 +7,7 @@
 #include "base/types.h"
 #include "protocol/pool_parameters.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Spreads the start of simultaneously admitted streams. Each start loads a face on several workers, and
 // hundreds at once would take the slots of running streams. The streams count against capacity meanwhile.
@@ -72,4 +72,4 @@ class GrantPacer {
   double deferred_frames_per_second_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

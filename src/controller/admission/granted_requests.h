@@ -7,7 +7,7 @@
 #include "base/types.h"
 #include "protocol/admission.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The AdmitRequests that the leader has recently granted. A client sends a request to several controllers,
 // and a slow one may pass its copy on after the creator has started a newer stream.
@@ -40,4 +40,4 @@ class GrantedRequests {
   absl::btree_set<Key> previous_keys_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -5,7 +5,7 @@
 
 #include "controller/admission/capacity_policy.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kTickPeriod = 10ms;
@@ -231,4 +231,4 @@ void Leader::announce_to(const RelayMember& node) const {
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

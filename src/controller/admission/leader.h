@@ -13,7 +13,7 @@
 #include "controller/health/health_monitor.h"
 #include "protocol/request_quotas.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Admission (P5) for one term. Its state is soft: it is rebuilt from the relays before the first grant.
 class Leader {
@@ -113,4 +113,4 @@ class Leader {
   PeriodicTimer migrator_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

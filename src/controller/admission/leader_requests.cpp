@@ -5,7 +5,7 @@
 #include "controller/admission/leader.h"
 #include "controller/admission/ticket.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;
@@ -287,4 +287,4 @@ void Leader::reply_when_installed(StreamRecord& stream, const Reply& reply) {
   });
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -1,6 +1,6 @@
 #include "controller/admission/overload_migrator.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // A standby's configured capacity may be as wrong as the primary's, so its load grows in steps.
@@ -62,4 +62,4 @@ void OverloadMigrator::migrate_streams(const RelayAllocation& relay, AddedLoads&
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

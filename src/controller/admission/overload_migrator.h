@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "controller/admission/stream_installer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Hands the streams that a relay sheds for lack of CPU time over to their standbys, where those have room.
 // A standby has the face and the worker connections, so the move needs no preparation.
@@ -29,4 +29,4 @@ class OverloadMigrator {
   prometheus::Counter& move_counter_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Per call of repair_streams(). It keeps the loss of a failure domain from delaying other messages.
@@ -310,4 +310,4 @@ void PlacementReconciler::repair_stream(StreamRecord& stream) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -5,7 +5,7 @@
 #include "controller/admission/stream_end_log.h"
 #include "controller/admission/stream_installer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Keeps the stream table and the relays in agreement: it learns streams and failovers from the relays'
 // reports, and replaces relays that can no longer serve.
@@ -63,4 +63,4 @@ class PlacementReconciler {
   prometheus::Counter& orphan_counter_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 #include "controller/admission/ticket.h"
 #include "protocol/stream_token.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr double kMinFramesPerSecond = 0.01;
@@ -90,8 +90,9 @@ void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
 }  // namespace
 
 PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
-                                   Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
-                                   FrameFormat format, std::string ticket_key, Metrics metrics)
+                                   registry::Registry& registry, StreamEndLog& ends,
+                                   const Authorizer& authorizer, FrameFormat format, std::string ticket_key,
+                                   Metrics metrics)
     : runtime_(runtime),
       leader_(leader),
       registry_(registry),
@@ -258,4 +259,4 @@ bool PlacementService::authorize_request(const Credentials& credentials, const L
   return true;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

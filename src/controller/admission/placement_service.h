@@ -10,7 +10,7 @@
 #include "protocol/authorizer.h"
 #include "registry/registry.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Validates and authorizes the clients' placement requests, and passes them to the leader.
 class PlacementService {
@@ -19,9 +19,9 @@ class PlacementService {
   using Respond = std::function<void(const wire::PlacementResponse&)>;
 
   // `leader` is null while this controller does not lead.
-  PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader, Registry& registry,
-                   StreamEndLog& ends, const Authorizer& authorizer, FrameFormat format,
-                   std::string ticket_key, Metrics metrics);
+  PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
+                   registry::Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
+                   FrameFormat format, std::string ticket_key, Metrics metrics);
 
   // These return false if no token's quota has paid for the request.
   [[nodiscard]] bool handle_request(const wire::AdmitRequest& request, Respond respond);
@@ -49,7 +49,7 @@ class PlacementService {
 
   const Runtime& runtime_;
   const std::unique_ptr<Leader>& leader_;
-  Registry& registry_;
+  registry::Registry& registry_;
   StreamEndLog& ends_;
   const Authorizer& authorizer_;
   FrameFormat format_;
@@ -59,4 +59,4 @@ class PlacementService {
   std::size_t pending_face_count_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

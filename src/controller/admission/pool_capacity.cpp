@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // A read visits every relay. The sums over many relays also change more smoothly.
@@ -169,4 +169,4 @@ double PoolCapacity::get_face_loads_per_second() const {
   return face_load_seconds_ > 0 ? slot_count_ / face_load_seconds_ : std::numeric_limits<double>::infinity();
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -4,7 +4,7 @@
 
 #include "controller/health/membership.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The dispatches per second that the usable workers can serve: their slots over the slot time that the
 // relays' results show. It relies on no worker's own account of its speed. See journal/admission.md.
@@ -71,4 +71,4 @@ class PoolCapacity {
   double backlog_slot_seconds_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

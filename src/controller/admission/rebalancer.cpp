@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kRoundPeriod = 250ms;
@@ -157,4 +157,4 @@ StreamRecord* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation
   return nullptr;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "controller/admission/stream_installer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Moves streams to a relay that carries far less than the others of its zone, typically after a restart, and
 // back into their publishers' zones. A move has two steps: the relay becomes the standby, and after it has
@@ -54,4 +54,4 @@ class Rebalancer {
   prometheus::Counter& move_counter_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

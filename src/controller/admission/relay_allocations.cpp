@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Absorbs rounding in the sums of rates.
@@ -169,4 +169,4 @@ void RelayAllocations::set_endpoint(RelayAllocation& allocation, const wire::Rel
   allocation.domain_index = intern_name("domain " + endpoint.failure_domain());
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

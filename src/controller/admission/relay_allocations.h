@@ -9,7 +9,7 @@
 
 #include "controller/health/membership.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Declared rates, summed over streams.
 struct StreamLoad {
@@ -97,4 +97,4 @@ class RelayAllocations {
   std::uint32_t next_index_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -4,7 +4,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Outlasts the leader's pacing of grants.
@@ -97,4 +97,4 @@ void RequestForwarder::disconnect() {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -10,7 +10,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The header of kForwardedRequest, which the client's message body follows, and of kForwardedResponse, which
 // a PlacementResponse follows. Clients choose their request IDs, so those cannot identify the receiver.
@@ -68,4 +68,4 @@ class RequestForwarder : private ConnectionHandler {
   PeriodicTimer timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 
 #include <utility>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Also the shortest time between two appends.
@@ -27,7 +27,7 @@ std::string get_next_key(const std::string& key) {
 
 }  // namespace
 
-StreamEndLog::StreamEndLog(Runtime& runtime, Store& store, Callbacks callbacks, const Metrics& metrics)
+StreamEndLog::StreamEndLog(Runtime& runtime, store::Store& store, Callbacks callbacks, const Metrics& metrics)
     : runtime_(runtime),
       store_(store),
       callbacks_(std::move(callbacks)),
@@ -87,7 +87,7 @@ void StreamEndLog::send_request() {
   if (is_request_pending_ || (has_read_log_ && !is_append && runtime_.now() - request_time_ < kPollPeriod)) {
     return;
   }
-  StoreTransaction transaction{
+  store::StoreTransaction transaction{
       .reads = {{.begin_key = batches_.empty() ? kKeyPrefix : get_next_key(batches_.back().key),
                  .end_key = fmt::format("{}0", kKeyPrefix),  // '0' follows '/'.
                  .limit = kMaxBatchesPerRead}}};
@@ -97,10 +97,10 @@ void StreamEndLog::send_request() {
   is_request_pending_ = true;
   request_time_ = runtime_.now();
   store_.execute(std::move(transaction),
-                 [this, is_append](const StoreResult& result) { handle_result(result, is_append); });
+                 [this, is_append](const store::StoreResult& result) { handle_result(result, is_append); });
 }
 
-void StreamEndLog::add_append(StoreTransaction& transaction) const {
+void StreamEndLog::add_append(store::StoreTransaction& transaction) const {
   wire::StreamEnds batch;
   for (auto entry = unstored_ends_.begin();
        entry != unstored_ends_.end() && batch.ends_size() < kMaxBatchEndCount; ++entry) {
@@ -118,12 +118,12 @@ void StreamEndLog::add_append(StoreTransaction& transaction) const {
   }
 }
 
-void StreamEndLog::handle_result(const StoreResult& result, bool is_append) {
+void StreamEndLog::handle_result(const store::StoreResult& result, bool is_append) {
   is_request_pending_ = false;
   if (!result.error.empty()) {
     return;
   }
-  const std::vector<StoreEntry>& entries = result.ranges.at(0);
+  const std::vector<store::StoreEntry>& entries = result.ranges.at(0);
   has_read_log_ = std::ssize(entries) < kMaxBatchesPerRead;
   if (is_append && entries.empty()) {
     // The last known batch is gone and none follows it, so the store was restored from a backup.
@@ -131,12 +131,12 @@ void StreamEndLog::handle_result(const StoreResult& result, bool is_append) {
     stored_end_count_ = 0;
     has_read_log_ = false;
   }
-  for (const StoreEntry& entry : entries) {
+  for (const store::StoreEntry& entry : entries) {
     read_batch(entry);
   }
 }
 
-void StreamEndLog::read_batch(const StoreEntry& entry) {
+void StreamEndLog::read_batch(const store::StoreEntry& entry) {
   wire::StreamEnds batch;
   if (!batch.ParseFromString(entry.value)) {
     spdlog::error("the store key {} does not hold a StreamEnds message, and is skipped", entry.key);
@@ -158,4 +158,4 @@ void StreamEndLog::read_batch(const StoreEntry& entry) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -13,7 +13,7 @@
 #include "protocol/runtime.h"
 #include "store/store.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The frame counts of recently ended streams, for subscribers that have lost their relays (P2).
 //
@@ -46,7 +46,7 @@ class StreamEndLog {
     }
   };
 
-  StreamEndLog(Runtime& runtime, Store& store, Callbacks callbacks, const Metrics& metrics);
+  StreamEndLog(Runtime& runtime, store::Store& store, Callbacks callbacks, const Metrics& metrics);
 
   // The first end of a stream counts. `on_stored` receives it once the store holds it, which may be inside
   // this call. It is dropped if further calls for the stream come first, so callers repeat the call.
@@ -66,12 +66,12 @@ class StreamEndLog {
   bool insert_entry(const wire::StreamEnd& end);
   [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
   void send_request();
-  void add_append(StoreTransaction& transaction) const;
-  void handle_result(const StoreResult& result, bool is_append);
-  void read_batch(const StoreEntry& entry);
+  void add_append(store::StoreTransaction& transaction) const;
+  void handle_result(const store::StoreResult& result, bool is_append);
+  void read_batch(const store::StoreEntry& entry);
 
   Runtime& runtime_;
-  Store& store_;
+  store::Store& store_;
   Callbacks callbacks_;
   absl::btree_map<StreamId, Entry> entries_;
   std::deque<StreamId> order_;  // Of entries_, oldest first.
@@ -88,4 +88,4 @@ class StreamEndLog {
   PeriodicTimer tick_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

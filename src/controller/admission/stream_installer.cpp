@@ -4,7 +4,7 @@
 
 #include "controller/admission/grant_pacer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Allows for the detection and replacement of a silent relay.
@@ -154,4 +154,4 @@ void StreamInstaller::notify_waiters(StreamId id, const StreamRecord* stream) {
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

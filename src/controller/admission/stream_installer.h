@@ -6,7 +6,7 @@
 
 #include "controller/admission/admitted_streams.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Changes placements, tells the relays, and tells waiting clients once the relays have confirmed.
 // Every change of a stream's relays goes through this class, which keeps the allocations in step.
@@ -53,4 +53,4 @@ class StreamInstaller {
   std::map<StreamId, Waiters> waiters_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

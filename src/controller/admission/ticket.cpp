@@ -10,7 +10,7 @@
 
 #include "base/types.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 using Signature = std::array<std::uint8_t, SHA256_DIGEST_LENGTH>;
@@ -53,4 +53,4 @@ std::string derive_stream_token(Action action, StreamId stream, CreatorId creato
   return std::string(to_string_view(signature).substr(0, signature.size() / 2));
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -7,7 +7,7 @@
 #include "controller/records.pb.h"
 #include "protocol/authorizer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // A ticket proves to any later leader that a stream was admitted: its content followed by an HMAC-SHA256.
 [[nodiscard]] std::string sign_ticket(const wire::TicketContent& content, std::string_view key);
@@ -19,4 +19,4 @@ namespace privacy_relay {
 [[nodiscard]] std::string derive_stream_token(Action action, StreamId stream, CreatorId creator,
                                               std::string_view key);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

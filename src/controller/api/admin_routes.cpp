@@ -13,7 +13,7 @@
 #include "registry/registry.h"
 #include "security/tokens.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -27,7 +27,7 @@ HttpResponse make_json_response(const Json& body) {
 
 HttpResponse describe_status(Controller& controller, const HttpRequest& /*request*/) {
   const ControllerStatus status = controller.get_status();
-  const RegistryStatus registry = controller.get_registry().get_status();
+  const registry::RegistryStatus registry = controller.get_registry().get_status();
   return make_json_response({{"is_leader", status.is_leader},
                              {"term", status.term},
                              {"is_admitting", status.is_admitting},
@@ -236,4 +236,4 @@ void add_admin_routes(HttpServer& server, Controller& controller, const Authoriz
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

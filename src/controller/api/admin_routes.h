@@ -5,7 +5,7 @@
 #include "controller/controller.h"
 #include "http/http_server.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Returns the error response unless the request carries an admin token.
 [[nodiscard]] std::optional<HttpResponse> find_admin_denial(const Authorizer& authorizer,
@@ -14,4 +14,4 @@ namespace privacy_relay {
 // Adds the status and override routes of docs/openapi.yaml. All arguments must outlive the server's loop.
 void add_admin_routes(HttpServer& server, Controller& controller, const Authorizer& authorizer);
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -4,7 +4,7 @@
 
 #include "protocol/overrides.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The override of a target is the resource /v1/<collection>/<target>/<action>.
 struct OverrideResource {
@@ -24,4 +24,4 @@ inline constexpr auto kOverrideResources = std::to_array<OverrideResource>({
     {wire::OVERRIDE_RELAY_DRAIN, "relays", "drain", "drain-relay", "Move every stream off a relay"},
 });
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -8,7 +8,7 @@
 
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // The latest directory entry of each node, in the order of their changes. A relay reads it with a cursor, so
 // a change costs the same for any number of relays, and a slow relay has no queue.
@@ -58,4 +58,4 @@ class DirectoryLog {
   std::deque<std::pair<std::uint64_t, std::string>> removals_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -4,7 +4,7 @@
 
 #include "protocol/pool_parameters.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Covers the period of load reports and a stall of the relay's host of 0.7 s.
@@ -270,4 +270,4 @@ void HealthMonitor::refresh_drain(RelayMember& relay) {
   relay.peer->send_proto(MessageType::kDrainRequest, request);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

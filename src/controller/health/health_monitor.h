@@ -11,7 +11,7 @@
 #include "controller/status.h"
 #include "protocol/verdict_table.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Lists the nodes for the relays, passes their verdicts on, and sums up what they report. It decides nothing
 // that a running stream depends on, and needs no leader and no store.
@@ -81,4 +81,4 @@ class HealthMonitor {
   PeriodicTimer worker_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -8,7 +8,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 struct RelayMember {
   Peer* peer = nullptr;
@@ -46,4 +46,4 @@ struct Membership {
   }
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

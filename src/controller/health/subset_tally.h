@@ -6,7 +6,7 @@
 
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Calls `visit` with the incarnation of each worker of `subset`.
 template <typename Visitor>
@@ -61,4 +61,4 @@ class SubsetTally {
   absl::flat_hash_map<std::uint64_t, Counts> counts_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

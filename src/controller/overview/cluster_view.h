@@ -8,7 +8,7 @@
 #include "controller/status.h"
 #include "store/store_monitor.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 struct ControllerHealth {
   std::string http_address;
@@ -24,11 +24,11 @@ struct ClusterView {
   std::size_t controller_index = 0;
   ControllerStatus status;
   std::vector<ControllerHealth> controllers;
-  StoreHealth store;
+  store::StoreHealth store;
   std::vector<RelaySummary> relays;
   std::vector<StreamSummary> streams;  // Those that a request searched for.
   std::vector<MissingNode> missing_nodes;
   FrameRates frame_rates;
 };
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -5,7 +5,7 @@
 #include "api_client/admin_client.h"
 #include "api_client/failover_http_client.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 constexpr Duration kPollPeriod = 500ms;
@@ -94,4 +94,4 @@ void ControllerMonitor::forward_to_leader(const HttpRequest& request, const Http
                });
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -7,7 +7,7 @@
 #include "http/http_server.h"
 #include "security/tokens.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 // Polls the status of every controller, and passes requests on to the one that leads.
 class ControllerMonitor {
@@ -35,4 +35,4 @@ class ControllerMonitor {
   PeriodicTimer poll_timer_;
 };
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

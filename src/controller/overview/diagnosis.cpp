@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 // The share of black frames at which the alert BlackFrames fires, and at which the cluster counts as failing.
@@ -39,7 +39,7 @@ void diagnose_frames(const FrameRates& rates, Findings& findings) {
   }
 }
 
-void diagnose_store(const StoreHealth& store, Findings& findings) {
+void diagnose_store(const store::StoreHealth& store, Findings& findings) {
   if (!store.write_error.empty()) {
     findings.push_back(
         {Severity::kFailing,
@@ -47,7 +47,7 @@ void diagnose_store(const StoreHealth& store, Findings& findings) {
                      store.write_error)});
   }
   for (std::size_t index = 0; index < store.members.size(); ++index) {
-    if (const StoreMemberHealth& member = store.members[index]; !member.error.empty()) {
+    if (const store::StoreMemberHealth& member = store.members[index]; !member.error.empty()) {
       findings.push_back({Severity::kDegraded,
                           fmt::format("Store member {} at {}: {}.", index, member.address, member.error)});
     }
@@ -171,4 +171,4 @@ std::string_view explain_black_reason(BlackReason reason) {
   return "of an unknown reason";
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

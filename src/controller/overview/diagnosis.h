@@ -7,7 +7,7 @@
 
 #include "controller/overview/cluster_view.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 enum class Severity : std::uint8_t {
   kHealthy,   // Worth knowing, but intended or outside the cluster.
@@ -29,4 +29,4 @@ struct Finding {
 // Completes "Frames are black because".
 [[nodiscard]] std::string_view explain_black_reason(BlackReason reason);
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 constexpr std::size_t kSampleCount = 4;
@@ -64,4 +64,4 @@ FrameRates FrameRateMeter::get_rates() const {
   return rates;
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -9,7 +9,7 @@
 #include "controller/status.h"
 #include "protocol/black_reason.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 // Frames per second, over all relays.
 struct FrameRates {
@@ -35,4 +35,4 @@ class FrameRateMeter {
   std::deque<Sample> samples_;
 };
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

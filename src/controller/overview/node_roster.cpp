@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 constexpr const char* kRosterKey = "controller/roster";  // A line "<role> <name>" for each node.
@@ -66,13 +66,13 @@ std::vector<MissingNode> NodeRoster::list_missing_nodes() const {
 
 void NodeRoster::load_names() {
   is_request_pending_ = true;
-  store_.execute({.reads = {{.begin_key = kRosterKey}}}, [this](const StoreResult& result) {
+  store_.execute({.reads = {{.begin_key = kRosterKey}}}, [this](const store::StoreResult& result) {
     is_request_pending_ = false;
     if (!result.error.empty()) {
       return;
     }
     is_loaded_ = has_unsaved_changes_ = true;
-    for (const StoreEntry& entry : result.ranges[0]) {
+    for (const store::StoreEntry& entry : result.ranges[0]) {
       std::set<NodeName> stored_nodes;
       for (const absl::string_view line : absl::StrSplit(entry.value, '\n', absl::SkipEmpty())) {
         const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
@@ -101,10 +101,10 @@ void NodeRoster::save_names() {
   is_request_pending_ = true;
   has_unsaved_changes_ = false;
   next_save_time_ = update_time_ + kMinSaveInterval;
-  store_.execute({.puts = {{kRosterKey, std::move(value)}}}, [this](const StoreResult& result) {
+  store_.execute({.puts = {{kRosterKey, std::move(value)}}}, [this](const store::StoreResult& result) {
     is_request_pending_ = false;
     has_unsaved_changes_ |= !result.error.empty();
   });
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -9,7 +9,7 @@
 #include "base/types.h"
 #include "store/store.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 struct NodeName {
   std::string role;  // "relay" or "worker".
@@ -27,7 +27,7 @@ struct MissingNode {
 class NodeRoster {
  public:
   // `store` must not invoke a callback after this object is destroyed.
-  explicit NodeRoster(Store& store) : store_(store) {}
+  explicit NodeRoster(store::Store& store) : store_(store) {}
 
   // Call one of these two periodically: the second if the connected nodes have not changed.
   void update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now);
@@ -40,7 +40,7 @@ class NodeRoster {
   void load_names();
   void save_names();
 
-  Store& store_;
+  store::Store& store_;
   std::set<NodeName> connected_nodes_;
   std::map<NodeName, TimePoint> last_seen_times_;  // Of the other nodes.
   TimePoint update_time_;
@@ -50,4 +50,4 @@ class NodeRoster {
   bool is_request_pending_ = false;
 };
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

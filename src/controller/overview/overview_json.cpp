@@ -4,7 +4,7 @@
 
 #include "controller/overview/diagnosis.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -62,7 +62,7 @@ std::string format_overview(const ClusterView& view) {
                                    {"is_leader", controller.is_leader},
                                    {"error", controller.error}});
   }
-  for (const StoreMemberHealth& member : view.store.members) {
+  for (const store::StoreMemberHealth& member : view.store.members) {
     body["store"]["members"].push_back(
         {{"address", member.address}, {"is_leader", member.is_leader}, {"error", member.error}});
   }
@@ -86,4 +86,4 @@ std::string format_overview(const ClusterView& view) {
   return body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

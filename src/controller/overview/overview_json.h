@@ -4,9 +4,9 @@
 
 #include "controller/overview/cluster_view.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 // The body of GET /v1/overview (docs/openapi.yaml).
 [[nodiscard]] std::string format_overview(const ClusterView& view);
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

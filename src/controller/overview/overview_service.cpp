@@ -7,7 +7,7 @@
 #include "controller/overview/overview_json.h"
 #include "registry/registry.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 namespace {
 
 constexpr Duration kSamplePeriod = 1s;
@@ -41,8 +41,8 @@ std::vector<StreamSummary> find_streams(const Controller& controller, const std:
 
 }  // namespace
 
-OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller& controller, Store& store,
-                                 const Config& config, std::size_t controller_index,
+OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller& controller,
+                                 store::Store& store, const Config& config, std::size_t controller_index,
                                  const TokenAuthority& authority, const Metrics& metrics)
     : loop_(loop),
       server_(server),
@@ -107,7 +107,7 @@ ClusterView OverviewService::get_view(const std::string& stream_search) const {
                    .streams = find_streams(controller_, stream_search),
                    .missing_nodes = roster_.list_missing_nodes(),
                    .frame_rates = frame_rate_meter_.get_rates()};
-  const RegistryStatus registry = controller_.get_registry().get_status();
+  const registry::RegistryStatus registry = controller_.get_registry().get_status();
   ControllerHealth& own = view.controllers[controller_index_];
   own = {.http_address = own.http_address,
          .is_leader = view.status.is_leader,
@@ -117,4 +117,4 @@ ClusterView OverviewService::get_view(const std::string& stream_search) const {
   return view;
 }
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

@@ -3,14 +3,14 @@
 #include "controller/controller.h"
 #include "controller/overview/controller_monitor.h"
 
-namespace privacy_relay::overview {
+namespace privacy_relay::controller::overview {
 
 // Serves GET /v1/overview and DELETE /v1/missing-nodes/{role}/{name}.
 class OverviewService {
  public:
   // The arguments must outlive the service, and `server` and `store` must not invoke it after its
   // destruction.
-  OverviewService(EventLoop& loop, HttpServer& server, Controller& controller, Store& store,
+  OverviewService(EventLoop& loop, HttpServer& server, Controller& controller, store::Store& store,
                   const Config& config, std::size_t controller_index, const TokenAuthority& authority,
                   const Metrics& metrics);
 
@@ -27,11 +27,11 @@ class OverviewService {
   std::size_t controller_index_;
   const TokenAuthority& authority_;
   ControllerMonitor controller_monitor_;
-  StoreMonitor store_monitor_;
+  store::StoreMonitor store_monitor_;
   NodeRoster roster_;
   std::uint64_t membership_version_ = 0;  // Of the nodes that roster_ has.
   FrameRateMeter frame_rate_meter_;
   PeriodicTimer sample_timer_;
 };
 
-}  // namespace privacy_relay::overview
+}  // namespace privacy_relay::controller::overview

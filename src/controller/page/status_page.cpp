@@ -6,7 +6,7 @@
 #include "frame/picture.h"
 #include "status_page_assets.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kPictureTimeout = 2s;
@@ -130,4 +130,4 @@ void StatusPage::handle_picture_request(const HttpRequest& request, HttpReply re
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

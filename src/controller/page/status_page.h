@@ -6,7 +6,7 @@
 #include "http/http_server.h"
 #include "security/tokens.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 // Serves the status page, and the pictures that it shows. A picture is one frame that this process has
 // received as an ordinary subscriber, so it is verified or black like any other output.
@@ -31,4 +31,4 @@ class StatusPage {
   std::list<PictureRequest> picture_requests_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -22,8 +22,9 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
   }
 
   [[nodiscard]] wire::Placement get_leader_placement() const {
-    const Controller* leader = cluster.find_leader();
-    const auto streams = leader != nullptr ? leader->list_streams({}, 1) : std::vector<StreamSummary>();
+    const controller::Controller* leader = cluster.find_leader();
+    const auto streams =
+        leader != nullptr ? leader->list_streams({}, 1) : std::vector<controller::StreamSummary>();
     return streams.empty() ? wire::Placement{} : streams[0].assignment.placement();
   }
 

@@ -23,15 +23,17 @@ class RestoreTest : public testing::Test {
     record.set_creator_id(creator_id);
     record.set_version(revision_);
     record.set_reference(reference);
-    store_->apply_transaction({.puts = encode_batch(cipher_, batch)});
+    store_->apply_transaction({.puts = registry::encode_batch(cipher_, batch)});
     for (const int controller : controllers) {
       records_.at(controller).append_writes({{creator_id, revision_, reference.empty()}}, {});
     }
   }
 
   wire::FaceRecord read_face(std::uint64_t creator_id) {
-    const StoreEntry entry =
-        execute_({.reads = {{.begin_key = get_record_key(CreatorId{creator_id})}}}).ranges.at(0).at(0);
+    const store::StoreEntry entry =
+        execute_({.reads = {{.begin_key = registry::get_record_key(CreatorId{creator_id})}}})
+            .ranges.at(0)
+            .at(0);
     return decode_face_record(cipher_, entry.key, entry.value);
   }
 
@@ -42,9 +44,9 @@ class RestoreTest : public testing::Test {
 
   SimulatedNetwork network_{1};
   Runtime& runtime_ = network_.add_node("controller", Role::kController);
-  RecordCipher cipher_{runtime_, "key"};
+  registry::RecordCipher cipher_{runtime_, "key"};
   std::optional<MemoryStoreBackend> store_{std::in_place, runtime_};
-  TransactionExecutor execute_ = [this](const StoreTransaction& transaction) {
+  TransactionExecutor execute_ = [this](const store::StoreTransaction& transaction) {
     return store_->apply_transaction(transaction);
   };
   TemporaryDirectory directory_;
@@ -102,8 +104,8 @@ TEST_F(RestoreTest, DeletionDuringTheBackupIsRepeated) {
   for (std::uint64_t creator_id = 0; creator_id < kCreatorCount; ++creator_id) {
     write_face(creator_id, "face", {});
   }
-  const auto execute_and_write = [&](const StoreTransaction& transaction) {
-    StoreResult result = execute_(transaction);
+  const auto execute_and_write = [&](const store::StoreTransaction& transaction) {
+    store::StoreResult result = execute_(transaction);
     if (result.ranges[0].size() > 100) {
       write_face(0, "");
       write_face(kCreatorCount - 1, "new face");
@@ -127,7 +129,7 @@ TEST_F(RestoreTest, InterruptionAtAnyStepLeavesNoReadableRegistryAndCanBeRepeate
     int remaining_count = step_count;
     try {
       restore_store(
-          [&](const StoreTransaction& transaction) {
+          [&](const store::StoreTransaction& transaction) {
             return remaining_count-- > 0 ? execute_(transaction) : throw std::runtime_error("interrupted");
           },
           cipher_, options_);
@@ -137,7 +139,8 @@ TEST_F(RestoreTest, InterruptionAtAnyStepLeavesNoReadableRegistryAndCanBeRepeate
       ASSERT_STREQ(error.what(), "interrupted");
     }
     if (store_->get_revision() > 1) {
-      const StoreEntry head = execute_({.reads = {{.begin_key = get_head_key()}}}).ranges.at(0).at(0);
+      const store::StoreEntry head =
+          execute_({.reads = {{.begin_key = registry::get_head_key()}}}).ranges.at(0).at(0);
       EXPECT_THROW(static_cast<void>(decode_head_revision(cipher_, head.value)), std::runtime_error);
     }
     restore_store(execute_, cipher_, options_);

@@ -128,13 +128,14 @@ TEST_F(PluginConformanceTest, DetectsACheckerThatRejectsEverything) {
 }
 
 std::vector<std::string> run_worker_checks(const char* worker_transform, const char* expected_transform,
-                                           const Fault& fault = {}, const char* address = "worker:1") {
+                                           const worker::Fault& fault = {},
+                                           const char* address = "worker:1") {
   SimulatedNetwork network;
-  Worker worker(network.add_node("worker", Role::kWorker),
-                {.listen_address = "worker:1",
-                 .config = {.service_median = 13ms, .service_p99 = 26ms, .reference_load = 20ms},
-                 .transform = Transform::load(worker_transform)},
-                {});
+  worker::Worker worker(network.add_node("worker", Role::kWorker),
+                        {.listen_address = "worker:1",
+                         .config = {.service_median = 13ms, .service_p99 = 26ms, .reference_load = 20ms},
+                         .transform = Transform::load(worker_transform)},
+                        {});
   worker.set_fault(fault);
   const auto run_until = [&](const std::function<bool()>& is_done, Duration timeout) {
     return network.run_until(is_done, timeout);
@@ -150,11 +151,13 @@ TEST(WorkerConformance, ShippedWorkerPasses) {
 }
 
 TEST(WorkerConformance, DetectsEveryFaultThatChangesOrOmitsResults) {
-  for (const FaultMode mode : {FaultMode::kStall, FaultMode::kEcho, FaultMode::kStale, FaultMode::kGarbage,
-                               FaultMode::kBitFlip, FaultMode::kSkipFace, FaultMode::kWrongReference}) {
+  for (const worker::FaultMode mode :
+       {worker::FaultMode::kStall, worker::FaultMode::kEcho, worker::FaultMode::kStale,
+        worker::FaultMode::kGarbage, worker::FaultMode::kBitFlip, worker::FaultMode::kSkipFace,
+        worker::FaultMode::kWrongReference}) {
     EXPECT_THAT(run_worker_checks(kStandInName, kStandInName, {.mode = mode, .probability = 0.2}),
                 Contains(HasSubstr("output matches known answers")))
-        << kFaultModeNames[to_integer(mode)];
+        << worker::kFaultModeNames[to_integer(mode)];
   }
 }
 

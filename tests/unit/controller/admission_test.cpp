@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 using testing::HasSubstr;
@@ -302,4 +302,4 @@ TEST(Shedding, RestartedOrPausedLeaderShedsNothing) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -3,7 +3,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 using testing::HasSubstr;
@@ -185,4 +185,4 @@ TEST(Room, EqualsTheStreamsThatAreThenGrantedAndNamesItsLimit) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

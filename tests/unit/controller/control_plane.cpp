@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 template <typename Node>
@@ -202,4 +202,4 @@ std::vector<wire::PlacementResponse> ControlPlane::admit_streams(std::size_t cou
   return grants;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -11,7 +11,7 @@
 #include "support/simulated_network.h"
 #include "unit/controller/scripted_nodes.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 struct ControlPlaneOptions {
   std::size_t relay_count = 4;
@@ -79,7 +79,7 @@ class ControlPlane {
   ControlPlaneOptions options_;
   Config config_;
   PermissiveAuthorizer authorizer_;
-  std::vector<std::unique_ptr<Store>> store_clients_;
+  std::vector<std::unique_ptr<store::Store>> store_clients_;
   RecordingPeer client_;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t last_creator_id_ = 1000;
@@ -90,4 +90,4 @@ class ControlPlane {
   std::vector<std::unique_ptr<ScriptedRelay>> relays;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

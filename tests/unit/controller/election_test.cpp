@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 TEST(Election, FollowerTakesOverWithinTwoSeconds) {
@@ -121,4 +121,4 @@ TEST(Election, EachTermHasOneLeaderDespiteStoreFaultsAndPauses) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 TEST(HealthMonitor, FreshClusterAdmitsInAboutOneSecond) {
@@ -67,4 +67,4 @@ TEST(HealthMonitor, LostWorkerHostIsDisconnected) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

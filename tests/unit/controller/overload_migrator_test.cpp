@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 class OverloadMigratorTest : public testing::Test {
@@ -81,4 +81,4 @@ TEST_F(OverloadMigratorTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Does what the publishers of `source` do after its failure or after a hand-over request.
@@ -559,4 +559,4 @@ TEST(Overrides, SurviveARestartOfEveryController) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 #include "controller/admission/capacity_policy.h"
 #include "dispatch/pool_meter.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 struct Traffic {
@@ -48,7 +48,7 @@ class PoolCapacityTest : public testing::Test {
 
   TimePoint now;
   std::uint32_t worker_count = 10;
-  PoolMeter meter;
+  dispatch::PoolMeter meter;
   Membership membership;
   PoolCapacity capacity;
 };
@@ -106,4 +106,4 @@ TEST_F(PoolCapacityTest, StandingWaitWithFreeSlotsMakesTheThroughputTheCapacity)
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

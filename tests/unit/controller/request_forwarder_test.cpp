@@ -4,7 +4,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 TEST(RequestForwarder, ForwardsRequestsUntilItLosesTheLeader) {
@@ -41,4 +41,4 @@ TEST(RequestForwarder, LeaderRefusesARequestThatWasDelayedAfterTheFollower) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -6,7 +6,7 @@
 #include "base/system_clock.h"
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Runs the network, and sums the CPU time of the events that the host processes.
@@ -99,4 +99,4 @@ TEST(DISABLED_Scale, EveryStreamEnds) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -2,7 +2,7 @@
 
 #include "protocol/codec.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr std::uint64_t kTransformVersion = 1;
@@ -137,4 +137,4 @@ void ScriptedRelay::send_report() {
   links_.broadcast(MessageType::kRelayLoad, load);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

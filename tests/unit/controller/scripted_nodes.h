@@ -10,7 +10,7 @@
 #include "protocol/health.pb.h"
 #include "support/simulated_runtime.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 
 class ScriptedWorker {
  public:
@@ -74,4 +74,4 @@ class ScriptedRelay : private ControllerLinks::Observer {
   PeriodicTimer report_timer_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

@@ -5,7 +5,7 @@
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 constexpr CreatorId kCreator{7};
@@ -21,7 +21,7 @@ class StreamEndLogTest : public testing::Test {
     bool is_leader = true;
     Metrics metrics;
     SimulatedRuntime& runtime;
-    std::unique_ptr<Store> client;
+    std::unique_ptr<store::Store> client;
     StreamEndLog log;
   };
 
@@ -128,4 +128,4 @@ TEST_F(StreamEndLogTest, ContinuesAfterTheStoreIsRestoredFromABackup) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

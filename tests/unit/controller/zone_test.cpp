@@ -2,7 +2,7 @@
 
 #include "unit/controller/control_plane.h"
 
-namespace privacy_relay {
+namespace privacy_relay::controller {
 namespace {
 
 // Three zones of two relays, each of which has room for 20 streams.
@@ -104,4 +104,4 @@ TEST_F(ZoneTest, ResumedStreamKeepsItsZone) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::controller

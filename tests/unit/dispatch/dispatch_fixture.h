@@ -3,7 +3,7 @@
 
 #include "unit/dispatch/worker_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 class DispatchTest : public WorkerClusterTest, public OutcomeSink {
  protected:
@@ -50,7 +50,7 @@ class DispatchTest : public WorkerClusterTest, public OutcomeSink {
   std::vector<BlackReason> black_reasons;
 
  private:
-  void on_frame_verified(VerifiedFrame frame, const std::string& /*worker_name*/) override {
+  void on_frame_verified(verify::VerifiedFrame frame, const std::string& /*worker_name*/) override {
     ++verified_count;
     last_face_version = frame.get_binding().face_version;
     EXPECT_EQ(to_string_view(frame.get_payload().view()).find("FACE"), std::string_view::npos);
@@ -61,4 +61,4 @@ class DispatchTest : public WorkerClusterTest, public OutcomeSink {
   }
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

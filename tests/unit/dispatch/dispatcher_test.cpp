@@ -2,7 +2,7 @@
 
 #include "unit/dispatch/dispatch_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 using testing::Each;
@@ -20,7 +20,7 @@ TEST_F(DispatchTest, LoadsFaceOnSixWorkersBeforeFirstFrame) {
   EXPECT_LE(count_all_real_frames(), 305);
 }
 
-class FaultModeTest : public DispatchTest, public testing::WithParamInterface<FaultMode> {};
+class FaultModeTest : public DispatchTest, public testing::WithParamInterface<worker::FaultMode> {};
 
 TEST_P(FaultModeTest, FaultyWorkersCostNoFrameAndStopReceivingFrames) {
   start_cluster(6);
@@ -42,14 +42,15 @@ TEST_P(FaultModeTest, FaultyWorkersCostNoFrameAndStopReceivingFrames) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, FaultModeTest,
-                         testing::Values(FaultMode::kSlow, FaultMode::kStall, FaultMode::kEcho,
-                                         FaultMode::kStale, FaultMode::kGarbage, FaultMode::kBitFlip,
-                                         FaultMode::kSkipFace));
+                         testing::Values(worker::FaultMode::kSlow, worker::FaultMode::kStall,
+                                         worker::FaultMode::kEcho, worker::FaultMode::kStale,
+                                         worker::FaultMode::kGarbage, worker::FaultMode::kBitFlip,
+                                         worker::FaultMode::kSkipFace));
 
 TEST_F(DispatchTest, EmitsOnlyBlackIfEveryWorkerIsWrong) {
   start_cluster(6);
   for (const TestWorker& worker : workers) {
-    worker.worker->set_fault({.mode = FaultMode::kEcho});
+    worker.worker->set_fault({.mode = worker::FaultMode::kEcho});
   }
   stream_frames(60);
   EXPECT_EQ(verified_count, 0);
@@ -59,7 +60,8 @@ TEST_F(DispatchTest, EmitsOnlyBlackIfEveryWorkerIsWrong) {
 TEST_F(DispatchTest, ExecutesFourAttemptsUnlessThreeAreWrong) {
   start_cluster(6);
   stream_frames(100);
-  for (const auto& [mode, expected_count] : {std::pair{FaultMode::kStall, 4}, {FaultMode::kEcho, 3}}) {
+  for (const auto& [mode, expected_count] :
+       {std::pair{worker::FaultMode::kStall, 4}, {worker::FaultMode::kEcho, 3}}) {
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({.mode = mode});
     }
@@ -131,7 +133,7 @@ TEST_F(DispatchTest, ExcludedWorkerReceivesNothingFromThatMomentOn) {
 TEST_F(DispatchTest, WorkerThatPassesNoCanaryReceivesNoFrame) {
   start_cluster(0);
   add_worker("domain");
-  workers[0].worker->set_fault({.mode = FaultMode::kSlow, .delay = 150ms});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kSlow, .delay = 150ms});
   stream_frames(100);
   EXPECT_EQ(count_real_frames(0), 0);
   EXPECT_GT(relay->count_canaries("timeout"), 3);
@@ -171,7 +173,7 @@ TEST_F(DispatchTest, FaceChangeReplacesALateAttemptOnlyIfAnotherCanFinish) {
   start_cluster(6);
   const auto set_worker_delays = [&](Duration delay) {
     for (const TestWorker& worker : workers) {
-      worker.worker->set_fault({.mode = FaultMode::kSlow, .delay = delay});
+      worker.worker->set_fault({.mode = worker::FaultMode::kSlow, .delay = delay});
     }
   };
   // The first attempt takes 120 ms, and each later one `usual_delay`.
@@ -202,7 +204,7 @@ TEST_F(DispatchTest, DestroyedRouteReportsNoOutcome) {
 
 TEST_F(DispatchTest, WitnessUsesTwoWorkersAndOutvotesAWrongOne) {
   start_cluster(6, VerifierKind::kWitness, 3);
-  workers[0].worker->set_fault({.mode = FaultMode::kBitFlip});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kBitFlip});
   stream_frames(500, 2ms);
   EXPECT_THAT(black_reasons, IsEmpty());
   EXPECT_GE(count_all_real_frames(), 1000);
@@ -221,7 +223,7 @@ TEST_F(DispatchTest, WitnessRejectsAnotherCreatorsFaceForACreatorWithoutOne) {
   EXPECT_EQ(last_face_version, FaceVersion{2});
 
   for (TestWorker& worker : workers) {
-    worker.worker->set_fault({.mode = FaultMode::kWrongReference});
+    worker.worker->set_fault({.mode = worker::FaultMode::kWrongReference});
   }
   stream_frames(10);
   EXPECT_EQ(verified_count, 10);
@@ -260,11 +262,11 @@ TEST_F(DispatchTest, HedgesInTimeWhileTheLoopRunsInLongBatches) {
   const prometheus::Counter& hedges = metrics.add_counter("attempts_total", "", {{"kind", "hedge"}});
   const double hedge_count = hedges.Value();
   for (const TestWorker& worker : workers) {
-    worker.worker->set_fault({.mode = FaultMode::kStall});
+    worker.worker->set_fault({.mode = worker::FaultMode::kStall});
   }
   run_batches(8);  // 60 ms, which leaves the hedge more than half of the deadline.
   EXPECT_GT(hedges.Value(), hedge_count);
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

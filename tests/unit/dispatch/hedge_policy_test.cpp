@@ -5,7 +5,7 @@
 #include <cmath>
 #include <random>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 TEST(HedgeTiming, HedgesAtMostTheBudgetForAnyServiceDistribution) {
@@ -49,4 +49,4 @@ TEST(RetryBudget, LowPriorityAttemptsLeaveTokensForOthers) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

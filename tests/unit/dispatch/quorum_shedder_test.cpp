@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 class QuorumShedderTest : public testing::Test {
@@ -44,4 +44,4 @@ TEST_F(QuorumShedderTest, RestoresStreamsWhenTheBacklogEnds) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

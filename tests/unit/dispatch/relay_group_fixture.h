@@ -5,7 +5,7 @@
 
 #include "unit/dispatch/worker_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
  protected:
@@ -83,7 +83,7 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
   std::uint64_t black_count = 0;
 
  private:
-  void on_frame_verified(VerifiedFrame /*frame*/, const std::string& /*worker_name*/) override {
+  void on_frame_verified(verify::VerifiedFrame /*frame*/, const std::string& /*worker_name*/) override {
     ++verified_count;
   }
   void on_frame_failed(SequenceNumber /*sequence*/, BlackReason /*reason*/) override { ++black_count; }
@@ -116,4 +116,4 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
   std::deque<PeriodicTimer> frame_timers_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -1,7 +1,7 @@
 // Timeouts of workers while the relay is paused, alone or together with them.
 #include "unit/dispatch/dispatch_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 class RelayStallTest : public DispatchTest {
@@ -40,7 +40,7 @@ TEST_P(RepeatedStallTest, OnlyTheSlowWorkerIsQuarantinedAndStopsReceivingFrames)
   const auto [pause_duration, paused_worker_count] = GetParam();
   start_cluster(kWorkerCount);
   stream_frames(100);
-  workers[0].worker->set_fault({.mode = FaultMode::kSlow, .delay = 400ms});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kSlow, .delay = 400ms});
   run_with_pauses(2s, pause_duration, paused_worker_count);
   EXPECT_GE(relay->count_canaries("timeout"), 3);
 
@@ -78,7 +78,7 @@ TEST_F(RelayStallTest, AnswerThatArrivedInTimeIsAPassWhenItIsReadLate) {
 
 TEST_F(RelayStallTest, AnswerThatAPauseHidesIsNotAPass) {
   start_cluster(1);
-  workers[0].worker->set_fault({.mode = FaultMode::kSlow, .delay = 400ms});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kSlow, .delay = 400ms});
   network.run_for(200ms);
   const double pass_count = relay->count_canaries("passed");
   run_with_pauses(3s, 450ms, 0, 0);
@@ -93,7 +93,7 @@ TEST_F(RelayStallTest, AnswerThatAPauseHidesIsNotAPass) {
 TEST_F(RelayStallTest, ResumedRelaySendsNoFrameOnAnOldPass) {
   start_cluster(1);
   relay_node.pause();
-  workers[0].worker->set_fault({.mode = FaultMode::kEcho});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kEcho});
   network.run_for(1501ms);
   relay_node.resume();
   stream_frames(10);
@@ -101,4 +101,4 @@ TEST_F(RelayStallTest, ResumedRelaySendsNoFrameOnAnOldPass) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

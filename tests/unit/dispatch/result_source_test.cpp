@@ -2,7 +2,7 @@
 #include "support/recording_peer.h"
 #include "unit/dispatch/dispatch_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 // The witness verifier with two scripted workers in place of the real ones.
@@ -92,4 +92,4 @@ TEST_F(ResultSourceTest, AWorkerThatGreetsWithAnotherTransformVersionGetsNoFrame
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -2,7 +2,7 @@
 #include "dispatch/worker_subset.h"
 #include "unit/dispatch/relay_group_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 using Entries = google::protobuf::RepeatedPtrField<wire::DirectoryEntry>;
@@ -131,7 +131,7 @@ TEST_F(SubsetTest, PoolSizeDoesNotFallWhileNewMembersConnect) {
 TEST_F(SubsetTest, NewWorkerIsNoCapacityBeforeItPassesACanary) {
   start_cluster(1, 6);
   add_worker("domain");
-  workers[6].worker->set_fault({.mode = FaultMode::kStall});
+  workers[6].worker->set_fault({.mode = worker::FaultMode::kStall});
   EXPECT_FALSE(
       network.run_until([&] { return relays[0].dispatcher->get_pool_size().worker_count != 6; }, 3s));
 }
@@ -143,7 +143,7 @@ TEST_F(SubsetTest, IsReplacedWithoutControllersAndRestoredAfterTheFault) {
   kill_controllers();
   network.run_for(1s);
   for (const std::size_t index : subset) {
-    workers[index].worker->set_fault({.mode = FaultMode::kEcho});
+    workers[index].worker->set_fault({.mode = worker::FaultMode::kEcho});
   }
   network.run_for(500ms);
   black_count = 0;
@@ -168,7 +168,7 @@ TEST_F(SubsetTest, TwoSubsetsThatStallAtOnceAreReplaced) {
   network.run_for(1s);
   for (const std::size_t relay_index : {0, 1}) {
     for (const std::size_t index : subsets[relay_index]) {
-      workers[index].worker->set_fault({.mode = FaultMode::kStall});
+      workers[index].worker->set_fault({.mode = worker::FaultMode::kStall});
     }
   }
   network.run_for(1s);
@@ -185,7 +185,7 @@ TEST_F(SubsetTest, TwoSubsetsThatStallAtOnceAreReplaced) {
 TEST_F(SubsetTest, FindsTheLastWorkingWorkersWithinTheConnectionLimit) {
   start_cluster(6, 300);
   for (std::size_t index = 10; index < workers.size(); ++index) {
-    workers[index].worker->set_fault({.mode = FaultMode::kEcho});
+    workers[index].worker->set_fault({.mode = worker::FaultMode::kEcho});
   }
   EXPECT_FALSE(network.run_until([&] { return relays[0].get_gauge("worker_connections") > 120; }, 4s));
   EXPECT_EQ(relays[0].get_gauge("healthy_workers"), 10);
@@ -194,7 +194,7 @@ TEST_F(SubsetTest, FindsTheLastWorkingWorkersWithinTheConnectionLimit) {
 TEST_F(SubsetTest, TriesDroppedWorkersAgain) {
   start_cluster(2, 130);
   for (const TestWorker& worker : workers) {
-    worker.worker->set_fault({.mode = FaultMode::kEcho});
+    worker.worker->set_fault({.mode = worker::FaultMode::kEcho});
   }
   network.run_for(3s);
   std::set<std::size_t> subset = observe_subset(0);
@@ -263,4 +263,4 @@ TEST_F(SubsetTest, DrainedWorkerCostsNoFrameWithOrWithoutControllers) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -1,7 +1,7 @@
 // P3: what one relay's failed canary does to the other relays.
 #include "unit/dispatch/relay_group_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 namespace {
 
 class VerdictTest : public RelayGroupTest {
@@ -113,7 +113,7 @@ TEST_F(VerdictTest, RelayWithoutAnyPathExcludesAFaultyWorkerByItsOwnCanaries) {
   start_cluster(2, 6);
   kill_controllers();
   partition_relays_from_each_other();
-  workers[0].worker->set_fault({.mode = FaultMode::kEcho});
+  workers[0].worker->set_fault({.mode = worker::FaultMode::kEcho});
   network.run_for(700ms);
   start_streams(1, 4, 10ms);
   EXPECT_EQ(count_frames_during(0, 5s), 0);
@@ -179,7 +179,7 @@ TEST_F(VerdictTest, RelayThatFindsMostCanariesWrongLeavesHalfOfTheWorkers) {
 
 TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutIsolatingARelay) {
   start_streaming_cluster(3, 20);
-  for (const FaultMode mode : {FaultMode::kEcho, FaultMode::kStall}) {
+  for (const worker::FaultMode mode : {worker::FaultMode::kEcho, worker::FaultMode::kStall}) {
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({.mode = mode});
     }
@@ -229,7 +229,7 @@ TEST_F(VerdictTest, WorkerThatPassesCanariesButFailsFramesIsQuarantined) {
 TEST_F(VerdictTest, RareErrorsOnEveryWorkerLeaveThePoolUsable) {
   start_streaming_cluster(3, 20);
   for (const TestWorker& worker : workers) {
-    worker.worker->set_fault({.mode = FaultMode::kBitFlip, .probability = 0.01});
+    worker.worker->set_fault({.mode = worker::FaultMode::kBitFlip, .probability = 0.01});
   }
   EXPECT_GE(measure_min_healthy_count(10s), 14);
   EXPECT_EQ(black_count, 0);
@@ -238,7 +238,7 @@ TEST_F(VerdictTest, RareErrorsOnEveryWorkerLeaveThePoolUsable) {
 TEST_F(VerdictTest, FaultsDoNotRaiseTheRateOfReports) {
   start_streaming_cluster(4, 20);
   for (std::size_t index = 0; index < 5; ++index) {
-    workers[index].worker->set_fault({.mode = FaultMode::kEcho});
+    workers[index].worker->set_fault({.mode = worker::FaultMode::kEcho});
   }
   message_counts.clear();
   network.run_for(2s);
@@ -247,4 +247,4 @@ TEST_F(VerdictTest, FaultsDoNotRaiseTheRateOfReports) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -17,7 +17,7 @@
 #include "verify/create_verifiers.h"
 #include "worker/worker.h"
 
-namespace privacy_relay {
+namespace privacy_relay::dispatch {
 
 // The frame shows one stranger.
 inline Buffer create_stranger_frame(std::uint64_t seed) {
@@ -40,7 +40,7 @@ struct TestRelay {
         listener(host.listen(relay_links.get_own_address(),
                              [this](auto connection) { relay_links.add_connection(std::move(connection)); })),
         dispatcher(create_dispatcher(host, controller_links, relay_links, host.get_name(),
-                                     create_verifiers(config.verifier, {"stand-in"}), metrics)) {}
+                                     verify::create_verifiers(config.verifier, {"stand-in"}), metrics)) {}
 
   static Message create_hello(SimulatedRuntime& host) {
     wire::RelayHello hello;
@@ -73,13 +73,13 @@ class WorkerClusterTest : public testing::Test {
 
   struct TestController {
     SimulatedRuntime* node;
-    std::unique_ptr<Store> store;
-    std::unique_ptr<Controller> controller;
+    std::unique_ptr<store::Store> store;
+    std::unique_ptr<controller::Controller> controller;
   };
 
   struct TestWorker {
     SimulatedRuntime* node;
-    std::unique_ptr<Worker> worker;
+    std::unique_ptr<worker::Worker> worker;
     wire::WorkerHello hello;
   };
 
@@ -99,9 +99,10 @@ class WorkerClusterTest : public testing::Test {
       entry.node->restart();
     }
     entry.store = store_.create_client(*entry.node);
-    entry.controller = std::make_unique<Controller>(
+    entry.controller = std::make_unique<controller::Controller>(
         *entry.node, *entry.store, authorizer_, config,
-        ControllerOptions{.index = index, .ticket_key = "ticket key", .face_key = std::string(32, 'k')},
+        controller::ControllerOptions{
+            .index = index, .ticket_key = "ticket key", .face_key = std::string(32, 'k')},
         Metrics());
   }
 
@@ -121,15 +122,15 @@ class WorkerClusterTest : public testing::Test {
   }
 
   void add_worker(const std::string& failure_domain) {
-    WorkerOptions options;
+    worker::WorkerOptions options;
     options.name = "worker-" + std::to_string(workers.size());
     options.listen_address = options.name + ":1";
     options.failure_domain = failure_domain;
     options.controller_addresses = config.get_controller_addresses();
     options.config = {.slot_count = 8, .service_median = 13ms, .service_p99 = 26ms, .reference_load = 20ms};
     SimulatedRuntime& node = network.add_node(options.name, Role::kWorker);
-    TestWorker& added =
-        workers.emplace_back(TestWorker{&node, std::make_unique<Worker>(node, options, worker_metrics_), {}});
+    TestWorker& added = workers.emplace_back(
+        TestWorker{&node, std::make_unique<worker::Worker>(node, options, worker_metrics_), {}});
     added.hello.set_name(options.name);
     added.hello.set_address(options.listen_address);
     added.hello.set_incarnation(added.worker->get_incarnation());
@@ -175,4 +176,4 @@ class WorkerClusterTest : public testing::Test {
   std::vector<TestWorker> workers;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::dispatch

@@ -3,7 +3,7 @@
 #include "support/recording_peer.h"
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 class FaceDirectoryTest : public testing::Test {
@@ -134,4 +134,4 @@ TEST_F(FaceDirectoryTest, MalformedUpdateEndsTheSession) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

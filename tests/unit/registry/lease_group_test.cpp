@@ -5,7 +5,7 @@
 #include "registry/group_selection.h"
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr Duration kMaxWriteWait = 5s;
@@ -317,4 +317,4 @@ TEST(GroupSelection, SpreadsMembersOverProcessesAndDomains) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -5,7 +5,7 @@
 
 #include "support/simulated_network.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 // Controllers 1 and 2 of 3 have granted leases of one second, which their group has renewed for ten.
@@ -38,7 +38,7 @@ class LeaseSetTest : public testing::Test {
 
   SimulatedNetwork network_;
   SimulatedRuntime& node_ = network_.add_node("relay", Role::kRelay);
-  LeaseSet leases_{node_, 3};
+  directory::LeaseSet leases_{node_, 3};
   std::uint64_t serial_ = 0;
 };
 
@@ -74,4 +74,4 @@ TEST_F(LeaseSetTest, DelayedGrantDoesNotReplaceTheGroup) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -4,7 +4,7 @@
 #include "support/recording_peer.h"
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 using testing::HasSubstr;
@@ -276,4 +276,4 @@ TEST_F(RegistryTest, MessagesFromOtherRolesAreRejected) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

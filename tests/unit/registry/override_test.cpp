@@ -8,10 +8,10 @@
 #include "support/temporary_directory.h"
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
-using Outcome = Overrides::Outcome;
+using Outcome = controller::Overrides::Outcome;
 
 class OverrideTest : public RegistryTest {
  protected:
@@ -33,7 +33,7 @@ class OverrideTest : public RegistryTest {
   }
 
   static constexpr std::uint64_t kDirectId = 77;
-  const Overrides::Entry alice_black_{wire::OVERRIDE_CREATOR_BLACK, "1"};
+  const controller::Overrides::Entry alice_black_{wire::OVERRIDE_CREATOR_BLACK, "1"};
   SimulatedRuntime& admin_ = network.add_node("admin", Role::kAdmin);
 };
 
@@ -120,7 +120,7 @@ TEST_F(OverrideTest, OverridesOfRelease020AreInForceAndCanBeChanged) {
 TEST_F(OverrideTest, DelayedRemovalDoesNotUndoALaterOverride) {
   add_relays(2, {kAlice});
   ASSERT_EQ(change_override(0, {alice_black_}), Outcome::kStored);
-  const Overrides::Change removal{alice_black_, false, controllers[0].overrides->get_version()};
+  const controller::Overrides::Change removal{alice_black_, false, controllers[0].overrides->get_version()};
   ASSERT_EQ(change_override(0, removal), Outcome::kStored);
   ASSERT_EQ(change_override(0, {alice_black_}), Outcome::kStored);
   EXPECT_EQ(change_override(1, removal), Outcome::kConflict);
@@ -196,7 +196,7 @@ TEST_F(OverrideTest, RelayWithoutAListOfRelaysCannotConfirmADirectOverrideAlone)
 
 TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
   const TemporaryDirectory directory;
-  FaceDirectoryOptions options = make_directory_options("relay");
+  directory::FaceDirectoryOptions options = make_directory_options("relay");
   options.state_directory = directory.get_path();
   options.file_name = "relay";
   SubscribingRelay& relay = add_relay({kAlice}, options);
@@ -209,7 +209,7 @@ TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
     std::this_thread::sleep_for(1ms);
   }
   ASSERT_TRUE(sender->is_durable());
-  EXPECT_THAT(list_local_relay_addresses(directory.get_path()), testing::ElementsAre("relay:1"));
+  EXPECT_THAT(directory::list_local_relay_addresses(directory.get_path()), testing::ElementsAre("relay:1"));
   relay.kill();
   relay.start();
   relay.subscribe(kAlice);
@@ -220,4 +220,4 @@ TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -3,7 +3,7 @@
 
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 constexpr std::uint64_t kCreatorCount = 4;
@@ -113,8 +113,8 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
     if (RegistryController& controller = controllers[draw_index(controllers.size())]; controller.overrides) {
       controller.overrides->apply_change(
           {.entry = {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}},
-          [this, creator](Overrides::Outcome outcome) {
-            if (outcome == Overrides::Outcome::kStored) {
+          [this, creator](controller::Overrides::Outcome outcome) {
+            if (outcome == controller::Overrides::Outcome::kStored) {
               black_creators_.push_back(creator);
             }
           });
@@ -194,4 +194,4 @@ TEST_P(RandomFaultTest, NoRelayUsesAFaceOlderThanAnAcknowledgedWrite) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<std::uint64_t>(0, 40));
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

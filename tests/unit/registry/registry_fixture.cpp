@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 std::string make_reference(const std::string& name) {
   return fmt::format("{:.<32}", name);
@@ -31,7 +31,7 @@ void RegistryController::start() {
   }
   store = backend_.create_client(node, [this] { return is_store_reachable; });
   registry = std::make_unique<Registry>(node, *store, options, metrics);
-  overrides = std::make_unique<Overrides>(node, *registry, [] {});
+  overrides = std::make_unique<controller::Overrides>(node, *registry, [] {});
   listener_ = node.listen(options.controller_addresses[options.controller_index],
                           [this](std::unique_ptr<Connection> connection) {
                             connection->set_handler(*this);
@@ -50,8 +50,8 @@ void RegistryController::on_closed(Connection& connection, const std::string& /*
   std::erase_if(connections_, [&](const auto& candidate) { return candidate.get() == &connection; });
 }
 
-FaceDirectoryOptions make_directory_options(const std::string& name) {
-  FaceDirectoryOptions options;
+directory::FaceDirectoryOptions make_directory_options(const std::string& name) {
+  directory::FaceDirectoryOptions options;
   options.endpoint.set_address(name + ":1");
   options.endpoint.set_node_name(name);
   options.endpoint.set_failure_domain(name);
@@ -60,10 +60,10 @@ FaceDirectoryOptions make_directory_options(const std::string& name) {
 
 SubscribingRelay::Process::Process(SimulatedRuntime& runtime,
                                    const std::vector<std::string>& controller_addresses,
-                                   const FaceDirectoryOptions& options)
+                                   const directory::FaceDirectoryOptions& options)
     : links(runtime, controller_addresses, {MessageType::kRelayHello, {}}),
       relay_links(runtime, options.endpoint.address()),
-      directory(create_face_directory(runtime, links, relay_links, options, metrics)),
+      directory(directory::create_face_directory(runtime, links, relay_links, options, metrics)),
       listener(runtime.listen(options.endpoint.address(), [this](std::unique_ptr<Connection> connection) {
         if (connection->get_peer_role() == Role::kAdmin) {
           directory->add_admin_connection(std::move(connection));
@@ -73,7 +73,7 @@ SubscribingRelay::Process::Process(SimulatedRuntime& runtime,
       })) {}
 
 SubscribingRelay::SubscribingRelay(SimulatedRuntime& runtime, std::vector<std::string> controller_addresses,
-                                   FaceDirectoryOptions directory_options)
+                                   directory::FaceDirectoryOptions directory_options)
     : node(runtime),
       options(std::move(directory_options)),
       controller_addresses_(std::move(controller_addresses)) {
@@ -132,7 +132,7 @@ SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creat
 }
 
 SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators,
-                                             const FaceDirectoryOptions& options) {
+                                             const directory::FaceDirectoryOptions& options) {
   const Duration clock_offset = static_cast<int>(relays.size() + 1) * 77s;
   SubscribingRelay& relay = relays.emplace_back(
       network.add_node(fmt::format("relay-{}", relays.size()), Role::kRelay, clock_offset), addresses,
@@ -175,12 +175,13 @@ bool RegistryCluster::keeps_all_leases(Duration duration) {
   return !network.run_until([&] { return std::ranges::any_of(relays, is_black); }, duration);
 }
 
-Overrides::Outcome RegistryCluster::change_override(std::size_t controller_index, Overrides::Change change) {
-  const auto outcome = std::make_shared<std::optional<Overrides::Outcome>>();
+controller::Overrides::Outcome RegistryCluster::change_override(std::size_t controller_index,
+                                                                controller::Overrides::Change change) {
+  const auto outcome = std::make_shared<std::optional<controller::Overrides::Outcome>>();
   controllers[controller_index].overrides->apply_change(std::move(change),
                                                         [outcome](auto result) { *outcome = result; });
   EXPECT_TRUE(network.run_until([&] { return outcome->has_value(); }, 60s));
-  return outcome->value_or(Overrides::Outcome::kUnavailable);
+  return outcome->value_or(controller::Overrides::Outcome::kUnavailable);
 }
 
 void RegistryCluster::restart_controller(std::size_t index) {
@@ -224,8 +225,8 @@ FaceVersion RegistryCluster::replace_face(std::size_t controller_index, CreatorI
   return result.version;
 }
 
-std::vector<StoreEntry> RegistryCluster::read_store_entries(const std::string& key_prefix) {
+std::vector<store::StoreEntry> RegistryCluster::read_store_entries(const std::string& key_prefix) {
   return backend.apply_transaction({.reads = {{key_prefix, key_prefix + "\x7f"}}}).ranges.at(0);
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

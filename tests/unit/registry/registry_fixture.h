@@ -13,7 +13,7 @@
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 
 inline constexpr CreatorId kAlice{1};
 inline constexpr CreatorId kBob{2};
@@ -34,9 +34,9 @@ class RegistryController : public ConnectionHandler {
   RegistryOptions options;
   Metrics metrics;
   bool is_store_reachable = true;
-  std::unique_ptr<Store> store;
+  std::unique_ptr<store::Store> store;
   std::unique_ptr<Registry> registry;
-  std::unique_ptr<Overrides> overrides;
+  std::unique_ptr<controller::Overrides> overrides;
 
  private:
   void on_message(Connection& connection, const Message& message) override;
@@ -51,7 +51,7 @@ class RegistryController : public ConnectionHandler {
 class SubscribingRelay {
  public:
   SubscribingRelay(SimulatedRuntime& runtime, std::vector<std::string> controller_addresses,
-                   FaceDirectoryOptions directory_options);
+                   directory::FaceDirectoryOptions directory_options);
   void kill();
   void start();
   void subscribe(CreatorId creator);
@@ -68,20 +68,20 @@ class SubscribingRelay {
   [[nodiscard]] const OverrideSet& get_overrides() const { return process_->directory->get_overrides(); }
 
   SimulatedRuntime& node;
-  FaceDirectoryOptions options;
+  directory::FaceDirectoryOptions options;
 
  private:
   struct Process {
     Process(SimulatedRuntime& runtime, const std::vector<std::string>& controller_addresses,
-            const FaceDirectoryOptions& options);
+            const directory::FaceDirectoryOptions& options);
 
     Metrics metrics;
     ControllerLinks links;
     RelayLinks relay_links;
-    std::unique_ptr<FaceDirectory> directory;
+    std::unique_ptr<directory::FaceDirectory> directory;
     std::unique_ptr<Listener> listener;
     std::map<CreatorId, FacePointer> faces;
-    std::map<CreatorId, std::unique_ptr<FaceSubscription>> subscriptions;
+    std::map<CreatorId, std::unique_ptr<directory::FaceSubscription>> subscriptions;
   };
 
   std::vector<std::string> controller_addresses_;
@@ -89,7 +89,7 @@ class SubscribingRelay {
 };
 
 // A relay with its own node name and failure domain.
-[[nodiscard]] FaceDirectoryOptions make_directory_options(const std::string& name);
+[[nodiscard]] directory::FaceDirectoryOptions make_directory_options(const std::string& name);
 
 class RegistryCluster {
  public:
@@ -99,7 +99,8 @@ class RegistryCluster {
 
   // Returns after the relay has a lease and the faces of `creators`.
   SubscribingRelay& add_relay(const std::vector<CreatorId>& creators = {});
-  SubscribingRelay& add_relay(const std::vector<CreatorId>& creators, const FaceDirectoryOptions& options);
+  SubscribingRelay& add_relay(const std::vector<CreatorId>& creators,
+                              const directory::FaceDirectoryOptions& options);
   // Adds relays that each subscribe to `creators`, and returns after their lease groups have formed.
   void add_relays(std::size_t count, const std::vector<CreatorId>& creators);
   void partition_from_controllers(const SubscribingRelay& relay);
@@ -116,8 +117,9 @@ class RegistryCluster {
   FaceResult execute_read(std::size_t controller_index, CreatorId creator);
   // Replaces the version that the previous call returned, and expects an acknowledgment.
   FaceVersion replace_face(std::size_t controller_index, CreatorId creator, const std::string& reference);
-  Overrides::Outcome change_override(std::size_t controller_index, Overrides::Change change);
-  [[nodiscard]] std::vector<StoreEntry> read_store_entries(const std::string& key_prefix);
+  controller::Overrides::Outcome change_override(std::size_t controller_index,
+                                                 controller::Overrides::Change change);
+  [[nodiscard]] std::vector<store::StoreEntry> read_store_entries(const std::string& key_prefix);
 
   SimulatedNetwork network;
   MemoryStoreBackend backend;
@@ -131,4 +133,4 @@ class RegistryCluster {
 
 class RegistryTest : public testing::Test, public RegistryCluster {};
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -3,7 +3,7 @@
 #include "registry/store_format.h"
 #include "unit/registry/registry_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::registry {
 namespace {
 
 using testing::HasSubstr;
@@ -159,7 +159,7 @@ TEST_F(RegistryTest, InvalidWritesNameTheLimit) {
 TEST_F(RegistryTest, StoreHoldsNoPlaintextAndTheLogIsTrimmed) {
   replace_face(0, kAlice, make_reference("secret"));
   ASSERT_EQ(read_store_entries("registry/0/log/").size(), 1);
-  for (const StoreEntry& entry : read_store_entries("registry/")) {
+  for (const store::StoreEntry& entry : read_store_entries("registry/")) {
     EXPECT_THAT(entry.value, Not(HasSubstr("secret"))) << entry.key;
   }
   network.run_for(61s);
@@ -229,4 +229,4 @@ TEST_F(RegistryTest, RequestsOfOneCreatorCannotFillTheQueue) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::registry

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 class ArrivalEstimatorTest : public testing::Test {
@@ -38,4 +38,4 @@ TEST_F(ArrivalEstimatorTest, FrameIsNoOlderThanTheStall) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

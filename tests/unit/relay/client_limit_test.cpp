@@ -4,7 +4,7 @@
 #include "protocol/client.pb.h"
 #include "unit/relay/relay_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 class ClientLimitTest : public testing::Test {
@@ -122,4 +122,4 @@ TEST_F(ClientLimitTest, PublisherCannotKeepBothRelaysByAlternatingBetweenThem) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

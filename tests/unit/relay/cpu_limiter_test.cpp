@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr double kOfferedRate = 6000;
@@ -83,4 +83,4 @@ TEST_F(CpuLimiterTest, LoopThatWasNearItsCapacityGetsAllStreamsBack) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -7,12 +7,12 @@
 #include "support/simulated_network.h"
 #include "verify/create_verifiers.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
-VerifiedFrame create_verified_frame(std::uint64_t stream, std::uint64_t sequence) {
-  const auto verifier = std::move(create_verifiers(VerifierKind::kChecker, {"stand-in"}).front());
-  Verification verification = verifier->prepare_frame(
+verify::VerifiedFrame create_verified_frame(std::uint64_t stream, std::uint64_t sequence) {
+  const auto verifier = std::move(verify::create_verifiers(VerifierKind::kChecker, {"stand-in"}).front());
+  verify::Verification verification = verifier->prepare_frame(
       StreamId{stream}, SequenceNumber{sequence}, create_test_input(sequence), std::make_shared<Face>(), 0);
   return verifier->verify_result(verification, {verification.binding, create_test_output(sequence)})
       .frame.value();
@@ -29,7 +29,7 @@ TEST(Egress, SendsBlackInPlaceOfAFrameThatIsBoundToAnotherSlot) {
 
   OutputWindow window;
   std::uint64_t sequence = 0;
-  for (const VerifiedFrame& frame :
+  for (const verify::VerifiedFrame& frame :
        {create_verified_frame(7, 0), create_verified_frame(8, 1), create_verified_frame(7, 3)}) {
     ASSERT_TRUE(window.append_slot({.sequence = SequenceNumber{sequence++}, .output = frame}));
     ASSERT_NE(window.emit_head_slot({}), nullptr);
@@ -47,4 +47,4 @@ TEST(Egress, SendsBlackInPlaceOfAFrameThatIsBoundToAnotherSlot) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -6,7 +6,7 @@
 #include "protocol/client.pb.h"
 #include "unit/relay/relay_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 using testing::ElementsAre;
@@ -332,4 +332,4 @@ TEST_P(FailoverTest, RandomFaultsNeverLoseOrRepeatAnOutput) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

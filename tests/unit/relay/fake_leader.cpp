@@ -3,7 +3,7 @@
 #include "client/placement.h"
 #include "protocol/health.pb.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr std::uint64_t kTerm = 5;
@@ -204,4 +204,4 @@ void FakeLeader::send_to_relay(const std::string& address, MessageType type,
   }
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -6,7 +6,7 @@
 #include "protocol/admission.pb.h"
 #include "support/recording_peer.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 // A minimal admission leader. It places streams on the ready relays with the lowest addresses, follows the
 // highest epoch, and replaces a relay that disconnects or stops being ready.
@@ -59,4 +59,4 @@ class FakeLeader {
   std::uint64_t last_stream_id_ = 0;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -5,7 +5,7 @@
 
 #include <map>
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 RC_GTEST_PROP(OutputWindowTest, MatchesAnOrderedMap, ()) {
@@ -22,7 +22,7 @@ RC_GTEST_PROP(OutputWindowTest, MatchesAnOrderedMap, ()) {
     OutputSlot* slot = window.find_unresolved_slot(SequenceNumber{sequence});
     RC_ASSERT((slot != nullptr) == (is_resolved.contains(sequence) && !is_resolved[sequence]));
     if (slot != nullptr) {
-      slot->output = BlackFrame{};
+      slot->output = verify::BlackFrame{};
       is_resolved[sequence] = true;
     }
     while (window.emit_head_slot({}) != nullptr) {
@@ -46,7 +46,7 @@ TEST(OutputWindowTest, FullWindowEvictsOnlyEmittedSlots) {
     ASSERT_TRUE(window.append_slot({.sequence = SequenceNumber{sequence}}));
   }
   EXPECT_FALSE(window.append_slot({.sequence = window.get_next_sequence()}));
-  window.get_head_slot()->output = BlackFrame{};
+  window.get_head_slot()->output = verify::BlackFrame{};
   ASSERT_NE(window.emit_head_slot({}), nullptr);
   EXPECT_TRUE(window.append_slot({.sequence = window.get_next_sequence()}));
   EXPECT_EQ(window.find_emitted_slot(SequenceNumber{0}), nullptr);
@@ -54,4 +54,4 @@ TEST(OutputWindowTest, FullWindowEvictsOnlyEmittedSlots) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

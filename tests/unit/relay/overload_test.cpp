@@ -2,7 +2,7 @@
 
 #include "unit/relay/relay_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 class OverloadTest : public testing::Test {
@@ -81,4 +81,4 @@ TEST_F(OverloadTest, ShedStreamIsProcessedAfterAMove) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

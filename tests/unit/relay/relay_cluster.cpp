@@ -8,7 +8,7 @@
 
 #include "frame/frame.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 RelayCluster::RelayCluster(std::uint64_t seed, const RelayConfig& relay_config, audit::Sink* audit_sink)
     : network(seed),
@@ -116,4 +116,4 @@ std::size_t TestSubscriber::count_blank_frames(const TestPublisher& source) cons
   return blank_count;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -14,7 +14,7 @@
 #include "support/simulated_network.h"
 #include "unit/relay/fake_leader.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 
 inline constexpr Duration kFramePeriod = 33'333us;
 
@@ -110,4 +110,4 @@ class TestSubscriber : private SubscriptionHandler {
   std::unique_ptr<Subscription> subscription_;
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -3,7 +3,7 @@
 #include "frame/frame.h"
 #include "unit/relay/relay_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 constexpr Dimensions kLargeDimensions{7, 7};
@@ -205,4 +205,4 @@ TEST(SubscriptionTest, PublisherOverItsRateHarmsOnlyItself) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

@@ -9,7 +9,7 @@
 #include "relay/audit_record.h"
 #include "unit/relay/relay_cluster.h"
 
-namespace privacy_relay {
+namespace privacy_relay::relay {
 namespace {
 
 using testing::ElementsAre;
@@ -434,4 +434,4 @@ TEST_F(WireTest, AuditRecordsDescribeEachOutput) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::relay

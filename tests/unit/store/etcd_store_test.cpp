@@ -11,7 +11,7 @@
 #include "support/memory_store.h"
 #include "support/temporary_directory.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store {
 namespace {
 
 class EtcdStoreTest : public testing::Test {
@@ -37,7 +37,7 @@ class EtcdStoreTest : public testing::Test {
   }
 
   std::size_t find_leader_index() {
-    MemberClient client(loop_, config_.stores);
+    store_supervisor::MemberClient client(loop_, config_.stores);
     for (std::size_t index = 0;; index = (index + 1) % config_.stores.size()) {
       if (client.get_etcd_status(index).value_or(EtcdStatus{}).is_leader()) {
         return index;
@@ -136,4 +136,4 @@ TEST_F(EtcdStoreTest, FailsWithoutAQuorum) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store

@@ -9,7 +9,7 @@
 #include "store_supervisor/etcd_log_segment.h"
 #include "support/temporary_directory.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 using etcd_log::Record;
@@ -132,4 +132,4 @@ TEST_F(EtcdLogTest, RecoveryReplacesATornRecordAndCommitsEverything) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

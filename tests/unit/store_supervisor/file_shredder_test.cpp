@@ -6,7 +6,7 @@
 
 #include "support/temporary_directory.h"
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 TEST(FileShredderTest, OverwritesOnlyFilesWithoutAName) {
@@ -31,4 +31,4 @@ TEST(FileShredderTest, OverwritesOnlyFilesWithoutAName) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

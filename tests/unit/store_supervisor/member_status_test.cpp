@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace privacy_relay {
+namespace privacy_relay::store_supervisor {
 namespace {
 
 using testing::HasSubstr;
@@ -60,4 +60,4 @@ TEST(MemberStatusTest, RoundTripsAll64Bits) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::store_supervisor

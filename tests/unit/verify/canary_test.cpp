@@ -2,7 +2,7 @@
 
 #include "verifier_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 class CanaryTest : public testing::TestWithParam<std::pair<VerifierKind, std::string>>,
@@ -15,7 +15,7 @@ class CanaryTest : public testing::TestWithParam<std::pair<VerifierKind, std::st
         verifier->prepare_canary(StreamId{kCanaryIdBit}, SequenceNumber{1}, face, random.generate());
   }
 
-  [[nodiscard]] bool is_correct(const BoundOutput& result) const {
+  [[nodiscard]] bool is_correct(const worker::BoundOutput& result) const {
     return verifier->is_canary_correct(verification, result.binding, result.frame);
   }
 };
@@ -26,8 +26,8 @@ TEST_P(CanaryTest, OneProbeExposesEveryFaultMode) {
     prepare_canary();
     ASSERT_TRUE(input_hashes.insert(verification.binding.input_hash.low).second);
     ASSERT_TRUE(is_correct(compute_result()));
-    for (const FaultMode mode : kWrongResultModes) {
-      ASSERT_FALSE(is_correct(compute_result(mode))) << kFaultModeNames[to_integer(mode)];
+    for (const worker::FaultMode mode : kWrongResultModes) {
+      ASSERT_FALSE(is_correct(compute_result(mode))) << worker::kFaultModeNames[to_integer(mode)];
     }
   }
 }
@@ -44,4 +44,4 @@ INSTANTIATE_TEST_SUITE_P(Verifiers, CanaryTest,
                                          std::pair(VerifierKind::kWitness, kOpaqueV1Path)));
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

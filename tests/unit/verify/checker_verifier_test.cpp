@@ -1,6 +1,6 @@
 #include "verifier_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 class CheckerVerifierTest : public testing::Test, public VerifierFixture {
@@ -28,11 +28,11 @@ TEST_F(CheckerVerifierTest, RejectsCorrectTilesInAWrongFormat) {
 }
 
 TEST_F(CheckerVerifierTest, RejectsEveryFaultModeAndAcceptsTheRetry) {
-  for (const FaultMode mode : kWrongResultModes) {
+  for (const worker::FaultMode mode : kWrongResultModes) {
     for (int index = 0; index < 200; ++index) {
       prepare_frame();
       ASSERT_TRUE(is_rejection_of(submit_output(compute_result(mode)), kFirstWorker))
-          << kFaultModeNames[to_integer(mode)];
+          << worker::kFaultModeNames[to_integer(mode)];
       ASSERT_TRUE(has_expected_frame(submit_output(compute_result(), kSecondWorker)));
     }
   }
@@ -75,4 +75,4 @@ TEST(CreateVerifiers, RefusesTwoTransformsOfOneVersion) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

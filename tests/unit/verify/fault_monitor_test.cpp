@@ -4,7 +4,7 @@
 
 #include "transform/seeded_random.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 class FaultMonitorTest : public testing::Test {
@@ -55,4 +55,4 @@ TEST_F(FaultMonitorTest, UnresolvedDisagreementsRaiseTheQuorumUnlessOneDomainExp
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

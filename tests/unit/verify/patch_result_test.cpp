@@ -1,7 +1,7 @@
 // A patch is verified exactly as strictly as the whole output that it describes.
 #include "verifier_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 class PatchResultTest : public testing::TestWithParam<VerifierKind>, public VerifierFixture {
@@ -14,10 +14,10 @@ class PatchResultTest : public testing::TestWithParam<VerifierKind>, public Veri
 };
 
 TEST_P(PatchResultTest, RejectsEveryFaultModeAndLeavesTheInputUnchanged) {
-  for (const FaultMode mode : kWrongResultModes) {
+  for (const worker::FaultMode mode : kWrongResultModes) {
     for (int index = 0; index < 100; ++index) {
       prepare_frame();
-      const BoundOutput result = compute_result(mode);
+      const worker::BoundOutput result = compute_result(mode);
       // One region, so that outputs that a worker would return whole are covered too.
       const Hash128 hash = compute_hash(result.frame.view());
       const std::array<std::uint32_t, 2> region = {0, static_cast<std::uint32_t>(result.frame.size())};
@@ -27,7 +27,7 @@ TEST_P(PatchResultTest, RejectsEveryFaultModeAndLeavesTheInputUnchanged) {
       ASSERT_TRUE(apply_patch(verification.payload.view(), to_bytes(patch)));
       ASSERT_TRUE(
           is_rejection_of(submit_patch(Buffer::copy_from(to_bytes(patch)), result.binding), kFirstWorker))
-          << kFaultModeNames[to_integer(mode)];
+          << worker::kFaultModeNames[to_integer(mode)];
       ASSERT_EQ(compute_hash(verification.payload.view()), verification.binding.input_hash);
     }
   }
@@ -62,4 +62,4 @@ TEST(ChangedRegions, CoverRunsOfChangedTilesAndMergeTheExcess) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -5,7 +5,7 @@
 
 #include "transform/transform.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 using namespace std::string_literals;
@@ -42,4 +42,4 @@ TEST(ReferenceCheck, RegionVerifierAcceptsOnlyEmbeddings) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -7,7 +7,7 @@
 #include "detect/portraits.h"
 #include "picture/drawing.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 using testing::ElementsAre;
@@ -221,4 +221,4 @@ TEST(DetectorConformanceTest, DetectorThatIgnoresThePictureFailsEveryCheck) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

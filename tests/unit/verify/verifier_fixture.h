@@ -10,16 +10,16 @@
 #include "verify/create_verifiers.h"
 #include "worker/tile_corrupter.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 
 inline constexpr ResultSource kFirstWorker{.worker_incarnation = 1, .failure_domain_hash = 10};
 inline constexpr ResultSource kSecondWorker{.worker_incarnation = 2, .failure_domain_hash = 20};
 inline constexpr ResultSource kThirdWorker{.worker_incarnation = 3, .failure_domain_hash = 30};
 inline constexpr ResultSource kFourthWorker{.worker_incarnation = 4, .failure_domain_hash = 40};
 
-inline constexpr auto kWrongResultModes =
-    std::to_array({FaultMode::kEcho, FaultMode::kStale, FaultMode::kGarbage, FaultMode::kBitFlip,
-                   FaultMode::kSkipFace, FaultMode::kWrongReference});
+inline constexpr auto kWrongResultModes = std::to_array(
+    {worker::FaultMode::kEcho, worker::FaultMode::kStale, worker::FaultMode::kGarbage,
+     worker::FaultMode::kBitFlip, worker::FaultMode::kSkipFace, worker::FaultMode::kWrongReference});
 
 // One verifier, one creator, and the results that correct and faulty workers would return.
 class VerifierFixture {
@@ -38,17 +38,17 @@ class VerifierFixture {
                                            random.generate());
   }
 
-  BoundOutput compute_result(FaultMode mode = FaultMode::kNone) {
+  worker::BoundOutput compute_result(worker::FaultMode mode = worker::FaultMode::kNone) {
     const LoadedFace loaded = transform.load_face(
-        mode == FaultMode::kWrongReference ? transform.create_reference(99) : face->reference);
-    BoundOutput result{verification.binding, Buffer::allocate(verification.payload.size())};
+        mode == worker::FaultMode::kWrongReference ? transform.create_reference(99) : face->reference);
+    worker::BoundOutput result{verification.binding, Buffer::allocate(verification.payload.size())};
     EXPECT_TRUE(
         transform.process_frame(loaded.get(), verification.payload.view(), result.frame.mutable_view()));
     corrupter_.corrupt_output(mode, verification.payload, result);
     return result;
   }
 
-  Verdict submit_output(const BoundOutput& result, const ResultSource& source = kFirstWorker) {
+  Verdict submit_output(const worker::BoundOutput& result, const ResultSource& source = kFirstWorker) {
     // Half of the outputs that can be a patch are sent as one, so each test covers both encodings.
     const std::optional<Buffer> patch = random.generate_below(2) == 0
                                             ? create_patch(verification.payload.view(), result.frame.view())
@@ -83,7 +83,7 @@ class VerifierFixture {
   Verification verification;
 
  private:
-  TileCorrupter corrupter_;
+  worker::TileCorrupter corrupter_;
   std::uint64_t frame_count_ = 0;
 };
 
@@ -123,4 +123,4 @@ inline std::vector<Buffer> create_wrong_formats(const Buffer& frame) {
   return frames;
 }
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

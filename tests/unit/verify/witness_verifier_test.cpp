@@ -3,7 +3,7 @@
 #include "verifier_fixture.h"
 #include "verify/decoys.h"
 
-namespace privacy_relay {
+namespace privacy_relay::verify {
 namespace {
 
 using testing::ElementsAre;
@@ -27,15 +27,15 @@ class WitnessFixture : public VerifierFixture {
     return is_decoy;
   }
 
-  BoundOutput compute_result_with_wrong_tile(std::size_t tile_index) {
-    BoundOutput result = compute_result();
+  worker::BoundOutput compute_result_with_wrong_tile(std::size_t tile_index) {
+    worker::BoundOutput result = compute_result();
     get_tile(result.frame.mutable_view(), tile_index).back() ^= 1U;
     write_frame_header(result.frame.mutable_view(), parse_dimensions(result.frame.view()).value());
     return result;
   }
 
   // Wrong in a way that no decoy shows.
-  BoundOutput compute_plausible_wrong_result() {
+  worker::BoundOutput compute_plausible_wrong_result() {
     const std::vector<bool> is_decoy = find_decoys();
     return compute_result_with_wrong_tile(std::find(is_decoy.begin(), is_decoy.end(), false) -
                                           is_decoy.begin());
@@ -46,7 +46,8 @@ class WitnessFixture : public VerifierFixture {
   }
 
   // Returns the verdict on a canary that starts at `now`.
-  Verdict submit_canary(FaultMode mode = FaultMode::kNone, const ResultSource& source = {9, 90}) {
+  Verdict submit_canary(worker::FaultMode mode = worker::FaultMode::kNone,
+                        const ResultSource& source = {9, 90}) {
     const Verification held =
         std::exchange(verification, verifier->prepare_canary({}, {}, face, random.generate()));
     Verdict verdict = submit_output(compute_result(mode), source);
@@ -116,7 +117,7 @@ TEST_P(WitnessVerifierTest, HoldsAFrameUntilALaterCanaryPassesAndTheHoldTimeEnds
   (void)submit_canary();
   prepare_frame();
   submit_correct_results({kFirstWorker, kSecondWorker});
-  EXPECT_FALSE(submit_canary(FaultMode::kSkipFace).wrong_worker_incarnations.empty());
+  EXPECT_FALSE(submit_canary(worker::FaultMode::kSkipFace).wrong_worker_incarnations.empty());
   EXPECT_TRUE(verifier->get_demand(verification).needs_canary);
   EXPECT_FALSE(verifier->release_frame(verification, now + 1s, true));
   (void)submit_canary();
@@ -137,14 +138,14 @@ TEST_P(WitnessVerifierTest, HoldsAFrameUntil32LaterFramesAreConfirmed) {
 
 TEST_F(OpaqueWitnessTest, DiscardsTheVoteOfAWorkerThatIsWrongDuringTheHold) {
   submit_correct_results({kFirstWorker, kSecondWorker});
-  (void)submit_canary(FaultMode::kSkipFace, kFirstWorker);
+  (void)submit_canary(worker::FaultMode::kSkipFace, kFirstWorker);
   EXPECT_FALSE(release_after_canary().frame);
   submit_correct_results({kThirdWorker});
   EXPECT_TRUE(has_expected_frame(release_frame()));
 }
 
 TEST_F(OpaqueWitnessTest, BareMajorityNeitherOutvotesNorReportsACorrectWorker) {
-  const BoundOutput wrong_result = compute_plausible_wrong_result();
+  const worker::BoundOutput wrong_result = compute_plausible_wrong_result();
   submit_correct_results({kFirstWorker});
   for (const ResultSource& source : {kSecondWorker, kThirdWorker}) {
     EXPECT_THAT(submit_output(wrong_result, source).wrong_worker_incarnations, IsEmpty());
@@ -168,7 +169,7 @@ TEST_F(OpaqueWitnessTest, FaultsDuringTheHoldRaiseTheQuorumAndThenBlankTheFrame)
   const auto submit_faults = [&](int fault_count) {
     for (int index = 0; index < fault_count; ++index, ++incarnation) {
       confirm_other_frames(5, 1ms);
-      (void)submit_canary(FaultMode::kSkipFace, {incarnation, incarnation});
+      (void)submit_canary(worker::FaultMode::kSkipFace, {incarnation, incarnation});
     }
   };
   submit_faults(2);
@@ -185,7 +186,8 @@ TEST_F(OpaqueWitnessTest, FaultsDuringTheHoldRaiseTheQuorumAndThenBlankTheFrame)
 
 TEST_F(OpaqueWitnessTest, FaultsThatDecoysAlwaysExposeDoNotRaiseTheQuorum) {
   std::uint64_t incarnation = 100;
-  for (const FaultMode mode : {FaultMode::kEcho, FaultMode::kGarbage, FaultMode::kWrongReference}) {
+  for (const worker::FaultMode mode :
+       {worker::FaultMode::kEcho, worker::FaultMode::kGarbage, worker::FaultMode::kWrongReference}) {
     for (int index = 0; index < 20; ++index, ++incarnation) {
       (void)submit_output(compute_result(mode), {incarnation, incarnation});
     }
@@ -230,13 +232,14 @@ TEST_P(WitnessVerifierTest, PlacesDecoysAtEveryPosition) {
 }
 
 TEST_P(WitnessVerifierTest, DecoysCatchTwoWorkersThatFailWholesaleInTheSameWay) {
-  for (const FaultMode mode :
-       {FaultMode::kEcho, FaultMode::kStale, FaultMode::kGarbage, FaultMode::kWrongReference}) {
+  for (const worker::FaultMode mode : {worker::FaultMode::kEcho, worker::FaultMode::kStale,
+                                       worker::FaultMode::kGarbage, worker::FaultMode::kWrongReference}) {
     for (int index = 0; index < 100; ++index) {
       prepare_frame();
-      const BoundOutput result = compute_result(mode);
+      const worker::BoundOutput result = compute_result(mode);
       ASSERT_TRUE(is_rejection_of(submit_output(result, kSecondWorker), kSecondWorker));
-      ASSERT_TRUE(is_rejection_of(submit_output(result), kFirstWorker)) << kFaultModeNames[to_integer(mode)];
+      ASSERT_TRUE(is_rejection_of(submit_output(result), kFirstWorker))
+          << worker::kFaultModeNames[to_integer(mode)];
     }
   }
 }
@@ -244,16 +247,16 @@ TEST_P(WitnessVerifierTest, DecoysCatchTwoWorkersThatFailWholesaleInTheSameWay) 
 TEST_P(WitnessVerifierTest, OneFaultyWorkerNeverCausesAWrongFrameOrAFalseAccusation) {
   for (int index = 0; index < 2000; ++index) {
     prepare_frame();
-    const FaultMode mode = kWrongResultModes[index % kWrongResultModes.size()];
+    const worker::FaultMode mode = kWrongResultModes[index % kWrongResultModes.size()];
     const std::uint64_t faulty_rank = 1 + random.generate_below(3);
     for (std::uint64_t rank = 1; count_missing_results() > 0; ++rank) {
       ASSERT_LE(rank, 4U);
       const bool is_faulty = rank == faulty_rank;
-      const Verdict verdict = submit_output(compute_result(is_faulty ? mode : FaultMode::kNone),
+      const Verdict verdict = submit_output(compute_result(is_faulty ? mode : worker::FaultMode::kNone),
                                             is_faulty ? ResultSource{7, 7} : ResultSource{rank, rank});
       ASSERT_THAT(verdict.wrong_worker_incarnations, testing::Each(7U));
     }
-    ASSERT_TRUE(has_expected_frame(release_after_canary())) << kFaultModeNames[to_integer(mode)];
+    ASSERT_TRUE(has_expected_frame(release_after_canary())) << worker::kFaultModeNames[to_integer(mode)];
   }
 }
 
@@ -267,4 +270,4 @@ TEST_P(WitnessVerifierTest, AcceptsFramesOfACreatorWithoutAReferenceFace) {
 INSTANTIATE_TEST_SUITE_P(Transforms, WitnessVerifierTest, testing::Values(kStandInName, kOpaqueV1Path));
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::verify

@@ -3,7 +3,7 @@
 #include "worker/debug_json.h"
 #include "worker_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 constexpr int kSampleCount = 400;
@@ -173,4 +173,4 @@ TEST(FaultJson, NamesTheInvalidKey) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -1,6 +1,6 @@
 #include "worker_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 TEST_F(WorkerTest, RegistersWithTheController) {
@@ -114,4 +114,4 @@ TEST_F(WorkerTest, RecordsRealFramesAroundTheEndOfAFault) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -1,7 +1,7 @@
 #include "frame/patch.h"
 #include "worker_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 TEST_F(WorkerTest, RunsOneAttemptInEachSlot) {
@@ -233,4 +233,4 @@ TEST_F(WorkerTest, RefusesAttemptsWhoseReferenceIsInvalid) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -5,7 +5,7 @@
 #include "transform/stand_in.h"
 #include "worker_fixture.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 namespace {
 
 constexpr std::ptrdiff_t kSlotCount = 3;
@@ -76,4 +76,4 @@ TEST_F(WorkerTest, TilesThatAPluginLeavesUnwrittenHoldNoEarlierFrame) {
 }
 
 }  // namespace
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker

@@ -10,7 +10,7 @@
 #include "transform/known_frame.h"
 #include "worker/worker.h"
 
-namespace privacy_relay {
+namespace privacy_relay::worker {
 
 // A worker with a constant service time, a recording controller, and one relay connection.
 class WorkerTest : public testing::Test {
@@ -84,4 +84,4 @@ class WorkerTest : public testing::Test {
   DispatchHeader header;  // Of the last dispatch().
 };
 
-}  // namespace privacy_relay
+}  // namespace privacy_relay::worker
