@@ -159,9 +159,6 @@ void FramePipeline::on_frame_verified(verify::VerifiedFrame frame, const std::st
   const TimePoint now = context_.runtime.now();
   if (now > slot->deadline) {
     slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kDeadline};
-  } else if (!context_.faces.has_quorum_lease(now)) {
-    // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
-    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
   } else {
     slot->output = std::move(frame);
     if (context_.options.audit_sink != nullptr) {
@@ -182,7 +179,12 @@ void FramePipeline::on_frame_failed(SequenceNumber sequence, BlackReason reason)
 }
 
 void FramePipeline::emit_resolved_slots(TimePoint now) {
-  while (const OutputSlot* slot = window_.emit_head_slot(now)) {
+  while (OutputSlot* slot = window_.emit_head_slot(now)) {
+    if (std::holds_alternative<verify::VerifiedFrame>(slot->output) &&
+        !context_.faces.has_quorum_lease(now)) {
+      // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
+      slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
+    }
     record_emission(*slot);
   }
   if (window_.get_emitted_end() != announced_end_) {

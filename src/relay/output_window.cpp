@@ -39,7 +39,7 @@ const OutputSlot* OutputWindow::find_emitted_slot(SequenceNumber sequence) const
   return index < emitted_count_ ? &slots_[index] : nullptr;
 }
 
-const OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
+OutputSlot* OutputWindow::emit_head_slot(TimePoint now) {
   OutputSlot* slot = get_head_slot();
   if (slot == nullptr || !slot->is_resolved()) {
     return nullptr;

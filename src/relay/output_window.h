@@ -51,7 +51,7 @@ class OutputWindow {
   // Returns the first emitted slot whose number is at least `sequence`.
   [[nodiscard]] const OutputSlot* find_emitted_slot(SequenceNumber sequence) const;
   // Marks the head slot as emitted and returns it, if it is resolved. An overdue one becomes black.
-  [[nodiscard]] const OutputSlot* emit_head_slot(TimePoint now);
+  [[nodiscard]] OutputSlot* emit_head_slot(TimePoint now);
 
   // Requires a slot.
   [[nodiscard]] const OutputSlot& get_last_slot() const { return slots_[slots_.size() - 1]; }

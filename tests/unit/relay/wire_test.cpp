@@ -270,6 +270,16 @@ TEST_F(WireTest, FrameInFlightIsBlackIfTheLeaseEndsBeforeItsResult) {
   EXPECT_EQ(relay.backend.submitted_count, 1);
 }
 
+TEST_F(WireTest, VerifiedFrameIsBlackIfTheLeaseEndsWhileItWaitsBehindAnother) {
+  relay.backend.get_service_time = [](SequenceNumber sequence) {
+    return sequence == SequenceNumber{0} ? 100ms : 5ms;
+  };
+  send_frames(0, 1);
+  cluster.network.run_for(20ms);
+  relay.backend.has_lease = false;
+  EXPECT_EQ(collect_reasons(), Reasons(2, BlackReason::kNoLease));
+}
+
 TEST_F(WireTest, RetainedOutputIsBlackOnceTheLeaseHasEnded) {
   send_frames(0, 0);
   cluster.network.run_for(50ms);
