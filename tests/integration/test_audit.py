@@ -82,6 +82,19 @@ def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster):
     assert "not confirmed" in verdict and f'in relay "{primary.name}" does not match' in verdict
 
 
+def test_records_that_cannot_be_written_are_counted_and_the_copy_answers(cluster):
+    primary = start_stream(cluster)
+    assert primary.get_metric("audit_dropped_records_total") == 0
+    execute_sql(get_archive_path(cluster, primary.name),
+                "CREATE TRIGGER fail_write BEFORE INSERT ON blocks BEGIN SELECT RAISE(ABORT, 'full'); END")
+    wait_until(lambda: primary.get_metric("audit_dropped_records_total") > 0)
+    written_count = primary.get_metric("audit_records_total")
+    _, middle_time = watch_frames(cluster, 60)
+    assert run_audit(cluster, middle_time)[0]
+    assert primary.get_metric("audit_dropped_records_total") >= 60
+    assert primary.get_metric("audit_records_total") == written_count
+
+
 def test_only_the_expected_certificates_reach_the_log(shared_cluster):
     relay, controller = shared_cluster.relays[0], shared_cluster.controllers[0]
     for node, path, expected_role in [(relay, "query", "admin"), (relay, "blocks", "relay"),

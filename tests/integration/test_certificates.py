@@ -120,6 +120,13 @@ def test_a_flag_wins_over_its_environment_variable(tmp_path):
     assert (selected.parent / "keys/relay.key").read_text() != keys[selected]
 
 
+def test_the_token_flag_wins_over_its_environment_variable(shared_cluster, monkeypatch):
+    token = shared_cluster.issue_token("face", 1)
+    monkeypatch.setenv("PRIVACY_RELAY_TOKEN", "invalid")
+    shared_cluster.run_command("face", "register", "--creator", 1, "--token", token, "-", input="f" * 16)
+    assert shared_cluster.run_command("face", "get", "--creator", 1, check=False).returncode == 1
+
+
 def test_a_certificate_names_only_the_hosts_of_its_role(tmp_path):
     config_path = write_config(tmp_path / "cluster")
     run_keys_command("generate", "--config", config_path, "--host", "pool.test",

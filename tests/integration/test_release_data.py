@@ -54,3 +54,15 @@ def test_audit_log_gives_the_same_records(release_cluster):
     assert {record["outcome"] for record in expected_records} == {"verified", "black"}
     records = read_audit_records(release_cluster, release_cluster.directory / "audit")
     assert select_fields(records, expected_records) == expected_records
+
+
+def test_audit_log_skips_a_partial_record_and_reports_a_damaged_one(release_cluster):
+    directory = release_cluster.directory / "audit"
+    intact_records = read_audit_records(release_cluster, directory)
+    segment_path, = directory.glob("*/*.audit")
+    segment_path.write_bytes(b"damage" + segment_path.read_bytes()[6:-50])
+    records = read_audit_records(release_cluster, directory)
+    assert len(records) == len(intact_records) - 2
+    assert all(record in intact_records for record in records)
+    result = release_cluster.run_command("audit", "--directory", directory, "--creator", STREAMING_CREATOR)
+    assert f"skipped 1 damaged records in {segment_path}" in result.stderr

@@ -47,6 +47,43 @@ INSTANTIATE_TEST_SUITE_P(Modes, FaultModeTest,
                                          worker::FaultMode::kGarbage, worker::FaultMode::kBitFlip,
                                          worker::FaultMode::kSkipFace));
 
+class WrongResultTest : public DispatchTest {
+ protected:
+  // Empties the results of the first `worker_count` workers, but not their answers to canaries.
+  void corrupt_results(std::size_t worker_count) {
+    network.set_send_interceptor([this, worker_count](const auto& sender, const auto&, Message& message) {
+      const auto is_sender = [&](const TestWorker& worker) { return worker.node == &sender; };
+      if (message.type == MessageType::kResult &&
+          std::ranges::any_of(std::span(workers).first(worker_count), is_sender) &&
+          !is_canary_id(parse_header<ResultHeader>(message).value().binding.stream)) {
+        message.body = Buffer::copy_from(message.body.view().first(sizeof(ResultHeader)));
+      }
+      return true;
+    });
+  }
+};
+
+TEST_F(WrongResultTest, InputThatFailsEverywhereSuspendsWorkersOnlyOnce) {
+  start_cluster(6);
+  corrupt_results(6);
+  stream_frames(1);
+  const double suspension_count = count_suspensions();
+  stream_frames(100);
+  EXPECT_EQ(verified_count, 0);
+  EXPECT_GE(count_all_real_frames(), 100);
+  EXPECT_EQ(count_suspensions(), suspension_count);
+  EXPECT_EQ(count_all_quarantines(*relay), 0);
+}
+
+TEST_F(WrongResultTest, InputsOfOneCreatorQuarantineNoWorker) {
+  start_cluster(3);
+  corrupt_results(1);
+  stream_frames(600);
+  EXPECT_THAT(black_reasons, IsEmpty());
+  EXPECT_GT(count_suspensions(), 10);
+  EXPECT_EQ(count_all_quarantines(*relay), 0);
+}
+
 TEST_F(DispatchTest, EmitsOnlyBlackIfEveryWorkerIsWrong) {
   start_cluster(6);
   for (const TestWorker& worker : workers) {
