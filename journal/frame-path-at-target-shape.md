@@ -83,3 +83,19 @@ favors this version. µs per frame with OpenSSL 3.0 and 3.6:
 | 2 | 144, 116 | 121, 117 | The same |
 | 3 | **94.0, 87.8** | **72.2, 69.3** | No steal and no blank; p99 28 against 35 ms |
 
+Alternating runs on 16 cores of the Zen 5 machine, once it was quieter. No run had a blank or wrong frame.
+
+| Load for each relay | OpenSSL | Earlier version, µs per frame | This version | Ratio of the medians |
+| --- | --- | --- | --- | --- |
+| 200 streams, 2 relays; 1,650 workers against 33 | 3.0 | 0.2.0: 98.1, 98.8, 98.9 | 66.9, 70.2, 70.8 | **0.71** |
+| 200 streams, 1 relay; 45 workers for both | 3.0 | `baseline`: 125.2, 118.6, 130.6 | 82.8, 75.7, 84.0 | **0.66** |
+| 500 streams, 1 relay; 41 workers for both | 3.6 | 0.2.0: 40.8, 44.7 | 54.7, 49.4 | **1.22** |
+
+`baseline` with 1,000 workers gave no valid figure, because its monitor fell behind.
+
+**The last row is a regression.** A relay near its limit already had long batches and a small pool, so it gains little from this
+round, and it pays for libssl's copies, the audit log and its own canaries. I did not separate these.
+
+The same executable and load cost 45 µs in one short run while the machine was saturated, and 76 to 84 µs when it was quiet. I
+suspect that waking a halted virtual CPU costs more than waking a busy one, but did not test it. The percentages under "Each
+change by itself" are from the saturated machine.

@@ -109,7 +109,9 @@ each:
 | 3 | 3.6 | 68.3; 73.0 | 127.5, 119.2 | 1.74; 1.63 | 500 | 53.9; 59.8 | 63.9 | 1.19; 1.07 |
 
 The host withheld hundreds of core-seconds in rounds 1 and 2, and 3 in round 3. A trial of 2 s on the busy Zen 5 machine gave a
-`pool_ratio` of 2.04, and 1.53 with whole results; it is too short to count.
+`pool_ratio` of 2.04, and 1.53 with whole results; it is too short to count. Three alternating runs on that machine, once it was
+quieter, gave **1.41**, and 1.42 with whole results (OpenSSL 3.6): the relay 63.4, 66.3 and 66.7 µs, with whole results 60.2, 65.9
+and 69.5, nginx 92.7, 93.3 and 95.0, and HAProxy 104.0, 105.0 and 114.3.
 
 `ratio` fell from 1.28, although on another machine. The relay gave up its own record layer, and now writes the audit log on
 its one core; I did not separate the two. In round 3 it also missed the delay limit at 600 streams with 3.6 and at 400 with
