@@ -86,6 +86,9 @@ I expected messages to be the cost, and the simulator, which charges only for th
 fifth. The largest item was one tree lookup for each worker of each report, 15,000 a second, at about 2.6 µs each, which I put down
 to cache misses. Walks over all workers for the status, the roster and timeouts, and their copies, came next.
 
+The simulator gives the busiest controller 0.07 cores in `control_plane.toml`. `scenarios/scale/ten_times.toml` was stopped unfinished after
+40 minutes of CPU time and 20 GB.
+
 A relay has one unanswered report at most, so a slow controller gets fewer reports and there is no backlog to recognize. The
 quarantine grew from 1 s to 1.6 s because it must outlast the two report periods of the path through a controller.
 

@@ -70,9 +70,9 @@ Blanks per million for seeds 1, 2 and 3, with 600-byte frames. Every run meets a
 
 On real processes the first scenarios saturated the 16 cores that were available, on a machine with other load: over 400,000 blanks per
 million, with the generator 50 ms to 1 s late. At 0.4 of their size, `subset_loss`, `noisy_hosts` and
-`controller_slow` had no blank frame in one run each.
+`controller_slow` had no blank frame in one run each, and a second run of `subset_loss` had 43 per million.
 
 `controller_outage` had 154 per million there, and it was a bug that the simulated runs had hidden within their margin. Ten seconds after the
 controllers returned, the dead relay left the list and every subset took new members. Each relay counted them as missing until their first
 canary, so the pool seemed smaller and the leader shed 82 streams for 140 ms. A worker that is new only to the subset now stays in
-the extrapolated part of the pool's size.
+the extrapolated part of the pool's size. The next real run had no blank frame.
