@@ -2,7 +2,7 @@
 
 P5 needs three things: a capacity figure that is true, a count of grants that is never behind, and a reaction to
 lost capacity that is faster than the queues can grow. The count was easy. The other two each failed in a way that
-the acceptance scenarios did not show on their own seeds.
+the scenarios did not show on their own seeds.
 
 Figures are from the simulator unless marked real. Variants are in `bench/ablation/controller_variants.toml`:
 `bench/dispatch_ablation.py SCENARIO --variant NAME --seeds 2`. Two values are seeds 1 and 2.
@@ -37,7 +37,7 @@ Real runs, one each, 30 workers (about 590 streams), 1,200 creators:
 | 86% | 1,275 / 1,274 | 31,879 / 32,995, all shed |
 | 78%, 20 ms round trips | 1,156 / 1,156 | 1,780 / 4,953, late or past the deadline |
 
-I expected 82% to show the knee at 85% that the design's model has. It does not: the dispatcher holds 90% on a fast
+I expected 82% to show the knee at 85% that the initial queueing model has. It does not: the dispatcher holds 90% on a fast
 network. The last row is why the limit stays at 78%. With stale load reports, the 86% that remains after the loss is
 already too much. The next section adapts it.
 

@@ -1,5 +1,7 @@
 # The event loop and connections
 
+HTTP has since [moved from libevent's server](listener-limits.md) to the wire protocol's transport.
+
 ## Problem
 
 Every role needs timers, framed TLS connections and HTTPS on one thread. A relay has about 2,500 connections, and a

@@ -38,7 +38,7 @@ rarely share a packet or a read.
 | A worker reads at its next timer if that is due within 3 ms | 51.8 and 50.7 µs against 64.7 and 58.6, in alternating whole runs. The worker: 93 and 98 against 99 and 102. | Yes |
 | Patch results | 65.5 against 70.4 µs, and 68.3 against 73.0, on an idle machine | Yes |
 | libssl instead of our record layer | A cost: [tls-records.md](tls-records.md#settled-libssl-alone) | Yes |
-| Remove the working sets (prefetch hints) | +5.4 ± 0.4% in the final code; +1.8% and +1.1% for the two halves before patches | No: they still earn their place |
+| Remove the working sets (prefetch hints) | +5.4 ± 0.4% in the final code; +1.8% and +1.1% for the two halves before patches | No: they still save CPU time |
 | Prefetch the destination of a decryption | +1.1 ± 0.4% | No |
 | Prefetch libssl's session object | −0.7 ± 0.4% | No |
 | Prefetch the next payload before `SSL_write` | 0.0 ± 0.4% | No |

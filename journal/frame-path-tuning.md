@@ -19,7 +19,7 @@ have; see [tls-records.md](tls-records.md).
 | Sum, with 4 ms batches | 36 to 44 | | |
 | The relay | 47 | 62 | `measure_relay.py` |
 
-The design assumed 20 µs for the transfers and a floor of 28 µs. That figure has no sleeping receivers. Here a send
+The initial estimate was 20 µs for the transfers and a floor of 28 µs. That figure has no sleeping receivers. Here a send
 to an idle worker wakes another virtual CPU, and the sender pays: 11% to 18% of the relay's samples are in
 `_raw_spin_unlock_irqrestore`, most of them under `sock_def_readable`. 1,000 streams per core would be 33 µs per frame,
 which a forwarder without TLS barely reaches on these machines.

@@ -1,5 +1,8 @@
 # Frames that reach a worker late
 
+In this entry the deadline follows the health lease of release 0.2.0. It now follows the relay's
+[own last passed canary](relay-owned-health.md).
+
 ## Problem
 
 The promise check saw 4 frames reach a worker 2.66 s after it had failed a canary, just as a relay's partition

@@ -92,6 +92,14 @@ wrong twice:
 the other 7 cores, in bursts. That sampler itself took time from the relay, which then shed streams. On 32 cores
 the same load has a p99 of 29 to 35 ms and no blank.
 
+Release 0.2.0 ended with these figures, three runs each of `bench/measure_relay.py`. They include the canaries of the whole pool.
+[Worker subsets](worker-subsets.md) have since removed a relay's dependence on the pool's size.
+
+| Load | Options | Relay CPU per frame, µs | p99 delay, ms | Memory, MiB |
+| --- | --- | --- | --- | --- |
+| 1,000 workers | `--streams 199 --workers 1000` | 83, 95, 96 | 28 to 33 | 86 |
+| 3,000 workers, on a 32-core Zen 3 | `--streams 200 --workers 3000 --seconds 20` | 103, 112, 124 | 29 to 35 | 95 |
+
 ## Large and small frames, and fan-out
 
 | Relay profile, µs | Total | Kernel | Cipher | Checksums and comparison | Copy | Rest |

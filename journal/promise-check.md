@@ -98,7 +98,7 @@ of 12 settings, while one worker at a time was slow or stalled for 5.5 s. The ta
 | 25 or 75 of 250 ms, 150 of 500 ms | 7 of 9 | 2 | **3** | 57 to 93% |
 | 10%, 3.4% or 1.4% of one core, each | 3 of 9 | 0 | 0 | 0, 0 and 79% |
 
-The remaining cases are a [stated limit](../docs/guarantees.md#known-limits), and `P3` still fails on them. No healthy worker was
+The remaining cases were a stated limit of that release, and `P3` still failed on them. No healthy worker was
 quarantined in these runs, yet `6bfe53b` did that with frames of 0.5 MB in `test_relay_overload.py`. Our frames are too small to show it.
 
 ### Runs before the final ones

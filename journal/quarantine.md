@@ -7,7 +7,7 @@ relay merges the verdicts: one "healthy" and no "quarantined". A verdict is then
 and most of the work went into keeping a stalled controller, a faulty relay or an overloaded pool from removing good
 workers.
 
-Figures are from the simulator unless marked real. Variants are in `bench/ablation/controller_variants.toml`:
+Figures are from the simulator unless marked real. Variants were in that release's `bench/ablation/controller_variants.toml`:
 `bench/dispatch_ablation.py SCENARIO --variant NAME --seeds 2`. Two values are seeds 1 and 2.
 
 ## Canaries alone

@@ -1,13 +1,13 @@
 # The face registry protocol
 
 The problem is P4: after a write is acknowledged, no relay may use an older face, although relays can be
-paused or cut off, controllers restart, and the store can be down for longer than any lease. The starting
-design was quorum leases over a change log that every controller streams to every relay. The quorum leases
+paused or cut off, controllers restart, and the store can be down for longer than any lease. The initial
+plan was quorum leases over a change log that every controller streams to every relay. The quorum leases
 stayed. Most of the rest changed, for the reasons below.
 
 All real-cluster figures in this file are from a 32-core AMD EPYC virtual machine that was compiling and
 running other clusters at the same time (load average 30 to 140, one shared disk). Compare only neighbouring
-runs. docs/registry.md has the current figure.
+runs. docs/registry.md has the later figures. [lease-groups.md](lease-groups.md) extends this protocol.
 
 ## Who hears about a write
 

@@ -46,7 +46,7 @@ quarantine the whole pool on a host that keeps stalling.
 ## Result
 
 Simulator, median and worst of 5 seeds, in seconds. The middle columns are the variants `late_canaries_pass` and
-`no_counted_stall` of `bench/ablation/variants.toml`. They were built with the rejected hedge schedule of
+`no_counted_stall` of that release's `bench/ablation/variants.toml`. They were built with the rejected hedge schedule of
 [late-attempts.md](late-attempts.md#a-second-look-at-slow-services), which hardly differs at this service time.
 
 | Case | Blank frames | Before | Stalls count, late answers pass | Only: late answers are no pass | Final |

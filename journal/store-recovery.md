@@ -103,7 +103,7 @@ etcd 3.4 is past its end of life, and the two appended records tie recovery to i
 | Acknowledge a write only after a second one, whose append syncs the first one's commit index on a majority | `--force-new-cluster` would then be enough. It adds a second consensus round to every write, whose p99 already has little margin, and the members would still need another way to compare their logs. Not built. |
 | Keep the edit, and refuse what is not known | Chosen. |
 
-The package sources that were available had nothing newer than 3.4.23, so no other design could have been tested against
+Debian 12 and conda-forge had nothing newer than 3.4.23, so no other design could have been tested against
 the versions that it is meant for. The supervisor checks `etcd --version` at each start of etcd, and the parser rejects an
 intact record with an unknown type or field.
 

@@ -1,6 +1,7 @@
 # Ten times the target
 
-Ten times the target is 400,000 streams, 2,000 relays, 30,000 workers and 10 million creators. Figures are
+Ten times the target is 400,000 streams, 2,000 relays, 30,000 workers and 10 million creators. This entry predates worker subsets and relay-owned health;
+[simulated-cpu.md](simulated-cpu.md#ten-times-the-target) has a later run at that size. Figures are
 simulated or calculated unless they say otherwise. The largest simulation was twice the target.
 
 ## The frame path does not grow
@@ -51,7 +52,7 @@ the relay's connections or in the store.
 26,000 messages/s, 12,000 of them worker heartbeats. Assuming 5 µs per message for the system call and TLS, that
 is 0.13 cores on top of the 0.11 to 0.15 measured. Ten times that is 2.5 to 2.8 cores. More controllers do not
 help, because each one hears from every node. Its 32,000 connections would also need a descriptor limit above the
-20,000 of the development machine.
+20,000 of the test machine.
 
 That estimate is optimistic. In a first run on real machines with 200 relays and 3,000 workers, an idle controller
 used 0.5 cores, twice my figure, and saturated after 300 verdicts, when clients' retries added to its load. At that

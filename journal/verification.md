@@ -9,7 +9,7 @@ question was how much of the usual answer (bind the result to its request, probe
 
 Wrong frames among 27,000, in the simulator, seeds 1 to 3 (`bench/verification_table.py --simulate --seeds 3`). Three of
 30 workers are faulty; `domain_` is one failure domain, `half_` 15 workers, `all_` 30, and `rare_` 1% of requests. The
-unsafe variants are edits of a copy of the source. docs/verifiers.md has the same table on a real cluster.
+unsafe variants are edits of a copy of the source. [The last section](#the-same-faults-on-a-real-cluster) has the same table on a real cluster.
 
 | Fault | Binding | Binding and canaries | Decoys, one worker | Checker | Witness |
 | --- | --- | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # The worker: threads and reported capacity
 
+Capacity has since been [measured from results](capacity-from-results.md) instead of heartbeats.
+
 ## The problem
 
 3,000 workers must be cheap when idle, a plugin can take milliseconds of CPU for each frame, and admission trusts the
