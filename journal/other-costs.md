@@ -93,6 +93,7 @@ the other 7 cores, in bursts. That sampler itself took time from the relay, whic
 the same load has a p99 of 29 to 35 ms and no blank.
 
 Release 0.2.0 ended with these figures, three runs each of `bench/measure_relay.py`. They include the canaries of the whole pool.
+The second row also needs `--variant 'BINARY --base-port 7000'`, which selects 6,000 consecutive ports.
 [Worker subsets](worker-subsets.md) have since removed a relay's dependence on the pool's size.
 
 | Load | Options | Relay CPU per frame, µs | p99 delay, ms | Memory, MiB |
