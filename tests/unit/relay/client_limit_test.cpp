@@ -97,8 +97,10 @@ TEST_F(ClientLimitTest, OnlyTheNewestStandbyConnectionsStayOpen) {
 TEST_F(ClientLimitTest, ReopeningAStreamUpdatesItsWatchesALimitedNumberOfTimes) {
   RecordingConnection& watcher = connect();
   ASSERT_EQ(open_watches(watcher, first_publisher, "a", 1), 1);
+  // The second epoch ends the publisher.
+  const wire::Placement placement = first_publisher.publisher->get_placement();
   for (std::uint32_t epoch = 2; epoch < 200; ++epoch) {
-    open_stream(0, first_publisher.publisher->get_placement(), epoch);
+    open_stream(0, placement, epoch);
     cluster.network.run_for(2ms);
   }
   EXPECT_NEAR(watcher.messages.size(), 32, 3);
