@@ -13,6 +13,8 @@ constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kDisconnectTimeout = 45s;
 // A longer gap between all reports means that this controller was paused or partitioned.
 constexpr Duration kMaxContactGap = 600ms;
+// After an interruption, the view is complete once no further relay has connected for this long.
+constexpr Duration kMaxDiscoveryGap = 2s;
 constexpr std::size_t kMaxQuarantineRecordCount = 100'000;
 
 const char* get_cause_name(wire::QuarantineCause cause) {
@@ -42,6 +44,11 @@ HealthMonitor::HealthMonitor(Runtime& runtime, const Overrides& overrides, const
 
 const RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& hello) {
   record_contact();
+  // Hundreds of relays take several seconds to reconnect. Each relay extends that period only once.
+  if (get_contact_duration() < kMaxDiscoveryGap &&
+      discovered_relays_.insert(hello.endpoint().address()).second) {
+    contact_start_time_ = last_contact_time_;
+  }
   RelayMember& relay = membership_.relays[hello.endpoint().address()];
   relay.peer = &peer;
   relay.hello = hello;
@@ -203,6 +210,7 @@ void HealthMonitor::record_contact() {
   const TimePoint now = runtime_.now();
   if (!has_contact()) {
     contact_start_time_ = now;
+    discovered_relays_.clear();
   }
   if (now > last_contact_time_ + kMaxContactGap) {
     resume_time_ = now;

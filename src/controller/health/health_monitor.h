@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <set>
 
 #include "controller/health/directory_log.h"
 #include "controller/health/membership.h"
@@ -38,7 +39,8 @@ class HealthMonitor {
   // Changes when a node connects or disconnects.
   [[nodiscard]] std::uint64_t get_membership_version() const { return directory_.get_version(); }
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
-  // For how long reports have arrived without interruption. The view is incomplete while this is short.
+  // For how long reports have arrived without interruption, since the last of the relays that reconnected
+  // after one. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;
   // True if relays are connected and none has reported recently.
   [[nodiscard]] bool is_isolated() const { return !membership_.relays.empty() && !has_contact(); }
@@ -75,7 +77,8 @@ class HealthMonitor {
   VerdictTable verdicts_;
   TimePoint last_contact_time_ = TimePoint::min();
   TimePoint contact_start_time_;
-  TimePoint resume_time_;  // The end of the last gap in which no relay reported.
+  std::set<std::string> discovered_relays_;  // The addresses that have postponed contact_start_time_.
+  TimePoint resume_time_;                    // The end of the last gap in which no relay reported.
   prometheus::Counter& readmission_counter_;
   PeriodicTimer tick_timer_;
   PeriodicTimer worker_timer_;

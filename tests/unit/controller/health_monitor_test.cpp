@@ -12,6 +12,28 @@ TEST(HealthMonitor, FreshClusterAdmitsInAboutOneSecond) {
   EXPECT_EQ(plane.get_leader_status().healthy_worker_count, 10);
 }
 
+TEST(HealthMonitor, RestartedLeaderWaitsWhileRelaysAreStillReconnecting) {
+  ControlPlane plane;
+  for (std::size_t index = 0; index < ControlPlane::kControllerCount; ++index) {
+    plane.kill_controller(index);
+  }
+  for (const auto& relay : plane.relays) {
+    relay->runtime.pause();
+  }
+  for (std::size_t index = 0; index < ControlPlane::kControllerCount; ++index) {
+    plane.start_controller(index);
+  }
+  const auto is_admitting = [&] {
+    return std::ranges::any_of(plane.controllers,
+                               [](const auto& node) { return node->get_status().is_admitting; });
+  };
+  for (const auto& relay : plane.relays) {
+    relay->runtime.resume();
+    EXPECT_FALSE(plane.wait_until(is_admitting, 700ms));
+  }
+  EXPECT_TRUE(plane.wait_until(is_admitting, 1s));
+}
+
 TEST(HealthMonitor, HeartbeatsDoNotEndProbation) {
   ControlPlane plane;
   plane.workers[0]->runtime.kill();
