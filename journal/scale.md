@@ -129,7 +129,7 @@ requests/s. In the steady state the age fell from about 0.33 s to 0.2 s, of whic
 peak is in the first second, probably from `wrk` sending many handshakes at once. The 256-host run has not been repeated,
 and I did not reproduce the saturation of all three controllers described above.
 
-## Still open
+## Still open after release 0.2.0
 
 - 88 to 99% of the remaining blanks are verified frames that arrive late. They track the hosts' steal time only
   at the extremes, so I attribute them to the tunnels without having separated the legs of the path.
@@ -137,3 +137,57 @@ and I did not reproduce the saturation of all three controllers described above.
   40,000 streams).
 - 43 false quarantines in the largest run ([quarantine.md](quarantine.md) removes one cause), and a p99 face write of 2 s: every write waits for all 200 relays, so
   the slowest host sets it.
+
+## Release 0.1.0 on up to 256 hosts of 4 cores
+
+These were the published figures until the full rate ran ([full-rate.md](full-rate.md)). Clients were remote.
+
+### Results
+
+In every run 2% of the workers turn gray and 8% slow; the last three also kill a relay. None has a wrong,
+duplicate, reordered, missing or stale-reference frame, a lost write, or a refused stream. Bold figures miss
+the scenario's limit.
+
+| | `peak_30_relays` | `fifth_120_relays` | `admission_rate` | `full_count` |
+| --- | --- | --- | --- | --- |
+| Changed from the target's proportions | 3× the relays | 3× the relays | 5 frames/s, 50,000 creators, 20 s ramp | 7.5 frames/s |
+| Runs, hosts | 4, 64 each | 1, 256 | 1, 256 | 1, 256 |
+| Streams | 2,000 | 8,000 | 40,000 | 40,000 |
+| Relays, workers | 30, 150 | 120, 600 | 200, 3,000 | 200, 3,000 |
+| Frames/s | 60,000 | 240,000 | 200,000 | 300,000 |
+| Worker utilization | 74% | 73% | 16% | 23% |
+| Blank per million | **11, 11, 12, 18** | **468** | **314** | **1,791** |
+| of which verified but later than 150 ms | 99% | 92% | 98% | 88% |
+| Longest blank run, ms | 67 to **133** | **733** | **800** | **1,333** |
+| p50 delay, ms | 22 to 24 | 24 | 21 | 28 |
+| p99 delay, ms | 43.5 to **46.3** | 53 | 49 | **89** |
+| Dispatches per frame | 1.002 | 1.002 | 1.004 | **1.0104** |
+| Quarantine, ms | 231 to 253 | 291 | 516 | 625 |
+| False quarantines | 0 | 0 | 2 | 43 |
+| Canary share | 1.3% | 1.4% | 8.0% | 5.8% |
+| p99 admission, ms | 21 to 42 | 47 | 344 | 369 |
+| p99 face write, ms | 48 to 66 | 72 | 432 | 2,073 |
+| CPU per frame: relay, worker, µs | 108, 114 | 108, 114 | 164, 172 | 134, 151 |
+| Most sockets: relay, worker, controller | 295, 37, 261 | 649, 113, 996 | 2,147, 152, 3,887 | 2,463, 158, 3,878 |
+| Peak MiB: relay, worker, controller | 43, 22, 38 | 47, 22, 116 | 50, 22, 142 | 66, 26, 222 |
+| Controller cores: mean, busiest second | 0.10, 0.22 | 0.19, 0.46 | 0.40, 0.81 | 0.45, 0.76 |
+
+The cost rows of `peak_30_relays` give the highest of its four runs. The canary rate for each worker is
+fixed, so its share rises as the frame rate falls.
+
+With the target's ratio of 6,000 frames/s for each relay, the tunnels of the relay hosts saturate: `peak.toml`
+has 86,000 to 97,000 blanks per million, and `fifth.toml` 208,000.
+
+### Controllers
+
+| Load | Result |
+| --- | --- |
+| 3,000 workers start within 1 s | All are healthy within 7 s. |
+| 2,000 admissions/s for 20 s | All are admitted. About 1,000 of the 2 million frames in those 20 s are blank. |
+| 300 workers fail at once | The last real frame reaches one of them after 516 to 625 ms. |
+| 1 million creators are imported | 112 s |
+| 40,000 streams end within 0.2 s, and the benchmark reads their faces back | Every frame is delivered, but another controller takes over as leader. |
+
+A controller is one thread. At the full node count it needs 0.4 cores on these hosts and peaks at 0.8, so give
+each a host of its own. On hosts that also ran the store, with an overloaded network, all three saturated and
+did not recover while the load lasted.
