@@ -3,7 +3,22 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
-## Result
+## Release 0.3.0
+
+Five trials of 240 s on 386c895, each on its own 8-core virtual machine. None had a leak or a lost write.
+
+| Mode | Violations | Outcome |
+| --- | --- | --- |
+| `witness` | None | |
+| `checker` | P2 delay: a p99 of 27.7 s | Streams lost both relays during a controller outage. That is now a known limit, and the check exempts it. The exemption covers every stream in that period, which is too broad. |
+| `witness` with the opaque transform | A subscriber did not exit | A fault of the recorder, since fixed |
+| Pictures | 18 of 18 frames black under a tolerated fault | The canaries of 12 workers saturated the machine. The check now uses fewer nodes and a `detection_height` of 270. |
+| `--cpu-shortage` | 161 late visible frames, 5 false quarantines by starved relays, and 18 black frames as the controllers returned | Open |
+
+Four runs of 30 minutes (`checker`, `witness`, opaque and pictures) were started on 1fd4ae0. Their machines were released before
+the verdicts had been read, so they count for nothing, and must be repeated.
+
+## Result for release 0.2.0
 
 Commit `810810f`, two runs of 30 minutes with new random seeds, each on its own 8-core AMD EPYC virtual machine, with 1.7% and
 1.2% of steal time. **Both pass every check, but `witness` leaked 11 frames** in the way that its documentation states.
