@@ -40,7 +40,7 @@ I did not find the cause of the difference.
 
 ## The second series
 
-Machine names are those of [scenario-results.md](../docs/scenario-results.md), which has the final runs. These came before
+Machine names are those of the final runs of release 0.2.0. These came before
 them, on machine A, one run of each scenario. None violated an invariant; one report of the first row was lost.
 
 | Commit | Steal | Passed | Failures |

@@ -12,7 +12,7 @@ Five trials of 240 s on 386c895, each on its own 8-core virtual machine. None ha
 | `witness` | None | |
 | `checker` | P2 delay: a p99 of 27.7 s | Streams lost both relays during a controller outage. That is now a known limit, and the check exempts it. The exemption covers every stream in that period, which is too broad. |
 | `witness` with the opaque transform | A subscriber did not exit | A fault of the recorder, since fixed |
-| Pictures | 18 of 18 frames black under a tolerated fault | The canaries of 12 workers saturated the machine. The check now uses fewer nodes and a `detection_height` of 270. |
+| Pictures | 18 of 18 frames black under a tolerated fault | The canaries of 12 workers saturated the machine, and only one frame was visible, so this trial says nothing about leaks. The check now uses fewer nodes and a `detection_height` of 270. |
 | `--cpu-shortage` | 161 late visible frames, 5 false quarantines by starved relays, and 18 black frames as the controllers returned | Open |
 
 Four runs of 30 minutes (`checker`, `witness`, opaque and pictures) were started on 1fd4ae0. Their machines were released before

@@ -50,6 +50,8 @@ def test_deleted_face_is_erased_from_every_file(store):
     call_etcd(member, "kv/deleterange", {"key": encode_text("registry/0/log/"),
                                          "range_end": encode_text("registry/0/log0")})
     deletion_time = time.time()
+    # etcd commits its database file in batches, and a killed member has the last batch only in its log.
+    wait_until(lambda: any(not path.suffix for path in find_files(store, ciphertexts)))
     restart_members(store, "--erasure-period", 1)
     # The descriptors keep the disk blocks readable after the files are deleted.
     old_files = [path.open("rb") for path in find_files(store, ciphertexts)]
