@@ -40,7 +40,7 @@ class PublishJob : private PublisherHandler {
         client_(flags.client, Action::kPublish),
         timer_(client_.loop.create_timer([this] { publish_due_frame(); })) {
     if (!flags.input.empty()) {
-      reader_.emplace(flags.input, flags.max_height, flags.client.frames_per_second);
+      reader_.emplace(flags.input, flags.max_height, flags.client.frames_per_second, flags.client.ca_path);
     } else if (get_tile_count(flags.scene.dimensions) > kMaxTileCount) {
       throw std::invalid_argument(fmt::format("--columns times --rows is {}, above the maximum of {} tiles",
                                               get_tile_count(flags.scene.dimensions), kMaxTileCount));

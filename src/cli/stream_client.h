@@ -24,6 +24,7 @@ struct StreamClientFlags {
   std::string creator;
   std::string token;
   std::filesystem::path token_path;
+  std::string ca_path;
   double frames_per_second = 30;
 };
 
@@ -35,6 +36,10 @@ inline void add_stream_client_flags(CLI::App& command, StreamClientFlags& flags)
   command
       .add_option("--token-file", flags.token_path,
                   "Replaces --token. Read for each request, so that the token can be refreshed")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--ca-file", flags.ca_path,
+                  "Certificate authorities for an https:// or rtmps:// URL. Default: the system's")
       ->check(CLI::ExistingFile);
   command.add_option("--fps", flags.frames_per_second, "Frames per second")
       ->capture_default_str()

@@ -137,6 +137,7 @@ void add_subscribe_command(CLI::App& app) {
     if (command.count("--fps") > 0) {
       flags->sink.frames_per_second = flags->client.frames_per_second;
     }
+    flags->sink.ca_path = flags->client.ca_path;
     SubscribeJob(*flags).run();
   });
 }

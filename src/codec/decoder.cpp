@@ -1,34 +1,41 @@
 #include "codec/decoder.h"
 
+#include <cstring>
+#include <filesystem>
+
+#include "codec/damage_tracker.h"
+#include "codec/demuxer.h"
 #include "codec/frame_converter.h"
+#include "codec/libav_log.h"
+#include "codec/photograph.h"
 #include "picture/input_timeline.h"
+#include "picture/mask.h"
 
 namespace privacy_relay {
 namespace {
 
-using InputContext = std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>>;
+using PictureHandler = std::function<void(const Buffer&)>;
 
-// A larger frame is refused before its memory is allocated. This admits a phone's 108-megapixel photograph.
-constexpr std::int64_t kMaxInputPixelCount = std::int64_t{1} << 27U;
-
-InputContext open_input(const std::string& url) {
-  // Frames that arrive during the analysis are delayed by it. The default is 5 s.
-  LibavOptions options = {{"rw_timeout", kNetworkTimeoutMicroseconds},
-                          {"analyzeduration", is_file(url) ? "0" : "500000"}};
-  AVFormatContext* context = nullptr;
-  check_status(avformat_open_input(&context, url.c_str(), nullptr, options.get()), "open the input");
-  InputContext input(context);
-  check_status(avformat_find_stream_info(context, nullptr), "analyze the input");
-  return input;
-}
-
-CodecContext open_decoder(const AVCodec* codec, const AVStream& stream) {
+CodecContext open_decoder(const AVStream& stream) {
+  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
+  check_status(codec == nullptr ? AVERROR_DECODER_NOT_FOUND : 0, "decode the input's video");
   CodecContext decoder(avcodec_alloc_context3(codec));
   check_status(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the decoder");
   decoder->pkt_timebase = stream.time_base;
   decoder->max_pixels = kMaxInputPixelCount;
   check_status(avcodec_open2(decoder.get(), codec, nullptr), "open the decoder");
   return decoder;
+}
+
+std::optional<DisplayMatrix> find_stream_matrix(const AVStream& stream, const AVPacket& first_packet) {
+  std::size_t byte_count = 0;
+  const std::uint8_t* bytes = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &byte_count);
+  if (byte_count != sizeof(DisplayMatrix)) {
+    return find_exif_orientation(stream.codecpar->codec_id, first_packet);
+  }
+  DisplayMatrix matrix{};
+  std::memcpy(matrix.data(), bytes, byte_count);
+  return matrix;
 }
 
 std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AVStream& stream) {
@@ -41,44 +48,111 @@ std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AV
                  INT64_MIN / 4, INT64_MAX / 4));
 }
 
-}  // namespace
+// Turns the packets of one video stream into pictures.
+class StreamDecoder {
+ public:
+  StreamDecoder(AVStream& stream, FrameConverter& converter, InputTimeline::Time duration, bool is_file_input)
+      : stream_(stream),
+        converter_(converter),
+        duration_(duration),
+        is_file_input_(is_file_input),
+        timeline_(duration),
+        decoder_(open_decoder(stream)) {}
 
-void decode_video(const DecoderOptions& options, const std::function<void(const Buffer&)>& on_picture) {
-  const InputContext input = open_input(options.url);
-  const AVCodec* codec = nullptr;
-  AVStream& stream = *input->streams[check_status(
-      av_find_best_stream(input.get(), AVMEDIA_TYPE_VIDEO, -1, -1, &codec, 0), "find video in the input")];
-  const CodecContext decoder = open_decoder(codec, stream);
-
-  // A phone's rate varies with the light, so the start of a live input does not predict it.
-  const double input_rate =
-      is_file(options.url) ? av_q2d(av_guess_frame_rate(input.get(), &stream, nullptr)) : 0;
-  const double rate =
-      input_rate >= 1 ? std::min(input_rate, options.max_frames_per_second) : options.max_frames_per_second;
-  const InputTimeline::Time duration(std::lround(1e6 / rate));
-  InputTimeline timeline(duration);
-  FrameConverter converter(stream, options.max_height);
-  const LibavPacket packet(av_packet_alloc());
-  const LibavFrame frame(av_frame_alloc());
-  int status = 0;
-  while (status >= 0) {
-    av_packet_unref(packet.get());
-    status = av_read_frame(input.get(), packet.get());
-    if (status >= 0 && packet->stream_index != stream.index) {
-      continue;
+  // An empty packet flushes the decoder.
+  void decode_packet(const AVPacket& packet, const PictureHandler& on_picture) {
+    if (take_damage_report() || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
+      damage_.record_demuxer_loss();
     }
-    // libav logs a damaged packet, and decoding continues with the next one. Null flushes the decoder.
-    avcodec_send_packet(decoder.get(), status >= 0 ? packet.get() : nullptr);
-    while (avcodec_receive_frame(decoder.get(), frame.get()) >= 0) {
-      if (const auto timestamp = timeline.map_timestamp(get_input_time(*frame, stream))) {
-        on_picture(converter.convert_frame(*frame, {.timestamp = *timestamp, .duration = duration}));
+    const bool is_key = (packet.flags & AV_PKT_FLAG_KEY) != 0;
+    // An edited file has gaps without any loss.
+    if (!is_file_input_ && packet.dts != AV_NOPTS_VALUE &&
+        gaps_.add_packet(static_cast<double>(packet.dts), is_key, decoder_->has_b_frames > 0)) {
+      damage_.record_damage();
+    }
+    decoder_->reordered_opaque = damage_.add_packet(is_key);
+    if (avcodec_send_packet(decoder_.get(), &packet) < 0) {
+      damage_.record_damage();
+    }
+    while (receive_frame()) {
+      if (const auto timestamp = timeline_.map_timestamp(get_input_time(*frame_, stream_))) {
+        frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
+        const Buffer picture =
+            converter_.convert_frame(*frame_, {.timestamp = *timestamp, .duration = duration_});
+        if (std::exchange(was_intact_, damage_.is_intact()) && !damage_.is_intact()) {
+          fmt::print(stderr, "the input is damaged at {:.2f} s, and is obscured until an intact key frame\n",
+                     to_seconds(*timestamp));
+        }
+        on_picture(damage_.is_intact() ? picture : apply_mask(picture.view(), {}));
       }
     }
   }
-  // RTMP and SRT report the sender's disconnection as EIO, and have no other way to end.
-  if (status != AVERROR_EOF && (status != AVERROR(EIO) || is_file(options.url))) {
-    check_status(status, "read the input");
+
+ private:
+  [[nodiscard]] bool receive_frame() {
+    const int status = avcodec_receive_frame(decoder_.get(), frame_.get());
+    if (take_damage_report() || (status < 0 && status != AVERROR(EAGAIN) && status != AVERROR_EOF) ||
+        frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
+      damage_.record_damage();
+    }
+    if (status >= 0) {
+      damage_.add_frame(frame_->reordered_opaque, frame_->key_frame != 0);
+    }
+    return status >= 0;
   }
+
+  AVStream& stream_;
+  FrameConverter& converter_;
+  InputTimeline::Time duration_;
+  bool is_file_input_;
+  InputTimeline timeline_;
+  CodecContext decoder_;
+  LibavFrame frame_{av_frame_alloc()};
+  FrameGapDetector gaps_;
+  DamageTracker damage_;
+  bool was_intact_ = true;
+};
+
+InputTimeline::Time get_frame_duration(double frames_per_second) {
+  return InputTimeline::Time(std::lround(1e6 / frames_per_second));
+}
+
+// Returns the frame rate to declare. Only a regular file is analyzed: reading ahead would delay a live input,
+// whose rate varies anyway. A second demuxer does it, so that `demuxer` reports each loss with its packet.
+double analyze_input(const DecoderOptions& options, Demuxer& demuxer) {
+  if (!is_file(options.url) || !std::filesystem::is_regular_file(options.url.substr(std::strlen("file:")))) {
+    return options.max_frames_per_second;
+  }
+  Demuxer analyzer(options.url, {});
+  analyzer.read_header();
+  const auto [stream_index, rate] = analyzer.analyze_streams();
+  demuxer.select_stream(stream_index);
+  return rate >= 1 ? std::min(rate, options.max_frames_per_second) : options.max_frames_per_second;
+}
+
+}  // namespace
+
+void decode_video(const DecoderOptions& options, const PictureHandler& on_picture) {
+  Demuxer demuxer(options.url, options.ca_path);
+  FrameConverter converter(options.max_height);
+  if (!is_network_url(options.url) && is_heif(*demuxer.get_byte_stream())) {
+    on_picture(converter.convert_frame(*decode_heif(*demuxer.get_byte_stream()),
+                                       {.duration = get_frame_duration(options.max_frames_per_second)}));
+    return;
+  }
+  demuxer.read_header();
+  const double rate = analyze_input(options, demuxer);
+  std::ignore = take_damage_report();  // No packet of `demuxer` has been read yet.
+  const LibavPacket packet(av_packet_alloc());
+  check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
+  if (const auto matrix = find_stream_matrix(demuxer.get_stream(), *packet)) {
+    converter.set_stream_matrix(*matrix);
+  }
+  StreamDecoder decoder(demuxer.get_stream(), converter, get_frame_duration(rate), is_file(options.url));
+  do {
+    decoder.decode_packet(*packet, on_picture);
+  } while (demuxer.read_packet(*packet));
+  decoder.decode_packet(*packet, on_picture);
 }
 
 }  // namespace privacy_relay

@@ -1,7 +1,9 @@
 #include "codec/frame_converter.h"
 
 extern "C" {
-#include <libswscale/swscale.h>
+#include <libavfilter/buffersink.h>
+#include <libavfilter/buffersrc.h>
+#include <libavutil/pixdesc.h>
 }
 
 #include <libyuv/planar_functions.h>
@@ -15,13 +17,40 @@ namespace privacy_relay {
 namespace {
 
 constexpr int kMinHighDefinitionSide = 720;
+// One thread cannot tone-map 720p at 30 frames/s.
+constexpr int kFilterThreadCount = 4;
 
-// Players assume BT.601 for small untagged video, and BT.709 otherwise.
-int get_color_space(const AVFrame& frame) {
-  if (frame.colorspace != AVCOL_SPC_UNSPECIFIED && frame.colorspace != AVCOL_SPC_RGB) {
-    return frame.colorspace;
+// Returns the name that the `scale` filter has for the color matrix of `frame`.
+std::string_view get_color_matrix_name(const AVFrame& frame) {
+  if (frame.colorspace != AVCOL_SPC_UNSPECIFIED && frame.colorspace != AVCOL_SPC_RGB &&
+      av_color_space_name(frame.colorspace) != nullptr) {
+    return av_color_space_name(frame.colorspace);
   }
-  return std::min(frame.width, frame.height) < kMinHighDefinitionSide ? SWS_CS_ITU601 : SWS_CS_ITU709;
+  // Players assume BT.601 for small untagged video, and BT.709 otherwise.
+  return std::min(frame.width, frame.height) < kMinHighDefinitionSide ? "bt601" : "bt709";
+}
+
+// Returns the filter graph that converts `frame` to the samples of a picture of `size`. No filter holds a
+// frame back or combines two frames, so the graph adds no delay, and a damaged frame affects no other.
+std::string describe_filter_graph(const AVFrame& frame, PictureSize size) {
+  const bool is_hdr = frame.color_trc == AVCOL_TRC_SMPTE2084 || frame.color_trc == AVCOL_TRC_ARIB_STD_B67;
+  const bool is_display_p3 = frame.color_primaries == AVCOL_PRI_SMPTE432;
+  std::string graph = fmt::format(
+      "buffer@input=video_size={}x{}:pix_fmt={}:time_base=1,{}"
+      "scale={}:{}:flags=bicubic:in_color_matrix={}:in_range={}:out_range=tv:out_color_matrix=",
+      frame.width, frame.height, frame.format, frame.interlaced_frame != 0 ? "field," : "", size.width,
+      size.height, get_color_matrix_name(frame), frame.color_range == AVCOL_RANGE_JPEG ? "pc" : "auto");
+  if (is_hdr || is_display_p3 || frame.color_primaries == AVCOL_PRI_BT2020) {
+    // 203 cd/m2 is the reference white of HDR (ITU-R BT.2408).
+    graph += fmt::format(
+        "bt2020,format=yuv420p10,zscale=min=2020_ncl:tin={}:pin={}:t=linear:p=709:npl=203,format=gbrpf32,{}"
+        "zscale=t=709:m=709:r=tv",
+        is_hdr ? av_color_transfer_name(frame.color_trc) : "709", is_display_p3 ? "smpte432" : "2020",
+        is_hdr ? "tonemap=mobius:param=0.5:desat=0:peak=5," : "");
+  } else {
+    graph += "bt709";
+  }
+  return graph + ",format=yuv420p,buffersink@output";
 }
 
 template <typename Byte>
@@ -33,14 +62,8 @@ BasicPlane<Byte> flip_vertically(const BasicPlane<Byte>& plane, bool is_flipped)
 
 }  // namespace
 
-FrameConverter::FrameConverter(const AVStream& stream, int max_height)
-    : max_height_(max_height), scaler_(nullptr, sws_freeContext), scaled_frame_(av_frame_alloc()) {
-  std::size_t byte_count = 0;
-  const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &byte_count);
-  if (byte_count == sizeof(DisplayMatrix)) {
-    std::memcpy(stream_matrix_.data(), matrix, byte_count);
-  }
-  display_matrix_ = stream_matrix_;
+void FrameConverter::set_stream_matrix(const DisplayMatrix& matrix) {
+  display_matrix_ = stream_matrix_ = matrix;
 }
 
 Buffer FrameConverter::convert_frame(const AVFrame& frame, PictureHeader header) {
@@ -79,29 +102,21 @@ Buffer FrameConverter::convert_frame(const AVFrame& frame, PictureHeader header)
 }
 
 void FrameConverter::scale_frame(const AVFrame& frame, PictureSize size) {
-  const int color_space = get_color_space(frame);
-  const int is_full_range = frame.color_range == AVCOL_RANGE_JPEG ? 1 : 0;
-  const std::array parameters = {frame.width,   frame.height, frame.format, color_space,
-                                 is_full_range, size.width,   size.height};
-  if (std::exchange(scaler_parameters_, parameters) != parameters) {
-    scaler_.reset(sws_getContext(frame.width, frame.height, static_cast<AVPixelFormat>(frame.format),
-                                 size.width, size.height, AV_PIX_FMT_YUV420P, SWS_BICUBIC, nullptr, nullptr,
-                                 nullptr));
-    if (!scaler_) {
-      throw std::runtime_error(fmt::format("cannot convert frames of {} x {} pixels with pixel format {}",
-                                           frame.width, frame.height, frame.format));
-    }
-    constexpr int kUnity = 1 << 16;
-    sws_setColorspaceDetails(scaler_.get(), sws_getCoefficients(color_space), is_full_range,
-                             sws_getCoefficients(SWS_CS_ITU709), 0, 0, kUnity, kUnity);
-    av_frame_unref(scaled_frame_.get());
-    scaled_frame_->format = AV_PIX_FMT_YUV420P;
-    scaled_frame_->width = size.width;
-    scaled_frame_->height = size.height;
-    check_status(av_frame_get_buffer(scaled_frame_.get(), 0), "allocate a frame");
+  const std::string description = describe_filter_graph(frame, size);
+  if (std::exchange(graph_description_, description) != description) {
+    graph_.reset(avfilter_graph_alloc());
+    graph_->nb_threads = kFilterThreadCount;
+    const std::string action = fmt::format("convert frames of {} x {} pixels with pixel format {}",
+                                           frame.width, frame.height, frame.format);
+    check_status(avfilter_graph_parse_ptr(graph_.get(), description.c_str(), nullptr, nullptr, nullptr),
+                 action);
+    check_status(avfilter_graph_config(graph_.get(), nullptr), action);
   }
-  check_status(sws_scale(scaler_.get(), frame.data, frame.linesize, 0, frame.height, scaled_frame_->data,
-                         scaled_frame_->linesize),
+  av_frame_unref(scaled_frame_.get());
+  check_status(av_buffersrc_write_frame(avfilter_graph_get_filter(graph_.get(), "buffer@input"), &frame),
+               "convert a frame");
+  check_status(av_buffersink_get_frame(avfilter_graph_get_filter(graph_.get(), "buffersink@output"),
+                                       scaled_frame_.get()),
                "convert a frame");
 }
 

@@ -3,6 +3,7 @@
 
 extern "C" {
 #include <libavcodec/avcodec.h>
+#include <libavfilter/avfilter.h>
 #include <libavformat/avformat.h>
 }
 
@@ -14,12 +15,16 @@ extern "C" {
 
 namespace privacy_relay {
 
-// A network input or output that makes no progress for this long has failed.
-inline constexpr const char* kNetworkTimeoutMicroseconds = "10000000";
 inline constexpr AVRational kMicrosecondTimeBase = {1, 1'000'000};
+// A larger frame is refused before its memory is allocated. This admits a phone's 108-megapixel photograph.
+inline constexpr std::int64_t kMaxInputPixelCount = std::int64_t{1} << 27U;
 
 [[nodiscard]] inline bool is_file(const std::string& url) {
   return url.starts_with("file:");
+}
+
+[[nodiscard]] inline bool is_network_url(const std::string& url) {
+  return !is_file(url) && !url.starts_with("pipe:");
 }
 
 template <auto Release>
@@ -27,6 +32,8 @@ struct LibavDeleter {
   void operator()(auto* object) const { Release(&object); }
 };
 
+// See libavutil/display.h.
+using DisplayMatrix = std::array<std::int32_t, 9>;
 using CodecContext = std::unique_ptr<AVCodecContext, LibavDeleter<avcodec_free_context>>;
 using LibavFrame = std::unique_ptr<AVFrame, LibavDeleter<av_frame_free>>;
 using LibavPacket = std::unique_ptr<AVPacket, LibavDeleter<av_packet_free>>;

@@ -1,7 +1,7 @@
 // privacy-relay-codec converts between video and concatenated pictures. `publish`, `subscribe` and `face
 // register` run it as a child process, so that no other process loads libav. Its command line is internal:
-//   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND   writes pictures to standard output
-//   encode URL                                    reads pictures from standard input
+//   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE]   writes pictures to standard output
+//   encode URL [CA_FILE]                                    reads pictures from standard input
 #include <csignal>
 #include <cstdio>
 #include <system_error>
@@ -36,23 +36,25 @@ bool read_picture(std::vector<std::uint8_t>& picture) {
 
 // The output is opened only for the first picture, so that a failed subscription does not truncate a
 // recording.
-void encode_video(const std::string& url) {
+void encode_video(const std::string& url, const std::string& ca_path) {
   std::vector<std::uint8_t> picture;
   if (!read_picture(picture)) {
     return;
   }
-  Encoder encoder(url, parse_picture_header(picture).value());
+  Encoder encoder(url, parse_picture_header(picture).value(), ca_path);
   do {
     encoder.encode_picture(picture);
   } while (read_picture(picture));
   encoder.finish();
 }
 
-void run_command(const std::vector<std::string>& arguments) {
-  if (arguments.size() == 4 && arguments[0] == "decode") {
-    decode_video({arguments[1], std::stoi(arguments[2]), std::stod(arguments[3])}, write_picture);
-  } else if (arguments.size() == 2 && arguments[0] == "encode") {
-    encode_video(arguments[1]);
+void run_command(std::vector<std::string> arguments) {
+  arguments.emplace_back();  // The default of CA_FILE.
+  if (arguments.size() > 4 && arguments[0] == "decode") {
+    decode_video({arguments[1], std::stoi(arguments[2]), std::stod(arguments[3]), arguments[4]},
+                 write_picture);
+  } else if (arguments.size() > 2 && arguments[0] == "encode") {
+    encode_video(arguments[1], arguments[2]);
   } else {
     throw std::invalid_argument("this program is internal; use privacy-relay publish or subscribe");
   }
@@ -67,7 +69,6 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGINT, SIG_IGN);
   std::signal(SIGTERM, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
-  av_log_set_level(AV_LOG_ERROR);
   try {
     privacy_relay::run_command({arguments + 1, arguments + argument_count});
     return 0;

@@ -17,16 +17,18 @@ constexpr int kPhotographHeight = 1080;
 }  // namespace
 
 std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url, int max_height,
-                                                          double max_frames_per_second) {
+                                                          double max_frames_per_second,
+                                                          const std::string& ca_path) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({"decode", url, std::to_string(max_height), std::to_string(max_frames_per_second)},
-                       true);
+  codec->start_process(
+      {"decode", url, std::to_string(max_height), std::to_string(max_frames_per_second), ca_path}, true);
   return codec;
 }
 
-std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url) {
+std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url,
+                                                          const std::string& ca_path) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({"encode", url}, false);
+  codec->start_process({"encode", url, ca_path}, false);
   return codec;
 }
 
@@ -53,7 +55,7 @@ bool CodecProcess::finish() {
 
 Buffer decode_photograph(const std::string& location) {
   const auto decoder =
-      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, kPhotographHeight, 1);
+      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, kPhotographHeight, 1, {});
   FrameReader reader(decoder->get_pipe_path());
   while (!reader.is_at_end()) {
     pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
@@ -62,7 +64,7 @@ Buffer decode_photograph(const std::string& location) {
       return std::move(*picture);
     }
   }
-  throw std::runtime_error(fmt::format("{:?} is not a photograph that libav can decode", location));
+  throw std::runtime_error("cannot decode the photograph");
 }
 
 }  // namespace privacy_relay

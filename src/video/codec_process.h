@@ -20,10 +20,13 @@ namespace privacy_relay {
 // A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
 class CodecProcess {
  public:
-  // Both throw std::runtime_error if the process cannot be started.
+  // Both throw std::runtime_error if the process cannot be started. An empty `ca_path` selects the system's
+  // certificate authorities.
   [[nodiscard]] static std::unique_ptr<CodecProcess> start_decoder(const std::string& url, int max_height,
-                                                                   double max_frames_per_second);
-  [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url);
+                                                                   double max_frames_per_second,
+                                                                   const std::string& ca_path);
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url,
+                                                                   const std::string& ca_path);
 
   // Opening this path gives the decoder's output or the encoder's input.
   [[nodiscard]] std::filesystem::path get_pipe_path() const;

@@ -39,7 +39,10 @@ FrameSink::FrameSink(const FrameSinkOptions& options)
   if (format_name_ == "h264") {
     // A write to an encoder that has failed must report an error instead of ending this process.
     std::signal(SIGPIPE, SIG_IGN);
-    encoder_ = CodecProcess::start_encoder(location_ == "-" ? "pipe:1" : to_codec_url(location_));
+    encoder_ =
+        CodecProcess::start_encoder(location_ == "-" ? "pipe:1" : to_codec_url(location_), options.ca_path);
+  } else if (is_codec_url(location_)) {
+    throw std::invalid_argument("--output is a URL, which needs --format h264");
   }
 }
 

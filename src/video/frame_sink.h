@@ -12,6 +12,7 @@ struct FrameSinkOptions {
   std::string location = "-";  // A file, a URL for "h264", or "-" for standard output.
   std::string format_name;     // "frames", "y4m", "h264" or "json". Empty selects by the location.
   std::optional<double> frames_per_second;  // See FrameWriter.
+  std::string ca_path;                      // See CodecProcess.
 };
 
 // The destination of `subscribe`. All methods throw std::runtime_error or std::invalid_argument.

@@ -20,10 +20,11 @@ bool needs_decoder(const std::string& location) {
 
 }  // namespace
 
-FrameSource::FrameSource(const std::string& location, int max_height, double max_frames_per_second)
-    : decoder_(needs_decoder(location)
-                   ? CodecProcess::start_decoder(to_codec_url(location), max_height, max_frames_per_second)
-                   : nullptr),
+FrameSource::FrameSource(const std::string& location, int max_height, double max_frames_per_second,
+                         const std::string& ca_path)
+    : decoder_(needs_decoder(location) ? CodecProcess::start_decoder(to_codec_url(location), max_height,
+                                                                     max_frames_per_second, ca_path)
+                                       : nullptr),
       reader_(decoder_ ? decoder_->get_pipe_path() : std::filesystem::path(location)) {}
 
 std::optional<Buffer> FrameSource::read_frame() {

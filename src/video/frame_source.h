@@ -10,7 +10,8 @@ namespace privacy_relay {
 class FrameSource {
  public:
   // The limits apply only to video. Throws std::runtime_error if `location` cannot be opened.
-  FrameSource(const std::string& location, int max_height, double max_frames_per_second);
+  FrameSource(const std::string& location, int max_height, double max_frames_per_second,
+              const std::string& ca_path);
 
   // Like FrameReader::read_frame(). It also throws std::runtime_error at the end if the decoder has failed.
   [[nodiscard]] std::optional<Buffer> read_frame();

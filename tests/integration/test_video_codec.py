@@ -1,15 +1,18 @@
-"""privacy-relay-codec alone: orientation, sizes, colors and timestamps."""
+"""privacy-relay-codec alone: files, orientation, sizes, colors and timestamps."""
+import select
 import struct
 import subprocess
 from collections import namedtuple
 
 import numpy
 import pytest
+from PIL import Image, ImageOps
 
-from cluster import BINARY
+from cluster import BINARY, start_child
 from video_support import IMAGE_DIRECTORY, probe_video, run_ffmpeg
 
 CODEC = BINARY.parents[1] / "lib/privacy-relay/privacy-relay-codec"
+DECODE_PIPE = ["decode", "pipe:0", 720, 30]
 HEADER = struct.Struct("<4sIHHIQ")
 Picture = namedtuple("Picture", "width height duration timestamp samples")
 
@@ -18,8 +21,18 @@ def run_codec(*arguments, **options):
     return subprocess.run([CODEC, *map(str, arguments)], check=True, stdout=subprocess.PIPE, **options).stdout
 
 
+def get_codec_error(*arguments, **options):
+    result = subprocess.run([CODEC, *map(str, arguments)], capture_output=True, timeout=30, **options)
+    assert result.returncode == 1, arguments
+    return result.stderr.decode()
+
+
 def decode_pictures(path, max_height=720, max_frame_rate=30):
-    content, pictures = run_codec("decode", f"file:{path}", max_height, max_frame_rate), []
+    return parse_pictures(run_codec("decode", f"file:{path}", max_height, max_frame_rate))
+
+
+def parse_pictures(content):
+    content, pictures = memoryview(content), []
     while content:
         _, _, width, height, duration, timestamp = HEADER.unpack_from(content)
         end = HEADER.size + width * height * 3 // 2
@@ -57,6 +70,112 @@ def test_exif_orientation_of_a_photograph_is_applied(tmp_path, orientation):
     [picture] = decode_pictures(path)
     assert (picture.width, picture.height) == ((600, 512) if orientation > 4 else (512, 600))
     assert_matches_ffmpeg(picture, path)
+
+
+@pytest.mark.parametrize("name, options", [("a.png", {}), ("a.webp", {"lossless": True}), ("b.webp", {})])
+def test_exif_orientation_of_png_and_webp_is_applied(tmp_path, name, options):
+    for orientation in range(1, 9):
+        exif = Image.Exif()
+        exif[0x0112] = orientation
+        Image.open(IMAGE_DIRECTORY / "hopper.jpg").save(tmp_path / name, exif=exif, **options)
+        expected = numpy.array(ImageOps.exif_transpose(Image.open(tmp_path / name)).convert("L"))
+        [picture] = decode_pictures(tmp_path / name)
+        assert (picture.height, picture.width) == expected.shape
+        assert numpy.corrcoef(picture.samples[:expected.size], expected.ravel())[0, 1] > 0.99
+
+
+@pytest.mark.parametrize("options", [[], ["--avif"]])
+def test_heif_photograph_is_decoded_from_a_file_or_a_pipe(tmp_path, options):
+    path = tmp_path / "photograph"
+    run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", "-vf", "crop=128:192", tmp_path / "original.png")
+    subprocess.run(["heif-enc", *options, "-q", "90", "-o", path, tmp_path / "original.png"], check=True)
+    content = path.read_bytes()
+    for [picture] in decode_pictures(path), parse_pictures(run_codec(*DECODE_PIPE, input=content)):
+        assert_matches_ffmpeg(picture, tmp_path / "original.png")
+    assert "cannot decode the HEIF photograph" in get_codec_error(*DECODE_PIPE, input=content[:100])
+
+
+def test_percent_in_a_file_name_is_literal(tmp_path):
+    path = tmp_path / "jane%20doe.jpg"
+    path.write_bytes((IMAGE_DIRECTORY / "hopper.jpg").read_bytes())
+    [picture] = decode_pictures(path)
+    assert_matches_ffmpeg(picture, IMAGE_DIRECTORY / "hopper.jpg")
+
+
+def test_photograph_with_large_metadata_and_an_appended_video_is_decoded(tmp_path):
+    """Phones store a depth map before the pixels, and the video of a motion photograph after them."""
+    jpeg = (IMAGE_DIRECTORY / "hopper.jpg").read_bytes()
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=duration=1", tmp_path / "motion.mp4")
+    for segment_count in 0, 30:
+        (tmp_path / "in.jpg").write_bytes(jpeg[:2] + (b"\xff\xe4\xff\xff" + bytes(65533)) * segment_count
+                                          + jpeg[2:] + (tmp_path / "motion.mp4").read_bytes())
+        assert_matches_ffmpeg(decode_pictures(tmp_path / "in.jpg")[0], IMAGE_DIRECTORY / "hopper.jpg")
+
+
+@pytest.mark.parametrize("name", ["me.jpg", "clip.mp4", "list.m3u8"])
+@pytest.mark.parametrize("playlist", ["#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\n{}\n#EXT-X-ENDLIST\n",
+                                      "ffconcat version 1.0\nfile other.ts\n"], ids=["hls", "concat"])
+def test_playlist_is_refused(tmp_path, name, playlist):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=duration=1", tmp_path / "other.ts")
+    (tmp_path / name).write_text(playlist.format(tmp_path / "other.ts"))
+    assert "not a playlist" in get_codec_error("decode", f"file:{tmp_path / name}", 720, 30, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("extension", ["mp4", "mkv"])
+def test_aspect_ratio_of_the_container_is_applied(tmp_path, extension):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=180x144", "-frames:v", 1, tmp_path / "square.mp4")
+    run_ffmpeg("-i", tmp_path / "square.mp4", "-c", "copy", "-aspect", "16:9", tmp_path / f"wide.{extension}")
+    assert [picture[:2] for picture in decode_pictures(tmp_path / f"wide.{extension}")] == [(256, 144)]
+
+
+@pytest.mark.parametrize("conversion, encoder, tolerance", [
+    ("r=pc,format=yuv420p", "libvpx-vp9", 2), ("r=pc,format=yuv420p10", "libx265", 2),
+    ("r=pc:m=170m,format=yuv420p", "libvpx-vp9", 3),
+    ("p=2020:m=2020_ncl,format=yuv420p10", "libx265", 2), ("p=smpte432,format=yuv420p10", "libx265", 3),
+    ("p=2020:m=2020_ncl:t=arib-std-b67:npl=203,format=yuv420p10", "libx265", 6),
+    ("p=2020:m=2020_ncl:t=smpte2084:npl=203,format=yuv420p10", "libx265", 6)])
+def test_colors_are_converted_to_limited_range_bt709(tmp_path, conversion, encoder, tolerance):
+    """The colors are dark gray, skin and green."""
+    for color in (30, 128, 128), (160, 111, 152), (110, 105, 95):
+        samples = numpy.repeat(color, [4096, 1024, 1024])
+        samples.astype(numpy.uint8).tofile(tmp_path / "in.yuv")
+        run_ffmpeg("-s", "64x64", "-i", tmp_path / "in.yuv", "-vf",
+                   f"setparams=range=tv:color_primaries=bt709:color_trc=bt709:colorspace=bt709,"
+                   f"zscale={conversion}", "-c:v", encoder, "-crf", 4, tmp_path / "in.mkv")
+        [picture] = decode_pictures(tmp_path / "in.mkv")
+        assert numpy.abs(picture.samples - samples).max() <= tolerance
+
+
+def test_interlaced_frame_shows_one_field(tmp_path):
+    """A white bar has another position in each field."""
+    run_ffmpeg("-f", "lavfi", "-i", "color=size=64x64,geq='16+219*eq(floor(X/16),2*mod(Y,2))':128:128",
+               "-frames:v", 1, "-flags", "+ildct+ilme", tmp_path / "in.mp4")
+    [picture] = decode_pictures(tmp_path / "in.mp4")
+    assert ((picture.samples[:4096].reshape(64, 64) > 128) == (numpy.arange(64) < 16)).all()
+
+
+def test_live_input_may_start_with_audio():
+    content = run_ffmpeg("-f", "lavfi", "-i", "sine=duration=3", "-itsoffset", 2, "-f", "lavfi", "-i",
+                         "testsrc=rate=10:duration=1", "-c:a", "aac", "-f", "flv", "-")
+    assert len(parse_pictures(run_codec(*DECODE_PIPE, input=content))) == 10
+    audio = run_ffmpeg("-f", "lavfi", "-i", "sine=duration=3", "-c:a", "aac", "-f", "flv", "-")
+    assert "cannot find video" in get_codec_error(*DECODE_PIPE, input=audio)
+
+
+def test_first_picture_of_a_live_input_needs_no_later_one():
+    content = run_ffmpeg("-f", "lavfi", "-i", "testsrc2", "-frames:v", 1, "-c:v", "libx264", "-tune",
+                         "zerolatency", "-f", "flv", "-")
+    with start_child([CODEC, *DECODE_PIPE], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as codec:
+        codec.stdin.write(content)
+        codec.stdin.flush()
+        assert select.select([codec.stdout], [], [], 10)[0] and codec.stdout.read(4) == b"PIC1"
+
+
+def test_key_frames_follow_the_timestamps_of_a_slow_live_input(tmp_path):
+    content = run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=64x48:rate=5:duration=8", "-f", "flv", "-")
+    run_codec("encode", f"file:{tmp_path}/out.flv", input=run_codec(*DECODE_PIPE, input=content))
+    packets = probe_video(tmp_path / "out.flv")["packets"]
+    assert [float(packet["pts_time"]) for packet in packets if "K" in packet["flags"]] == list(range(8))
 
 
 def test_large_odd_and_fast_input_is_reduced(tmp_path):

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+namespace privacy_relay {
+
+// Finds lost frames from gaps in the decoding times. libav misses a loss after which the frame numbers still
+// fit: of a whole cycle of at least 16, of some key frames, and of some single frames if frames are
+// reordered. Any other gap is either reported by libav or the variable rate of a camera.
+class FrameGapDetector {
+ public:
+  // Returns true if frames may be lost before this packet. `time` has any unit.
+  [[nodiscard]] bool add_packet(double time, bool is_key, bool is_reordered) {
+    const double step = std::max(0.0, time - std::exchange(previous_time_, time).value_or(time));
+    const bool is_key_due = time > key_time_.value_or(time) + key_interval_;
+    const bool has_gap =
+        mean_step_ > 0 && step > mean_step_ * (is_reordered || is_key_due ? kShortGap : kLongGap);
+    mean_step_ = mean_step_ > 0 ? std::lerp(mean_step_, step, 0.125) : step;
+    if (is_key) {
+      key_interval_ = time - std::exchange(key_time_, time).value_or(time);
+    }
+    return has_gap;
+  }
+
+ private:
+  // In mean steps.
+  static constexpr double kShortGap = 1.75;
+  static constexpr double kLongGap = 8;
+
+  std::optional<double> previous_time_;
+  std::optional<double> key_time_;
+  double mean_step_ = 0;
+  double key_interval_ = 0;
+};
+
+// Decides which decoded frames may depend on lost or invalid data. A detector misses a face that such data
+// has distorted, although parts of it are still recognizable.
+class DamageTracker {
+ public:
+  // Call it in decoding order. Returns the packet's index.
+  std::int64_t add_packet(bool is_key) {
+    ++packet_index_;
+    // With intra refresh a key packet only starts a refresh, which is complete at the next key packet.
+    if (is_key && packet_index_ > last_damaged_index_ && ++intact_key_packet_count_ == 2) {
+      refreshed_index_ = packet_index_;
+    }
+    return packet_index_;
+  }
+
+  // Call it before add_packet() for the packet whose reading revealed the loss. libav's parser holds one
+  // packet back, so the loss may be in the packet after that one.
+  void record_demuxer_loss() { mark_damaged(packet_index_ + 2); }
+  // The last added packet is invalid, or a frame after it is lost.
+  void record_damage() { mark_damaged(packet_index_); }
+
+  // Call it in display order, in which the frames that refer to data before a key frame precede that frame.
+  void add_frame(std::int64_t packet_index, bool is_key) {
+    is_intact_ |= (is_key && packet_index > last_damaged_index_) || packet_index >= refreshed_index_;
+  }
+
+  // Applies to the last added frame.
+  [[nodiscard]] bool is_intact() const { return is_intact_; }
+
+ private:
+  void mark_damaged(std::int64_t packet_index) {
+    last_damaged_index_ = std::max(last_damaged_index_, packet_index);
+    intact_key_packet_count_ = 0;
+    refreshed_index_ = INT64_MAX;
+    is_intact_ = false;
+  }
+
+  std::int64_t packet_index_ = 0;
+  std::int64_t last_damaged_index_ = 0;
+  std::int64_t intact_key_packet_count_ = 0;
+  std::int64_t refreshed_index_ = INT64_MAX;
+  bool is_intact_ = false;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "codec/endpoint.h"
+
+namespace privacy_relay {
+
+// Reads the packets of an input's video stream. All methods throw std::runtime_error if the input fails.
+class Demuxer {
+ public:
+  // `ca_path` is that of Endpoint.
+  Demuxer(const std::string& url, const std::string& ca_path);
+
+  // The input's bytes, or null for RTSP and RTP. Use them only in place of read_header().
+  [[nodiscard]] AVIOContext* get_byte_stream() const { return input_->pb; }
+  void read_header();
+  // Reads ahead for up to 5 s of the input. Returns the index of its main video stream and its frame rate.
+  [[nodiscard]] std::pair<int, double> analyze_streams();
+  // The default is the stream of the first video packet.
+  void select_stream(int index) { stream_index_ = index; }
+
+  // Returns false at the end of the input.
+  [[nodiscard]] bool read_packet(AVPacket& packet);
+  // Requires that a packet has been read.
+  [[nodiscard]] AVStream& get_stream() const { return *input_->streams[stream_index_]; }
+
+ private:
+  std::string url_;
+  Endpoint endpoint_;
+  std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>> input_{avformat_alloc_context()};
+  int stream_index_ = -1;
+};
+
+}  // namespace privacy_relay

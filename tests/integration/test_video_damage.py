@@ -1,0 +1,80 @@
+"""After any loss in its input, each picture of privacy-relay-codec is either exact or obscured whole."""
+import random
+
+import numpy
+import pytest
+
+from test_video_codec import DECODE_PIPE, decode_pictures, parse_pictures, run_codec
+from video_support import probe_video, run_ffmpeg
+
+TS_PACKET_BYTES = 188
+FRAME_COUNT, KEY_FRAME_INTERVAL = 60, 12
+X264 = ["-c:v", "libx264", "-sc_threshold", 0]
+X265 = ["-c:v", "libx265", "-x265-params", "log-level=error:scenecut=0:pools=1"]
+ENCODERS = {"h264": [*X264, "-tune", "zerolatency", "-slices", 2], "h264_reordered": X264,
+            "h264_intra_refresh": [*X264, "-tune", "zerolatency", "-intra-refresh", 1],
+            "h265": [*X265, "-tune", "zerolatency"], "h265_reordered": X265}
+
+
+def write_detailed_clip(path, encoder, frame_count=FRAME_COUNT, key_frame_interval=KEY_FRAME_INTERVAL):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v",
+               frame_count, *ENCODERS[encoder], "-preset", "veryfast", "-threads", 1, "-crf", 24,
+               "-g", key_frame_interval, path)
+
+
+def classify_pictures(pictures, intact_pictures):
+    """Return one character for each picture: "i" if it is intact, "o" if it is obscured, otherwise "!"."""
+    def is_obscured(picture):
+        luma = picture.samples[:picture.width * picture.height].reshape(picture.height, -1)
+        return numpy.abs(numpy.diff(luma, 2)).mean() < 1
+
+    assert not any(map(is_obscured, intact_pictures))
+    intact_samples = {picture.samples.tobytes() for picture in intact_pictures}
+    return "".join("i" if picture.samples.tobytes() in intact_samples else
+                   "o" if is_obscured(picture) else "!" for picture in pictures)
+
+
+@pytest.mark.parametrize("encoder", ENCODERS)
+def test_lost_datagram(tmp_path, encoder):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, encoder)
+    content, intact_pictures = path.read_bytes(), decode_pictures(path)
+    offsets = [int(packet["pos"]) for packet in probe_video(path)["packets"]]
+    generator = random.Random(1)
+    for index in [0, *range(8, 15)]:
+        offset = generator.randrange(offsets[index] + TS_PACKET_BYTES, offsets[index + 1], TS_PACKET_BYTES)
+        path.write_bytes(content[:offset] + content[offset + 7 * TS_PACKET_BYTES:])
+        classes = classify_pictures(decode_pictures(path), intact_pictures)
+        assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
+
+
+def decode_without_frames(path, first_index, last_index):
+    """A media server drops an incomplete frame, and its own container then shows no loss."""
+    content = run_ffmpeg("-i", path, "-c", "copy", "-bsf:v",
+                         f"noise=drop=between(n\\,{first_index}\\,{last_index})", "-f", "mpegts", "-")
+    return parse_pictures(run_codec(*DECODE_PIPE, input=content))
+
+
+@pytest.mark.parametrize("encoder", ENCODERS)
+def test_lost_frames(tmp_path, encoder):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, encoder)
+    intact_pictures = decode_pictures(path)
+    for indexes in (5, 5), (9, 9), (7, 10), (12, 12), (5, 16), (3, 18):
+        classes = classify_pictures(decode_without_frames(path, *indexes), intact_pictures)
+        assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
+
+
+def test_lost_key_frame_that_leaves_no_gap_in_the_frame_numbers(tmp_path):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, "h264", key_frame_interval=18)
+    classes = classify_pictures(decode_without_frames(path, 36, 36), decode_pictures(path))
+    assert classes == "i" * 36 + "o" * 17 + "i" * 6
+
+
+def test_frames_that_the_camera_skips_are_no_loss(tmp_path):
+    path = tmp_path / "clip.flv"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=duration=2,noise=alls=20,select=not(between(n\\,15\\,17))",
+               *ENCODERS["h264"], "-g", KEY_FRAME_INTERVAL, path)
+    pictures = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
+    assert classify_pictures(pictures, decode_pictures(path)) == "i" * 47

@@ -1,0 +1,162 @@
+"""privacy-relay-codec and network peers on loopback: certificates, secrets, timeouts and platform rules."""
+import contextlib
+import socket
+import ssl
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import start_child, wait_until
+from test_video_codec import CODEC, DECODE_PIPE, get_codec_error, run_codec
+from video_support import probe_video, run_ffmpeg
+
+
+@pytest.fixture(autouse=True)
+def disable_proxy(monkeypatch):
+    monkeypatch.setenv("no_proxy", "localhost,127.0.0.1")
+
+
+@pytest.fixture(scope="module")
+def video():
+    return run_ffmpeg("-f", "lavfi", "-i", "testsrc2=duration=1", "-c:v", "libx264", "-f", "mpegts", "-")
+
+
+@pytest.fixture(scope="module")
+def pictures(video):
+    return run_codec(*DECODE_PIPE, input=video)
+
+
+def find_free_ports(count):
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [server.getsockname()[1] for server in servers]
+
+
+def wait_for_listener(port):
+    wait_until(lambda: subprocess.check_output(["ss", "-Hltun", f"sport = {port}"]))
+
+
+@contextlib.contextmanager
+def serve_response(response, tls_context=None):
+    """Answer one connection. Yield the port, and a list that receives the request."""
+    def answer_request():
+        with contextlib.suppress(OSError):
+            connection = server.accept()[0]
+            if tls_context:
+                connection = tls_context.wrap_socket(connection, server_side=True)
+            with connection:
+                requests.extend(filter(None, [connection.recv(65536)]))
+                connection.sendall(response)
+
+    requests = []
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(20)
+        thread = threading.Thread(target=answer_request)
+        thread.start()
+        yield server.getsockname()[1], requests
+        thread.join()
+
+
+def create_response(body):
+    return b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body) + body
+
+
+@pytest.fixture
+def certificate(tmp_path):
+    """Return the path of a self-signed certificate for localhost, and a server context with it."""
+    subprocess.run("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem "
+                   "-out certificate.pem".split(), cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "certificate.pem", tmp_path / "key.pem")
+    return tmp_path / "certificate.pem", context
+
+
+@pytest.mark.parametrize("scheme", ["https", "rtmps"])
+@pytest.mark.parametrize("command, limits", [("decode", [720, 30]), ("encode", [])])
+def test_only_a_verified_server_gets_a_request(certificate, pictures, scheme, command, limits):
+    ca_path, context = certificate
+    for host, ca_arguments, is_trusted in [("localhost", [], False), ("127.0.0.1", [ca_path], False),
+                                           ("localhost", [ca_path], True)]:
+        with serve_response(b"", context) as (port, requests):
+            subprocess.run([CODEC, command, f"{scheme}://{host}:{port}/live/key", *map(str, limits),
+                            *ca_arguments], input=pictures, timeout=30)
+        assert bool(requests) == is_trusted
+
+
+def test_redirection_is_verified(certificate, video, pictures):
+    ca_path, context = certificate
+    for host, expected in ("127.0.0.1", b""), ("localhost", pictures):
+        with serve_response(create_response(video), context) as (port, _):
+            redirection = f"HTTP/1.1 302 Found\r\nLocation: https://{host}:{port}/\r\n\r\n".encode()
+            with serve_response(redirection, context) as (first_port, _):
+                result = subprocess.run([CODEC, "decode", f"https://localhost:{first_port}/", "720", "30",
+                                         ca_path], stdout=subprocess.PIPE, timeout=30)
+        assert result.stdout == expected
+
+
+@pytest.mark.parametrize("prefix", ["rtsps://", "rtmpts://", "rtmps://user:password@"])
+def test_protocol_without_verification_is_refused(prefix):
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        url = f"{prefix}127.0.0.1:{closed.getsockname()[1]}/live/key"
+        assert "cannot verify the certificate" in get_codec_error("decode", url, 720, 30)
+
+
+@pytest.mark.parametrize("template", [
+    "srt://{}?connect_timeout=200&passphrase=hunter2-hunter2&streamid=read:in/42:bridge:hunter2",
+    "srt://{}?connect_timeout=200&streamid=#!::u=a@b,s=hunter2 hunter2", "tls://{}?token=hunter2",
+    "rtmp://user:hunter2@{}/live/hunter2", "rtsp://user:hunter2@{}/hunter2", "http://{}/?token=hunter2"])
+def test_failed_connection_logs_no_secret(pictures, template):
+    with socket.socket(type=socket.SOCK_DGRAM if "srt" in template else socket.SOCK_STREAM) as closed:
+        closed.bind(("127.0.0.1", 0))
+        url = template.format(f"127.0.0.1:{closed.getsockname()[1]}")
+        for log in get_codec_error("decode", url, 720, 30), get_codec_error("encode", url, input=pictures):
+            assert "failed" in log and "hunter2" not in log
+
+
+def test_truncated_download_is_an_error(video, pictures):
+    chunked = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%b\r\n0\r\n\r\n"
+    for response in create_response(video), chunked % (len(video), video):
+        with serve_response(response) as (port, _):
+            assert run_codec("decode", f"http://127.0.0.1:{port}/", 720, 30) == pictures
+        with serve_response(response[:len(response) // 2]) as (port, _):
+            assert "cannot read the input" in get_codec_error("decode", f"http://127.0.0.1:{port}/", 720, 30)
+
+
+def test_silent_peer_is_an_error(video, pictures):
+    """The cases run concurrently, because each waits for the timeout of 10 s."""
+    udp_port, rtmp_port = find_free_ports(2)
+    flv = run_ffmpeg("-f", "lavfi", "-i", "testsrc2=duration=1", "-f", "flv", "-")
+    with (socket.create_server(("127.0.0.1", 0)) as server, socket.socket(type=socket.SOCK_DGRAM) as sender,
+          start_child(["ffmpeg", "-v", "quiet", "-probesize", 32, "-i", "-", "-c", "copy", "-f", "flv",
+                       "-listen", 1, "-timeout", 20, f"rtmp://127.0.0.1:{rtmp_port}/in/42"],
+                      stdin=subprocess.PIPE, bufsize=0) as stalled_server, ThreadPoolExecutor(8) as executor):
+        executor.submit(stalled_server.stdin.write, flv)
+        wait_for_listener(rtmp_port)
+        urls = [f"{scheme}://127.0.0.1:{server.getsockname()[1]}/in/42" for scheme in ("rtmp", "rtsp")]
+        results = [executor.submit(get_codec_error, "encode", url, input=pictures) for url in urls]
+        urls += [f"udp://127.0.0.1:{udp_port}?localaddr=127.0.0.1", f"rtmp://127.0.0.1:{rtmp_port}/in/42"]
+        results += [executor.submit(get_codec_error, "decode", url, 720, 30) for url in urls]
+        wait_for_listener(udp_port)
+        for offset in range(0, len(video), 1316):
+            sender.sendto(video[offset:offset + 1316], ("127.0.0.1", udp_port))
+        logs = [result.result() for result in results]
+    assert all("cannot read the input: Connection timed out" in log for log in logs[-2:])
+
+
+def test_rtmp_output_has_silent_audio_and_a_bounded_bit_rate(tmp_path):
+    noise = run_ffmpeg("-f", "lavfi", "-i", "color=gray:size=320x180:duration=6,noise=alls=80:allf=t",
+                       "-f", "yuv4mpegpipe", "-")
+    [port] = find_free_ports(1)
+    url, path = f"rtmp://127.0.0.1:{port}/live/key", tmp_path / "out.flv"
+    with start_child(["ffmpeg", "-nostdin", "-v", "quiet", "-timeout", 20, "-i", url, "-c", "copy", path]):
+        wait_for_listener(port)
+        run_codec("encode", url, input=run_codec(*DECODE_PIPE, input=noise))
+    description = probe_video(path)
+    assert sorted(stream["codec_name"] for stream in description["streams"]) == ["aac", "h264"]
+    samples = run_ffmpeg("-i", path, "-ac", 1, "-ar", 8000, "-f", "s8", "-")
+    assert set(samples) == {0} and len(samples) == pytest.approx(6 * 8000, rel=0.02)
+    # The limit for this size is 1 Mbit/s, with a buffer of 1 s.
+    assert 3e6 < 8 * sum(int(packet["size"]) for packet in description["packets"]) <= 7e6
