@@ -1,5 +1,5 @@
 # Serves the cluster's output to viewers. It has no source but the `subscribe` command on this host, which it starts
-# for the first viewer of a creator. docs/video.md shows how to run it.
+# for the first viewer of a creator. docs/media.md shows how to run it.
 rtmpAddress: :1936
 hlsAddress: :8888
 rtsp: false
@@ -18,8 +18,9 @@ authInternalUsers:
       - action: read
 
 paths:
-  ~^live/([0-9]+)$:
+  # A leading zero would start one more encoder for the same creator.
+  ~^live/(0|[1-9][0-9]*)$:
     runOnDemand: >-
-      privacy-relay subscribe --creator $G1
+      privacy-relay subscribe --creator $G1 --grace 30 --no-audio
       --output rtmp://127.0.0.1:1936/live/$G1?user=bridge&pass=$MTX_AUTHINTERNALUSERS_0_PASS
     runOnDemandRestart: true

@@ -8,18 +8,12 @@
 #include "client/synthetic_source.h"
 #include "frame/picture.h"
 #include "net/loop_core.h"
-#include "picture/input_timeline.h"
-#include "protocol/client_messages.h"
-#include "protocol/rate_limiter.h"
 #include "transform/stand_in.h"
+#include "video/frame_pacer.h"
 #include "video/frame_source.h"
 
 namespace privacy_relay {
 namespace {
-
-constexpr Duration kRateLimitPollPeriod = 2ms;
-// After a stall of the input, at most this much of it is published at once.
-constexpr Duration kMaxCatchUp = kBurstAllowance / 2;
 
 struct PublishFlags {
   StreamClientFlags client;
@@ -32,7 +26,6 @@ struct PublishFlags {
   std::uint64_t bytes_per_second = 0;
 };
 
-// Publishes frames no faster than the declared rates, so that the relay never limits them.
 class PublishJob : private PublisherHandler {
  public:
   explicit PublishJob(const PublishFlags& flags)
@@ -69,8 +62,8 @@ class PublishJob : private PublisherHandler {
  private:
   void on_opened() override {
     fmt::print(stderr, "publishing stream {}\n", publisher_->get_placement().stream_id());
-    previous_due_time_ = client_.loop.now();
-    timer_->arm_at(previous_due_time_);
+    is_open_ = true;
+    timer_->arm_at(client_.loop.now());
   }
 
   void on_moved(const wire::RelayEndpoint& relay, Epoch epoch) override {
@@ -92,27 +85,29 @@ class PublishJob : private PublisherHandler {
     client_.loop.stop();
   }
 
-  // Returns false if next_frame_ is not available yet, or never will be.
-  [[nodiscard]] bool fetch_next_frame() {
-    if (next_frame_.empty() && frame_count_ < flags_.max_frame_count) {
+  // Passes the available frames to the pacer. Returns false if no frame will follow them.
+  [[nodiscard]] bool read_frames() {
+    while (failure_.empty() && !(reader_ && reader_->is_at_end())) {
+      if (pacer_ && pacer_->is_full()) {
+        return true;
+      }
+      std::optional<Buffer> frame;
       try {
-        next_frame_ = reader_ ? reader_->read_frame().value_or(Buffer{})
-                              : create_synthetic_frame(flags_.scene, frame_count_);
+        frame = reader_ ? reader_->read_frame() : create_synthetic_frame(flags_.scene, frame_count_);
       } catch (const std::runtime_error& error) {
         failure_ = error.what();  // The frames before it are still completed.
+        return false;
+      }
+      if (frame) {
+        if (!pacer_) {
+          request_admission(*frame);
+        }
+        pacer_->push_frame(std::move(*frame));
+      } else if (!reader_->is_at_end()) {
+        await_input();
+        return true;
       }
     }
-    if (!next_frame_.empty()) {
-      return true;
-    }
-    if (failure_.empty() && reader_ && !reader_->is_at_end() && frame_count_ < flags_.max_frame_count) {
-      await_input();
-      return false;
-    }
-    if (failure_.empty() && frame_count_ == 0) {
-      failure_ = "the input contains no frame";
-    }
-    end_stream();
     return false;
   }
 
@@ -129,39 +124,24 @@ class PublishJob : private PublisherHandler {
   }
 
   void publish_due_frame() {
-    if (is_ending_ || !fetch_next_frame()) {
+    if (is_ending_) {
       return;
     }
-    const TimePoint now = client_.loop.now();
-    const std::optional<PictureHeader> picture = parse_picture_header(next_frame_.view());
-    const TimePoint due_time = std::max(previous_due_time_ + get_interval(picture), now - kMaxCatchUp);
-    if (!limiter_) {
-      request_admission(picture);
-    } else if (now < due_time) {
-      timer_->arm_at(due_time);
-    } else if (!limiter_->has_tokens(now)) {
-      timer_->arm_at(now + kRateLimitPollPeriod);
-    } else {
-      limiter_->consume_tokens(1, next_frame_.size());
-      publisher_->publish_frame(std::exchange(next_frame_, {}));
-      ++frame_count_;
-      previous_due_time_ = due_time;
-      previous_timestamp_ = picture ? picture->timestamp : previous_timestamp_;
-      timer_->arm_at(now);
+    if (frame_count_ == flags_.max_frame_count || (!read_frames() && (!pacer_ || pacer_->is_empty()))) {
+      failure_ = failure_.empty() && frame_count_ == 0 ? "the input contains no frame" : failure_;
+      end_stream();
+    } else if (is_open_ && !pacer_->is_empty()) {
+      const TimePoint now = client_.loop.now();
+      if (std::optional<Buffer> frame = pacer_->pop_frame(now)) {
+        publisher_->publish_frame(std::move(*frame));
+        ++frame_count_;
+      }
+      timer_->arm_at(std::max(now, pacer_->get_retry_time()));
     }
   }
 
-  // Returns the time from the previous frame to next_frame_, whose header is `picture` if it is one.
-  [[nodiscard]] Duration get_interval(const std::optional<PictureHeader>& picture) const {
-    if (frame_count_ == 0) {
-      return Duration::zero();
-    }
-    return picture
-               ? std::clamp<Duration>(picture->timestamp - previous_timestamp_, 0s, InputTimeline::kMaxStep)
-               : from_seconds(1 / flags_.client.frames_per_second);
-  }
-
-  void request_admission(const std::optional<PictureHeader>& picture) {
+  void request_admission(const Buffer& first_frame) {
+    const std::optional<PictureHeader> picture = parse_picture_header(first_frame.view());
     PublisherOptions options{.creator = client_.creator,
                              .frames_per_second = flags_.client.frames_per_second,
                              .get_token = client_.get_token,
@@ -173,14 +153,15 @@ class PublishJob : private PublisherHandler {
     // A phone may raise its resolution in mid-stream, up to --max-height.
     const std::size_t frame_bytes = reader_ && reader_->is_video()
                                         ? get_picture_bytes({flags_.max_height * 16 / 9, flags_.max_height})
-                                        : next_frame_.size();
+                                        : first_frame.size();
     options.zone = flags_.zone;
     options.end_timeout = 20s;  // A person or a script waits for the command.
     options.bytes_per_second = flags_.bytes_per_second > 0
                                    ? static_cast<double>(flags_.bytes_per_second)
                                    : std::max(options.bytes_per_second,
                                               options.frames_per_second * static_cast<double>(frame_bytes));
-    limiter_.emplace(options.frames_per_second, options.bytes_per_second, kMaxCatchUp, client_.loop.now());
+    pacer_.emplace(options.frames_per_second, options.bytes_per_second, is_live_url(flags_.input),
+                   client_.loop.now());
     publisher_ = std::make_unique<Publisher>(client_.loop, client_.controllers, options,
                                              static_cast<PublisherHandler&>(*this));
   }
@@ -202,12 +183,10 @@ class PublishJob : private PublisherHandler {
   std::unique_ptr<Timer> timer_;
   std::optional<FrameSource> reader_;
   std::optional<Watcher> input_watcher_;
-  std::optional<RateLimiter> limiter_;
+  std::optional<FramePacer> pacer_;
   std::unique_ptr<Publisher> publisher_;
-  Buffer next_frame_;
-  TimePoint previous_due_time_;
-  Duration previous_timestamp_{};
   std::uint64_t frame_count_ = 0;
+  bool is_open_ = false;
   bool is_ending_ = false;
   std::string failure_;
 };

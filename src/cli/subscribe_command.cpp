@@ -11,6 +11,9 @@ namespace {
 
 // Well below the relay's retention, so that the first frames of an awaited stream are still available.
 constexpr Duration kWaitPollPeriod = 100ms;
+// A shorter stall of the publisher only freezes the picture. A media server drops a source after 10 s of
+// silence.
+constexpr Duration kMaxStall = 5s;
 
 struct SubscribeFlags {
   StreamClientFlags client;
@@ -18,6 +21,7 @@ struct SubscribeFlags {
   std::optional<std::uint64_t> first_sequence;
   std::uint64_t max_frame_count = UINT64_MAX;
   std::uint32_t wait_seconds = 10;
+  std::uint32_t grace_seconds = 0;
 };
 
 class SubscribeJob : private SubscriptionHandler {
@@ -28,6 +32,7 @@ class SubscribeJob : private SubscriptionHandler {
         sink_(flags.sink),
         subscriber_(client_.loop, client_.controllers, client_.get_token),
         timer_(client_.loop.create_timer([this] { subscription_ = subscriber_.subscribe(options_, *this); })),
+        grace_timer_(client_.loop.create_timer([this] { fill_output(); })),
         wait_deadline_(client_.loop.now() + std::chrono::seconds(flags.wait_seconds)) {
     options_.creator = client_.creator;
     if (flags.first_sequence) {
@@ -56,8 +61,11 @@ class SubscribeJob : private SubscriptionHandler {
 
   // The file is opened only now, so that a refused subscription does not truncate an earlier recording.
   void on_subscribed(StreamId stream, SequenceNumber first_sequence) override {
-    sink_.open_output();
-    is_subscribed_ = true;
+    if (!is_subscribed_) {
+      sink_.open_output();
+      is_subscribed_ = true;
+      restart_grace_period();
+    }
     fmt::print(stderr, "receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
 
@@ -66,6 +74,7 @@ class SubscribeJob : private SubscriptionHandler {
       return;
     }
     sink_.write_frame(frame);
+    restart_grace_period();
     if (frame.black_reason) {
       ++black_count_;
       ++black_counts_[get_name(*frame.black_reason)];
@@ -92,8 +101,47 @@ class SubscribeJob : private SubscriptionHandler {
       timer_->arm_at(client_.loop.now() + kWaitPollPeriod);
       return;
     }
+    if (is_subscribed_ && flags_.grace_seconds > 0) {
+      await_next_stream(error);
+      return;
+    }
     failure_ = error ? format_error(*error) : failure_;
     client_.loop.stop();
+  }
+
+  void restart_grace_period() {
+    if (flags_.grace_seconds > 0) {
+      stream_failure_.reset();
+      grace_deadline_ = client_.loop.now() + std::chrono::seconds(flags_.grace_seconds);
+      schedule_filler(client_.loop.now() + kMaxStall);
+    }
+  }
+
+  void await_next_stream(const std::optional<wire::Error>& error) {
+    if (!stream_failure_) {
+      stream_failure_ = error ? format_error(*error) : "";
+      fmt::print(stderr, "waiting for the creator's next stream after {}\n",
+                 error ? *stream_failure_ : "the end");
+      schedule_filler(client_.loop.now());
+    }
+    options_.first_sequence.reset();
+    timer_->arm_at(client_.loop.now() + kWaitPollPeriod);
+  }
+
+  void schedule_filler(TimePoint time) {
+    filler_time_ = std::min(time, grace_deadline_);
+    grace_timer_->arm_at(filler_time_);
+  }
+
+  void fill_output() {
+    if (filler_time_ == grace_deadline_) {
+      failure_ = stream_failure_.value_or(
+          fmt::format("the stream had no frame for --grace {} s", flags_.grace_seconds));
+      client_.loop.stop();
+      return;
+    }
+    const std::optional<Duration> duration = sink_.write_filler();
+    schedule_filler(duration ? filler_time_ + *duration : grace_deadline_);
   }
 
   const SubscribeFlags& flags_;
@@ -103,7 +151,12 @@ class SubscribeJob : private SubscriptionHandler {
   SubscriptionOptions options_;
   std::unique_ptr<Subscription> subscription_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> grace_timer_;
   TimePoint wait_deadline_;
+  TimePoint grace_deadline_;
+  TimePoint filler_time_;
+  // Set from the end of a stream to the next frame. It is empty after a normal end.
+  std::optional<std::string> stream_failure_;
   bool is_subscribed_ = false;
   std::uint64_t frame_count_ = 0;
   std::uint64_t black_count_ = 0;
@@ -127,11 +180,18 @@ void add_subscribe_command(CLI::App& app) {
           "Concatenated frames, Y4M of synthetic frames, H.264 of pictures, or JSON lines without pixels. "
           "Default: h264 for a URL or a .mp4, .mkv, .mov, .ts or .flv file, otherwise frames")
       ->check(CLI::IsMember({"frames", "y4m", "h264", "json"}));
+  command.add_flag("--no-audio", flags->sink.is_audio_omitted,
+                   "Omit the silent audio track of an RTMP output");
   command.add_option("--from", flags->first_sequence, "First sequence number. Default: the next frame")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX).description(""));
   command.add_option("--frames", flags->max_frame_count, "Stop after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));
   command.add_option("--wait", flags->wait_seconds, "Seconds to wait for the creator to go live")
+      ->capture_default_str();
+  command
+      .add_option("--grace", flags->grace_seconds,
+                  "Keep the output open, with black pictures, for this many seconds after the last frame, "
+                  "and continue with the creator's next stream. 0 ends it with the stream")
       ->capture_default_str();
   command.callback([flags, &command] {
     if (command.count("--fps") > 0) {

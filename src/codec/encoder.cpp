@@ -42,14 +42,15 @@ Box fit_box(PictureSize inner, PictureSize outer) {
 
 }  // namespace
 
-Encoder::Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path)
+Encoder::Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path,
+                 bool is_audio_omitted)
     : endpoint_(url, ca_path) {
   AVFormatContext* output = nullptr;
   check_status(avformat_alloc_output_context2(&output, nullptr, get_container_name(url), url.c_str()),
                "select a container for the output; use a name that ends in .mp4, .mkv, .ts or .flv");
   output_.reset(output);
   add_video_track(header, is_network_url(url));
-  if (url.starts_with("rtmp")) {
+  if (url.starts_with("rtmp") && !is_audio_omitted) {
     add_audio_track();
   }
   endpoint_.configure_context(*output);

@@ -13,7 +13,8 @@ namespace privacy_relay {
 class Encoder {
  public:
   // `header` supplies the size and the nominal frame duration. `ca_path` is that of Endpoint.
-  Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path = {});
+  Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path = {},
+          bool is_audio_omitted = false);
 
   // `picture` must be valid, with a timestamp at least 1 ms after the previous one.
   void encode_picture(ByteView picture);

@@ -1,7 +1,7 @@
 // privacy-relay-codec converts between video and concatenated pictures. `publish`, `subscribe` and `face
 // register` run it as a child process, so that no other process loads libav. Its command line is internal:
 //   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE]   writes pictures to standard output
-//   encode URL [CA_FILE]                                    reads pictures from standard input
+//   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
 #include <csignal>
 #include <cstdio>
 #include <system_error>
@@ -36,12 +36,12 @@ bool read_picture(std::vector<std::uint8_t>& picture) {
 
 // The output is opened only for the first picture, so that a failed subscription does not truncate a
 // recording.
-void encode_video(const std::string& url, const std::string& ca_path) {
+void encode_video(const std::string& url, const std::string& ca_path, bool is_audio_omitted) {
   std::vector<std::uint8_t> picture;
   if (!read_picture(picture)) {
     return;
   }
-  Encoder encoder(url, parse_picture_header(picture).value(), ca_path);
+  Encoder encoder(url, parse_picture_header(picture).value(), ca_path, is_audio_omitted);
   do {
     encoder.encode_picture(picture);
   } while (read_picture(picture));
@@ -54,7 +54,7 @@ void run_command(std::vector<std::string> arguments) {
     decode_video({arguments[1], std::stoi(arguments[2]), std::stod(arguments[3]), arguments[4]},
                  write_picture);
   } else if (arguments.size() > 2 && arguments[0] == "encode") {
-    encode_video(arguments[1], arguments[2]);
+    encode_video(arguments[1], arguments[2], arguments.size() > 3 && arguments[3] == "no-audio");
   } else {
     throw std::invalid_argument("this program is internal; use privacy-relay publish or subscribe");
   }

@@ -25,10 +25,10 @@ std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url
   return codec;
 }
 
-std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url,
-                                                          const std::string& ca_path) {
+std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url, const std::string& ca_path,
+                                                          bool is_audio_omitted) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({"encode", url, ca_path}, false);
+  codec->start_process({"encode", url, ca_path, is_audio_omitted ? "no-audio" : ""}, false);
   return codec;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <string>
 
 #include "base/buffer.h"
@@ -10,6 +12,13 @@ namespace privacy_relay {
 
 [[nodiscard]] inline bool is_codec_url(const std::string& location) {
   return location.find("://") != std::string::npos || location.starts_with("pipe:");
+}
+
+// True if the protocol's sender sets the pace. A pipe or a download may hold a recording.
+[[nodiscard]] inline bool is_live_url(const std::string& location) {
+  return is_codec_url(location) &&
+         std::ranges::any_of(std::array{"rtmp", "rtsp", "rtp", "srt", "udp", "rist"},
+                             [&](const char* scheme) { return location.starts_with(scheme); });
 }
 
 // The prefix keeps libav from reading a colon in a file name as a protocol.
@@ -26,7 +35,8 @@ class CodecProcess {
                                                                    double max_frames_per_second,
                                                                    const std::string& ca_path);
   [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url,
-                                                                   const std::string& ca_path);
+                                                                   const std::string& ca_path,
+                                                                   bool is_audio_omitted);
 
   // Opening this path gives the decoder's output or the encoder's input.
   [[nodiscard]] std::filesystem::path get_pipe_path() const;

@@ -39,8 +39,8 @@ FrameSink::FrameSink(const FrameSinkOptions& options)
   if (format_name_ == "h264") {
     // A write to an encoder that has failed must report an error instead of ending this process.
     std::signal(SIGPIPE, SIG_IGN);
-    encoder_ =
-        CodecProcess::start_encoder(location_ == "-" ? "pipe:1" : to_codec_url(location_), options.ca_path);
+    encoder_ = CodecProcess::start_encoder(location_ == "-" ? "pipe:1" : to_codec_url(location_),
+                                           options.ca_path, options.is_audio_omitted);
   } else if (is_codec_url(location_)) {
     throw std::invalid_argument("--output is a URL, which needs --format h264");
   }
@@ -70,6 +70,14 @@ void FrameSink::write_frame(const OutputFrame& frame) {
     picture_writer_.emplace(output_, frame.frames_per_second);
   }
   picture_writer_->write_frame(frame);
+}
+
+std::optional<Duration> FrameSink::write_filler() {
+  if (!picture_writer_) {
+    return std::nullopt;
+  }
+  picture_writer_->write_filler();
+  return picture_writer_->get_frame_duration();
 }
 
 void FrameSink::finish() {

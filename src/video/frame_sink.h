@@ -13,6 +13,7 @@ struct FrameSinkOptions {
   std::string format_name;     // "frames", "y4m", "h264" or "json". Empty selects by the location.
   std::optional<double> frames_per_second;  // See FrameWriter.
   std::string ca_path;                      // See CodecProcess.
+  bool is_audio_omitted = false;            // Otherwise RTMP gets a silent track.
 };
 
 // The destination of `subscribe`. All methods throw std::runtime_error or std::invalid_argument.
@@ -23,6 +24,8 @@ class FrameSink {
   // Creates or truncates a file. Call it before the first frame.
   void open_output();
   void write_frame(const OutputFrame& frame);
+  // Writes a black picture that stands for no frame, if the output has pictures. Returns its duration.
+  [[nodiscard]] std::optional<Duration> write_filler();
   void finish();
 
  private:

@@ -19,6 +19,9 @@ PictureWriter::PictureWriter(std::ostream& output, double frames_per_second)
     : output_(output), duration_(std::lround(1e6 / frames_per_second)) {}
 
 void PictureWriter::write_frame(const OutputFrame& frame) {
+  if (std::exchange(stream_, frame.stream) != frame.stream) {
+    time_offset_.reset();
+  }
   if (frame.black_reason) {
     const PictureSize size{frame.dimensions.column_count, frame.dimensions.row_count};
     size_ = is_valid_picture_size(size) ? size : size_;
@@ -35,6 +38,12 @@ void PictureWriter::write_frame(const OutputFrame& frame) {
   write_waiting_black_frames();
   time_offset_ = time_offset_.value_or(get_next_nominal_time() - header->timestamp);
   write_picture(Buffer::copy_from(frame.payload.view()), header->timestamp + *time_offset_);
+}
+
+void PictureWriter::write_filler() {
+  time_offset_.reset();
+  waiting_black_count_ += size_ ? 1 : 0;
+  write_waiting_black_frames();
 }
 
 void PictureWriter::finish() {

@@ -14,8 +14,11 @@ class PictureWriter {
  public:
   PictureWriter(std::ostream& output, double frames_per_second);
 
-  // Both throw std::runtime_error if the output fails, or if a verified frame is invalid.
+  // All throw std::runtime_error if the output fails, or if a verified frame is invalid.
   void write_frame(const OutputFrame& frame);
+  // Writes a black picture that stands for no frame. The next frame follows it, whatever its timestamp.
+  void write_filler();
+  [[nodiscard]] Duration get_frame_duration() const { return duration_; }
   // Writes the black frames that still wait for a size.
   void finish();
 
@@ -31,6 +34,7 @@ class PictureWriter {
 
   std::ostream& output_;
   Time duration_;
+  StreamId stream_{};
   std::optional<PictureSize> size_;
   std::optional<Time> last_time_;
   std::optional<Time> time_offset_;  // From the publisher's timestamps to the written ones.

@@ -2,24 +2,23 @@
 import contextlib
 import os
 import signal
-import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
 
 import pytest
 
 from cluster import BINARY, SOURCE_DIRECTORY, start_child, wait_until
-from video_support import MEDIAMTX, get_video_options, probe_video
+from network_link import NetworkLink, run_in_network_namespace
+from test_video_network import find_free_ports
+from video_support import MEDIAMTX, get_video_options, probe_video, run_ffmpeg
 
 import clip
 import exposure
 
 pytestmark = pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")
 FRAME_RATE = 5
-
-
-def find_free_ports(count):
-    with contextlib.ExitStack() as stack:
-        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [server.getsockname()[1] for server in servers]
 
 
 @contextlib.contextmanager
@@ -36,17 +35,18 @@ def run_mediamtx(cluster, name, ports, passwords):
                    "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
                    **{f"MTX_AUTHINTERNALUSERS_{index}_PASS": value for index, value in enumerate(passwords)}}
     with log_path.open("w") as log:
-        server = start_child([MEDIAMTX, path], env=environment, stdout=log, stderr=log)
+        server = start_child([MEDIAMTX, path], env=environment, cwd=cluster.directory, stdout=log, stderr=log)
     try:
-        wait_until(lambda: log_path.read_text().count("listener opened") == len(ports), description=name)
-        yield log_path
+        wait_until(lambda: log_path.read_text().count("listener opened") == text.count("Address:"),
+                   description=name)
+        yield server
     finally:
         server.send_signal(signal.SIGINT)
         server.wait(20)
 
 
-def start_ffmpeg(cluster, *arguments):
-    process = start_child(["ffmpeg", "-nostdin", "-v", "error", "-y", *arguments])
+def start_ffmpeg(cluster, *arguments, prefix=(), **options):
+    process = start_child([*prefix, "ffmpeg", "-nostdin", "-v", "error", "-y", *arguments], **options)
     cluster.processes.append(process)
     return process
 
@@ -56,12 +56,13 @@ def start_viewer(cluster, url, name):
                         "-frames:v", FRAME_RATE, cluster.directory / name)
 
 
-@pytest.mark.parametrize("protocol", ["rtmp", "srt"])
-def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path, protocol):
+@pytest.mark.parametrize("protocol, encoder", [("rtmp", "copy"), ("srt", "copy"), ("srt", "libx265")])
+def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path, protocol, encoder):
     cluster = start_cluster(**get_video_options())
-    clip.write_clip(tmp_path / "clip.mp4", "close", 3 * FRAME_RATE, FRAME_RATE, height=360)
+    clip.write_clip(tmp_path / "h264.mp4", "close", 3 * FRAME_RATE, FRAME_RATE, height=360)
+    run_ffmpeg("-i", tmp_path / "h264.mp4", "-c:v", encoder, "-tune", "zerolatency", tmp_path / "clip.mp4")
     rtmp_port, srt_port, viewer_port, hls_port = find_free_ports(4)
-    with (run_mediamtx(cluster, "ingest", {1935: rtmp_port, 8890: srt_port}, ["first", "phone"]) as log_path,
+    with (run_mediamtx(cluster, "ingest", {1935: rtmp_port, 8890: srt_port}, ["first", "phone"]),
           run_mediamtx(cluster, "viewers", {1936: viewer_port, 8888: hls_port}, ["second"])):
         ingest_url = f"rtmp://127.0.0.1:{rtmp_port}/in/42"
         viewer_url = f"rtmp://127.0.0.1:{viewer_port}/live/42"
@@ -70,13 +71,14 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
         destinations = {"rtmp": ["flv", f"{ingest_url}?user=creator-42&pass=phone"],
                         "srt": ["mpegts", f"{srt_url}publish:in/42:creator-42:phone"]}
         start_ffmpeg(cluster, *sender, *destinations[protocol])
-        wait_until(lambda: "publishing stream" in log_path.read_text())
+        wait_until(lambda: "publishing stream" in (cluster.directory / "ingest.log").read_text())
 
         refused = [start_viewer(cluster, ingest_url, "anonymous.flv"),
                    start_viewer(cluster, f"{ingest_url}?user=creator-42&pass=phone", "creator.flv"),
                    start_viewer(cluster, f"{srt_url}read:in/42", "srt.ts"),
                    start_viewer(cluster, viewer_url.replace("live", "in"), "input.flv"),
-                   start_ffmpeg(cluster, *sender, "flv", viewer_url.replace("42", "43"))]
+                   start_viewer(cluster, viewer_url.replace("/42", "/042"), "alias.flv"),
+                   start_ffmpeg(cluster, *sender, "flv", viewer_url.replace("/42", "/43"))]
         assert start_viewer(cluster, viewer_url, "viewer.flv").wait(30) == 0
         assert all(process.wait(30) != 0 for process in refused)
 
@@ -90,3 +92,97 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
         for actor in clip.SCENES["close"]:
             for frame in frames:
                 assert not any(exposure.find_exposed_quarters(source, frame, actor, [], index / FRAME_RATE))
+
+
+@contextlib.contextmanager
+def run_phone_setup(cluster, protocol):
+    """Yield the ingest server, a phone's link and a function that starts the phone. It needs a namespace."""
+    clip_path = cluster.directory / "clip.mp4"
+    run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=rate={FRAME_RATE}:duration=120", "-tune", "zerolatency",
+               "-preset", "ultrafast", "-g", FRAME_RATE, "-b:v", "400k", clip_path)
+    link = NetworkLink(round_trip=0.08, loss_ratio=0.01, uplink_bytes_per_second=250_000)
+    destination = {"rtmp": ["flv", "rtmp://127.0.0.1:1935/in/42?user=creator-42&pass=phone"],
+                   "srt": ["mpegts", "srt://127.0.0.1:8890?latency=400000&pkt_size=1316"
+                                     "&streamid=publish:in/42:creator-42:phone"]}[protocol]
+    with run_mediamtx(cluster, "ingest", {1935: 1935, 8890: 8890}, ["first", "phone"]) as server:
+        yield server, link, lambda: start_ffmpeg(cluster, "-re", "-i", clip_path, "-c", "copy", "-f",
+                                                 *destination, prefix=link.prefix)
+
+
+class Viewer:
+    """`frames` has one character for each decoded frame: "b" if it is black, and otherwise "v"."""
+
+    def __init__(self, cluster):
+        self.frames = ""
+        self.process = start_ffmpeg(
+            cluster, "-probesize", 32, "-threads", 1, "-i", "rtmp://127.0.0.1:1936/live/42", "-vf",
+            "scale=1:1,format=gray", "-fps_mode", "passthrough", "-threads", 1, "-flush_packets", 1,
+            "-f", "rawvideo", "-", stdout=subprocess.PIPE)
+        threading.Thread(target=self.read_frames, daemon=True).start()
+
+    def read_frames(self):
+        while luma := self.process.stdout.read(1):
+            self.frames += "v" if luma[0] > exposure.MAX_BLACK_LUMA else "b"
+
+    def wait_for_frames(self, expected):
+        offset = len(self.frames)
+        wait_until(lambda: expected in self.frames[offset:], description=f"the frames {expected}")
+
+
+def find_descendant(pid, name):
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        for child in map(int, path.read_text().split()):
+            is_match = Path(f"/proc/{child}/comm").read_text().strip() == name
+            return child if is_match else find_descendant(child, name)
+
+
+@pytest.mark.parametrize("protocol", ["rtmp", "srt"])
+@run_in_network_namespace
+def test_viewer_outlasts_a_stall_a_reconnection_and_a_killed_publisher(request, start_cluster, protocol):
+    def wait_for_stream(count):
+        wait_until(lambda: (cluster.directory / "viewers.log").read_text().count("receiving stream") >= count)
+        viewer.wait_for_frames("v" * FRAME_RATE)
+
+    cluster = start_cluster(**get_video_options())
+    with (run_phone_setup(cluster, protocol) as (server, link, start_phone),
+          run_mediamtx(cluster, "viewers", {1936: 1936, 8888: 8888}, ["second"])):
+        phone = start_phone()
+        wait_until(lambda: "publishing stream" in (cluster.directory / "ingest.log").read_text())
+        viewer = Viewer(cluster)
+        wait_for_stream(1)
+
+        offset = len(viewer.frames)
+        link.stall_end_time = time.monotonic() + 3
+        viewer.wait_for_frames("v" * 4 * FRAME_RATE)
+        assert "b" not in viewer.frames[offset:]
+
+        phone.send_signal(signal.SIGSTOP)  # The connection stays open, as after a change of network.
+        viewer.wait_for_frames("bb")
+        start_phone()
+        wait_for_stream(2)
+
+        os.kill(find_descendant(server.pid, "privacy-relay"), signal.SIGKILL)
+        wait_for_stream(3)
+
+
+@pytest.mark.parametrize("protocol", ["rtmp", "srt"])
+@run_in_network_namespace
+def test_phone_is_disconnected_if_the_cluster_is_full(request, start_cluster, protocol):
+    options = get_video_options()
+    options["settings"] += "relay.max_ingress_bytes_per_second = 1e6"
+    cluster = start_cluster(**options)
+    with run_phone_setup(cluster, protocol) as (_, _, start_phone):
+        assert start_phone().wait(20) != 0
+    assert "NO_CAPACITY" in (cluster.directory / "ingest.log").read_text()
+
+
+def test_output_is_black_for_the_grace_period_and_then_ends(start_cluster, tmp_path):
+    cluster = start_cluster(**get_video_options())
+    run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=rate={FRAME_RATE}:duration=1", tmp_path / "in.mp4")
+    subscriber = cluster.start_command("subscribe", "--creator", 42, "--from", 0, "--grace", 3,
+                                       "--output", tmp_path / "out.mp4")
+    cluster.run_command("publish", "--creator", 42, "--input", tmp_path / "in.mp4")
+    assert subscriber.wait(20) == 0
+    fillers = list(exposure.read_luma_frames(tmp_path / "out.mp4"))[FRAME_RATE:]
+    assert 2 * FRAME_RATE <= len(fillers) <= 3 * FRAME_RATE
+    assert all(frame.getextrema()[1] <= exposure.MAX_BLACK_LUMA for frame in fillers)

@@ -49,6 +49,13 @@ TEST(PictureWriterTest, TimestampsIncreaseWhateverThePublisherSends) {
               ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(1ms, 4, 128), FieldsAre(2ms, 4, 128)));
 }
 
+TEST(PictureWriterTest, NextStreamContinuesTheTimestamps) {
+  std::vector frames = {create_gray_frame(9s), create_gray_frame(0s), create_gray_frame(50ms)};
+  frames[1].stream = frames[2].stream = StreamId{2};
+  EXPECT_THAT(write_frames(frames),
+              ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(40ms, 4, 128), FieldsAre(90ms, 4, 128)));
+}
+
 TEST(PictureWriterTest, StreamWithoutAKnownSizeIsWrittenAtItsEnd) {
   EXPECT_THAT(write_frames({{.black_reason = BlackReason::kExpired}}), ElementsAre(FieldsAre(0ms, 320, 16)));
 }
