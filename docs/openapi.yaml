@@ -451,10 +451,11 @@ components:
     RegistryStatus:
       type: object
       additionalProperties: false
-      required: [is_ready, alarm, revision, leased_relay_count]
+      required: [is_ready, alarm, waits, revision, leased_relay_count]
       properties:
         is_ready: {type: boolean}
         alarm: {type: string, description: Not empty while the store's content is refused}
+        waits: {type: array, items: {type: string}, description: 'What delays writes or new relays on this controller, and why'}
         revision: {$ref: '#/components/schemas/Decimal'}
         leased_relay_count: {type: integer}
     WorkerList:

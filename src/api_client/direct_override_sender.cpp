@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/codec.h"
+#include "protocol/relay_identity.h"
 
 namespace privacy_relay {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-// Repeats the request until its relay has stored the override.
+// Repeats the request, because the relay's storage state and rosters change.
 class DirectOverrideSender::Link : public ConnectionHandler {
  public:
   Link(DirectOverrideSender& owner, std::string address)
@@ -39,13 +40,9 @@ class DirectOverrideSender::Link : public ConnectionHandler {
       on_closed(connection, parse_error(message).description());
       return;
     }
-    error_ = "the relay has no list of the other relays";
+    error_.clear();
     owner_.apply_status(*status);
-    if (status->storage() == wire::DirectOverrideStatus::STORAGE_PENDING) {
-      retry_timer_->arm_at(owner_.runtime_.now() + kRetryDelay);
-    } else {
-      connection_.reset();
-    }
+    retry_timer_->arm_at(owner_.runtime_.now() + kRetryDelay);
   }
 
   void on_closed(Connection& /*connection*/, const std::string& reason) override {
@@ -78,38 +75,69 @@ void DirectOverrideSender::add_link(const std::string& address) {
 }
 
 void DirectOverrideSender::apply_status(const wire::DirectOverrideStatus& status) {
-  storage_states_[status.address()] = status.storage();
-  unconfirmed_addresses_.erase(status.address());
-  has_all_relays_ = has_all_relays_ || status.has_all_relays();
-  for (const std::string& address : status.relay_addresses()) {
-    if (!storage_states_.contains(address)) {
-      unconfirmed_addresses_.insert(address);
-      add_link(address);
+  storage_states_[status.identity()] = status.storage();
+  rosters_.resize(std::max<std::size_t>(rosters_.size(), status.rosters_size()));
+  for (int index = 0; index < status.rosters_size(); ++index) {
+    const wire::KnownRoster& known = status.rosters(index);
+    Roster& roster = rosters_[index];
+    if (known.version() > roster.version || (known.version() == roster.version && roster.relays.empty())) {
+      roster.version = known.version();
+      roster.relays = {known.relays().begin(), known.relays().end()};
+    }
+    if (known.has_delegation() && status.storage() == wire::DirectOverrideStatus::STORAGE_DURABLE) {
+      roster.confirmed_relays.insert(status.identity());
+    }
+    for (const auto* identities : {&known.relays(), &known.group_members()}) {
+      for (const std::string& identity : *identities) {
+        add_link(get_relay_address(identity));
+      }
     }
   }
 }
 
-std::size_t DirectOverrideSender::count_storage(wire::DirectOverrideStatus::Storage storage) const {
-  return std::ranges::count_if(storage_states_,
-                               [storage](const auto& entry) { return entry.second == storage; });
+bool DirectOverrideSender::Roster::is_confirmed() const {
+  return !relays.empty() && std::ranges::includes(confirmed_relays, relays);
 }
 
 bool DirectOverrideSender::is_complete() const {
-  return has_all_relays_ && unconfirmed_addresses_.empty() &&
-         count_storage(wire::DirectOverrideStatus::STORAGE_PENDING) <=
-             count_storage(wire::DirectOverrideStatus::STORAGE_DURABLE) / 2;
+  return std::ranges::count_if(rosters_, &Roster::is_confirmed) > std::ssize(rosters_) / 2;
+}
+
+std::string DirectOverrideSender::describe_failure(const std::string& identity) const {
+  const auto state = storage_states_.find(identity);
+  if (state == storage_states_.end()) {
+    const std::string& error = links_.at(get_relay_address(identity))->get_error();
+    return error.empty() ? "another relay answers at its address" : error;
+  }
+  switch (state->second) {
+    case wire::DirectOverrideStatus::STORAGE_PENDING:
+      return "applied, but not on its disk yet";
+    case wire::DirectOverrideStatus::STORAGE_DURABLE:
+      return "applied, but it cannot tell which relays have joined, because it has had no lease since its "
+             "start or for max_outage_ms";
+    default:
+      return "applied, but it cannot write its state directory";
+  }
 }
 
 std::string DirectOverrideSender::describe_failures() const {
-  std::string lines;
-  for (const auto& [address, link] : links_) {
-    const auto state = storage_states_.find(address);
-    if (state != storage_states_.end() && state->second == wire::DirectOverrideStatus::STORAGE_PENDING) {
-      lines += fmt::format("\n  relay {}: applied, but not on its disk yet", address);
-    } else if (unconfirmed_addresses_.contains(address) ||
-               (!has_all_relays_ && unconfirmed_addresses_.empty())) {
-      lines += fmt::format("\n  relay {}: {}", address, link->get_error());
+  std::map<std::string, std::string> failures;  // By address.
+  for (const Roster& roster : rosters_) {
+    for (const std::string& identity : roster.relays) {
+      if (!roster.confirmed_relays.contains(identity)) {
+        failures[get_relay_address(identity)] = describe_failure(identity);
+      }
     }
+  }
+  if (failures.empty()) {
+    for (const auto& [address, link] : links_) {
+      failures[address] =
+          link->get_error().empty() ? "it has no list of the other relays" : link->get_error();
+    }
+  }
+  std::string lines;
+  for (const auto& [address, failure] : failures) {
+    lines += fmt::format("\n  relay {}: {}", address, failure);
   }
   return lines;
 }

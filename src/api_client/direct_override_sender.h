@@ -19,31 +19,33 @@ class DirectOverrideSender {
                        wire::DirectOverride request);
   ~DirectOverrideSender();
 
-  // True once every relay that may hold a lease has applied the override, and most have finished storing it.
-  // A relay that does not answer may be running with the controllers on the other side of a partition.
+  // True once a majority of the controllers' rosters are confirmed, so no relay without the override can have
+  // a majority of leases. A relay that does not answer may be running behind a partition.
   [[nodiscard]] bool is_complete() const;
-  // True if a relay has the override on its disk.
-  [[nodiscard]] bool is_durable() const {
-    return count_storage(wire::DirectOverrideStatus::STORAGE_DURABLE) > 0;
-  }
   [[nodiscard]] std::size_t count_confirmations() const { return storage_states_.size(); }
   // Names what is_complete() waits for, one line for each relay.
   [[nodiscard]] std::string describe_failures() const;
 
  private:
   class Link;
+  struct Roster {
+    [[nodiscard]] bool is_confirmed() const;
+
+    std::uint64_t version = 0;     // The highest that a relay has reported.
+    std::set<std::string> relays;  // Of that version; empty while it is unknown.
+    std::set<std::string> confirmed_relays;
+  };
 
   void add_link(const std::string& address);
   void apply_status(const wire::DirectOverrideStatus& status);
+  [[nodiscard]] std::string describe_failure(const std::string& identity) const;
   [[nodiscard]] std::size_t count_storage(wire::DirectOverrideStatus::Storage storage) const;
 
   Runtime& runtime_;
   wire::DirectOverride request_;
-  std::map<std::string, std::unique_ptr<Link>> links_;
-  // These are by advertised address, which a seed need not be.
-  std::map<std::string, wire::DirectOverrideStatus::Storage> storage_states_;
-  std::set<std::string> unconfirmed_addresses_;
-  bool has_all_relays_ = false;
+  std::map<std::string, std::unique_ptr<Link>> links_;                         // By address.
+  std::map<std::string, wire::DirectOverrideStatus::Storage> storage_states_;  // By identity.
+  std::vector<Roster> rosters_;                                                // By controller index.
 };
 
 }  // namespace privacy_relay

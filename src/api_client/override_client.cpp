@@ -79,7 +79,7 @@ OverrideClient::Storage OverrideClient::force_black(const std::string& path, Cre
     const DirectOverrideSender sender(loop_, config_.relay_addresses, request);
     loop_.run_until([&] { return result_.has_value() || sender.is_complete(); });
     if (sender.is_complete()) {
-      return sender.is_durable() ? Storage::kRelayDisks : Storage::kRelayMemory;
+      return Storage::kRelayDisks;
     }
     failures = fmt::format("\nthe creator is black on {} relays, but may be visible on others:{}",
                            sender.count_confirmations(), sender.describe_failures());

@@ -14,7 +14,7 @@ namespace privacy_relay {
 // and otherwise throw std::runtime_error with the cause. `path` is the override's resource.
 class OverrideClient {
  public:
-  enum class Storage : std::uint8_t { kStore, kRelayDisks, kRelayMemory };
+  enum class Storage : std::uint8_t { kStore, kRelayDisks };
 
   OverrideClient(const Config& config, std::string admin_token, Duration timeout);
 

@@ -24,7 +24,7 @@ constexpr std::uint64_t kRevisionsPerSecond = std::uint64_t{1} << 20U;
 // Likewise the term, which is the high 24 bits of a stream ID, moves to the minutes since this day.
 constexpr sys_days kTermEpoch = 2026y / January / 1;
 constexpr std::size_t kMaxControllerCount = 9;
-// For elections that no record has.
+// For elections and starts of controllers that no record has.
 constexpr std::uint64_t kTermMargin = 1000;
 
 // Returns the first revision after `revision` whose write no record has.
@@ -197,15 +197,24 @@ class Restore {
 
   // The log and the lease groups belong to processes that have stopped.
   void finish_restore() {
+    // The start count is the high 24 bits of a lease serial, which a surviving relay must not see decrease.
+    wire::StoredLeaseGroups groups;
+    groups.set_start_count(summary_.new_term);
+    std::vector<store::StoreTransaction::Put> puts;
+    for (std::size_t index = 0; index < kMaxControllerCount; ++index) {
+      wire::StoredLeaseGroups previous_groups;
+      previous_groups.ParseFromString(read_entry(registry::get_groups_key(index)).value);
+      groups.set_start_count(std::max(groups.start_count(), previous_groups.start_count() + kTermMargin));
+      puts.push_back({registry::get_groups_key(index), groups.SerializeAsString()});
+    }
     wire::LeaderRecord leader;
     leader.set_term(summary_.new_term);
     leader.set_has_resigned(true);
     wire::LogBatch empty_batch;
     empty_batch.mutable_previous()->set_revision(summary_.new_revision);
-    write_entries(
-        {{kLeaderKey, leader.SerializeAsString()}, registry::encode_batch(cipher_, empty_batch).back()},
-        {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)},
-         {registry::get_groups_key(0), registry::get_groups_key(kMaxControllerCount)}});
+    puts.push_back({kLeaderKey, leader.SerializeAsString()});
+    puts.push_back(registry::encode_batch(cipher_, empty_batch).back());
+    write_entries(std::move(puts), {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)}});
   }
 
   const TransactionExecutor& execute_;

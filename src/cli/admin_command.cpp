@@ -9,7 +9,7 @@
 #include "api_client/override_client.h"
 #include "cli/command.h"
 #include "controller/api/override_kinds.h"
-#include "directory/direct_override_file.h"
+#include "directory/relay_state_file.h"
 #include "security/tokens.h"
 
 namespace privacy_relay {
@@ -110,12 +110,10 @@ void change_override(const OverrideFlags& flags, const controller::OverrideResou
                                                                                            : "was not set";
   } else if (!creator) {
     client.set_override(path);
-  } else if (const auto storage = client.force_black(path, *creator);
-             storage != OverrideClient::Storage::kStore) {
-    const bool is_durable = storage == OverrideClient::Storage::kRelayDisks;
-    result["kept_in"] = is_durable ? "relay_disks" : "relay_memory";
-    outcome = fmt::format("set on every relay, and kept {} until the controllers have stored it",
-                          is_durable ? "on their disks" : "only in their memory");
+  } else if (client.force_black(path, *creator) == OverrideClient::Storage::kRelayDisks) {
+    result["kept_in"] = "relay_disks";
+    outcome =
+        "set on every relay, and kept on their disks; it is durable once a relay has reached the controllers";
   }
   result["is_set"] = !flags.is_undo;
   fmt::print("{}\n", flags.prints_json

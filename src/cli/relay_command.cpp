@@ -57,6 +57,8 @@ class RelayThread {
     options.state_directory = config.state_directory;
     options.file_name = fmt::format("{}.{}", flags.name, loop_index);
     std::ranges::replace(options.file_name, '/', '_');
+    options.state_file = directory::open_relay_state_file(
+        config.state_directory, options.file_name, options.endpoint.address(), loop_.generate_random());
     options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {

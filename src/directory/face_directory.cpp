@@ -1,11 +1,13 @@
 #include "directory/face_directory.h"
 
 #include <algorithm>
+#include <set>
 
 #include "directory/face_cache.h"
-#include "directory/known_relays.h"
+#include "directory/known_rosters.h"
 #include "directory/lease_group_peer.h"
 #include "protocol/codec.h"
+#include "protocol/relay_identity.h"
 
 namespace privacy_relay::directory {
 namespace {
@@ -15,6 +17,7 @@ constexpr Duration kMaxRenewalPeriod = 500ms;
 constexpr int kMinRenewalsPerLease = 8;
 // A relay hands its streams over in the last quarter of a lease. Several renewals have failed by then.
 constexpr int kHandOverDivisor = 4;
+constexpr Duration kLeaveTimeout = 1s;
 
 // Routes the controllers' messages to the components, and renews the leases.
 class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observer {
@@ -24,19 +27,21 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       : runtime_(runtime),
         links_(links),
         endpoint_(options.endpoint),
+        disk_id_(options.state_file->get_initial_state().disk_id()),
         quorum_gauge_(metrics.add_gauge("face_quorum_lease", "1 while the relay has a majority of leases.")),
         group_gauge_(metrics.add_gauge("face_group_lease",
                                        "1 while the relay's lease would outlast the controllers.")),
+        storage_gauge_(
+            metrics.add_gauge("state_file_failing", "1 while the relay cannot write its state file.")),
         malformed_counter_(metrics.add_counter("face_malformed_messages_total",
                                                "Registry messages from a controller that cannot be parsed.")),
         leases_(runtime, links.size()),
         faces_(runtime, links, leases_, metrics),
-        known_relays_(links.size(), endpoint_.address()),
-        relay_overrides_(get_overrides(),
-                         DirectOverrideFile(options.state_directory, options.file_name, endpoint_.address()),
+        rosters_(links.size()),
+        relay_overrides_(get_overrides(), options.state_file,
                          {.on_direct_override = [this] { forward_direct_overrides(); },
-                          .describe_relays = [this] { return describe_relays(); }}),
-        group_peer_(runtime, relay_links, leases_.get_group_lease(), relay_overrides_,
+                          .describe_relay = [this] { return describe_relay(); }}),
+        group_peer_(runtime, relay_links, disk_id_, leases_.get_group_lease(), relay_overrides_,
                     [this] { leases_.update_expiry(); }),
         override_subscription_(faces_.subscribe(
             kOverridesRecordId,
@@ -52,7 +57,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   }
 
   [[nodiscard]] bool has_quorum_lease(TimePoint now) const override {
-    return now < leases_.get_expiry() && relay_overrides_.has_record();
+    return now < leases_.get_expiry() && relay_overrides_.has_record() && !leave_deadline_;
   }
 
   [[nodiscard]] bool is_lease_ending(TimePoint now) const override {
@@ -61,6 +66,22 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
 
   void add_admin_connection(std::unique_ptr<Connection> connection) override {
     relay_overrides_.add_connection(std::move(connection));
+  }
+
+  bool leave_cluster() override {
+    if (!leave_deadline_) {
+      leave_deadline_ = runtime_.now() + kLeaveTimeout;
+      group_peer_.get_member() = GroupMember(runtime_.now());  // It renews nothing without a fence.
+      rosters_.expire_rosters();
+      for (std::size_t index = 0; index < links_.size(); ++index) {
+        // A controller could read an unanswered session after that of this relay's next process.
+        if (links_.is_up(index) && !is_session_new_[index]) {
+          links_.send(index, MessageType::kRelayLeave, wire::RelayLeave());
+          leaving_links_.insert(index);
+        }
+      }
+    }
+    return leaving_links_.empty() || runtime_.now() >= leave_deadline_;
   }
 
  private:
@@ -72,6 +93,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   }
 
   void renew_leases() {
+    if (leave_deadline_) {
+      return;
+    }
     const TimePoint now = runtime_.now();
     const bool has_lease = has_quorum_lease(now);
     const Duration period =
@@ -82,31 +106,34 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
     }
     group_peer_.request_leases();
-    relay_overrides_.store_direct_overrides();
+    storage_gauge_.Set(
+        relay_overrides_.store_direct_overrides() == wire::DirectOverrideStatus::STORAGE_FAILED ? 1 : 0);
     quorum_gauge_.Set(has_lease ? 1 : 0);
     group_gauge_.Set(now < leases_.get_group_expiry() ? 1 : 0);
   }
 
   void forward_direct_overrides() {
-    links_.broadcast(MessageType::kDirectOverrideList, relay_overrides_.get_direct_list());
+    links_.broadcast(MessageType::kDirectOverrideList, relay_overrides_.get_stored_list());
     renewal_timer_->arm_at(runtime_.now());
   }
 
-  [[nodiscard]] wire::DirectOverrideStatus describe_relays() {
-    std::set<std::string> addresses;
+  [[nodiscard]] wire::DirectOverrideStatus describe_relay() const {
     wire::DirectOverrideStatus status;
-    status.set_address(endpoint_.address());
-    status.set_has_all_relays(known_relays_.add_addresses(addresses));
-    group_peer_.get_member().add_holder_addresses(addresses);
-    *status.mutable_relay_addresses() = {addresses.begin(), addresses.end()};
+    status.set_identity(format_relay_identity(disk_id_, endpoint_.address()));
+    rosters_.fill_status(status, runtime_.now());
     return status;
   }
 
   void on_link_up(std::size_t link_index) override {
+    if (leave_deadline_) {
+      return;
+    }
     wire::LeaseRequest request = make_lease_request();
     *request.mutable_endpoint() = endpoint_;
+    request.set_disk_id(disk_id_);
     links_.send(link_index, MessageType::kLeaseRequest, request);
-    if (const wire::DirectOverrideList list = relay_overrides_.get_direct_list(); !list.overrides().empty()) {
+    if (const wire::DirectOverrideList& list = relay_overrides_.get_stored_list();
+        !list.overrides().empty()) {
       links_.send(link_index, MessageType::kDirectOverrideList, list);
     }
     faces_.open_session(link_index);
@@ -116,7 +143,11 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   void on_link_down(std::size_t link_index) override { faces_.close_session(link_index); }
 
   void on_link_message(std::size_t link_index, const Message& message) override {
-    if (get_message_group(message.type) != MessageGroup::kRegistry || handle_message(link_index, message)) {
+    if (message.type == MessageType::kRelayLeave) {
+      leaving_links_.erase(link_index);
+    }
+    if (leave_deadline_ || get_message_group(message.type) != MessageGroup::kRegistry ||
+        handle_message(link_index, message)) {
       return;
     }
     // After a message that was not applied, no later grant of this session may count.
@@ -136,7 +167,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
                                               [&](const auto& update) { apply_update(link_index, update); });
       case MessageType::kGroupFence:
         return handle_proto<wire::GroupFence>(message, [&](const auto& fence) {
-          known_relays_.apply_fence(link_index, fence);
+          if (fence.controller_index() < links_.size()) {
+            rosters_.apply_fence(fence);
+          }
           links_.send(link_index, MessageType::kGroupFenceResponse,
                       group_peer_.get_member().apply_fence(fence, runtime_.now()));
         });
@@ -164,7 +197,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       grant.clear_delegation();
     }
     leases_.apply_grant(link_index, grant);
-    known_relays_.apply_grant(link_index, grant, runtime_.now());
+    if (grant.has_delegation()) {
+      rosters_.apply_grant(grant, runtime_.now());
+    }
     lease_duration_ = std::chrono::milliseconds(grant.duration_ms());
     highest_revision_ = std::max(highest_revision_, grant.revision());
     faces_.release_waiting_faces();
@@ -173,12 +208,14 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   Runtime& runtime_;
   ControllerLinks& links_;
   wire::RelayEndpoint endpoint_;
+  std::uint64_t disk_id_;
   prometheus::Gauge& quorum_gauge_;
   prometheus::Gauge& group_gauge_;
+  prometheus::Gauge& storage_gauge_;
   prometheus::Counter& malformed_counter_;
   LeaseSet leases_;
   FaceCache faces_;
-  KnownRelays known_relays_;
+  KnownRosters rosters_;
   RelayOverrides relay_overrides_;
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;
@@ -186,6 +223,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   std::uint64_t renewal_count_ = 0;
   std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
+  std::optional<TimePoint> leave_deadline_;                             // Set once the relay has left.
+  std::set<std::size_t> leaving_links_;  // They have not answered the RelayLeave.
   std::unique_ptr<Timer> renewal_timer_;
 };
 

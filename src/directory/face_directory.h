@@ -1,12 +1,12 @@
 // A relay's view of the face registry and the overrides, kept current under quorum leases (P4).
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "base/face.h"
 #include "base/metrics.h"
+#include "directory/relay_state_file.h"
 #include "protocol/common.pb.h"
 #include "protocol/controller_links.h"
 #include "protocol/override_set.h"
@@ -37,6 +37,9 @@ class FaceDirectory {
   [[nodiscard]] virtual bool is_lease_ending(TimePoint now) const = 0;
   // Takes an accepted connection whose peer has Role::kAdmin.
   virtual void add_admin_connection(std::unique_ptr<Connection> connection) = 0;
+  // Gives up the leases and the lease groups for good, so that no write waits for this process. The caller
+  // repeats it until it returns true: the controllers have stored that, or have not answered in time.
+  [[nodiscard]] virtual bool leave_cluster() = 0;
 
   [[nodiscard]] OverrideSet& get_overrides() { return overrides_; }
 
@@ -46,8 +49,7 @@ class FaceDirectory {
 
 struct FaceDirectoryOptions {
   wire::RelayEndpoint endpoint;
-  std::filesystem::path state_directory;  // Empty keeps direct overrides only in memory.
-  std::string file_name;  // Unique among the relays that share state_directory, and the same after a restart.
+  std::shared_ptr<RelayStateFile> state_file;
 };
 
 // Registers itself with `links` and `relay_links`.

@@ -15,19 +15,19 @@ bool GroupLease::set_delegation(std::size_t link_index, const wire::LeaseGrant& 
   delegations_[link_index] = {
       .terms = grant.delegation(),
       .expiry = get_holder_expiry(grant.request_time(), grant.delegation().duration_ms(), now)};
-  for (const std::string& address : grant.delegation().members()) {
-    if (!members_.contains(address)) {
+  for (const std::string& identity : grant.delegation().members()) {
+    if (!members_.contains(identity)) {
       // Every relay connects to a new member. Their handshakes are spread over half of the controller's
       // lease, so that they do not delay that member's frames.
       const std::chrono::milliseconds delay(runtime_.generate_random() % (grant.duration_ms() / 2 + 1));
-      members_[address].first_request_time = now - age + delay;
+      members_[identity].first_request_time = now - age + delay;
     }
   }
   return true;
 }
 
-void GroupLease::apply_grant(const std::string& member_address, const wire::GroupLeaseGrant& grant) {
-  const auto member = members_.find(member_address);
+void GroupLease::apply_grant(const std::string& member_identity, const wire::GroupLeaseGrant& grant) {
+  const auto member = members_.find(member_identity);
   for (int index = 0; member != members_.end() && index < grant.durations_ms_size(); ++index) {
     if (grant.durations_ms(index) > 0) {
       TimePoint& expiry = member->second.expiries.try_emplace(index, TimePoint::min()).first->second;
@@ -62,20 +62,20 @@ std::vector<std::string> GroupLease::select_members_to_request() {
       return std::ranges::count(delegation.terms.members(), member.first) > 0;
     });
   });
-  std::vector<std::string> addresses;
-  for (const auto& [address, member] : members_) {
+  std::vector<std::string> identities;
+  for (const auto& [identity, member] : members_) {
     if (member.first_request_time <= now) {
-      addresses.push_back(address);
+      identities.push_back(identity);
     }
   }
-  return addresses;
+  return identities;
 }
 
 TimePoint GroupLease::get_expiry(std::size_t link_index) const {
   const Delegation& delegation = delegations_[link_index];
   std::vector<TimePoint> expiries;
-  for (const std::string& address : delegation.terms.members()) {
-    const Member& member = members_.at(address);
+  for (const std::string& identity : delegation.terms.members()) {
+    const Member& member = members_.at(identity);
     if (const auto entry = member.expiries.find(delegation.terms.controller_index());
         entry != member.expiries.end()) {
       expiries.push_back(entry->second);

@@ -18,7 +18,7 @@ class GroupLease {
   // Returns false if it keeps the previous delegation.
   [[nodiscard]] bool set_delegation(std::size_t link_index, const wire::LeaseGrant& grant);
   void remove_delegation(std::size_t link_index) { delegations_[link_index] = {}; }
-  void apply_grant(const std::string& member_address, const wire::GroupLeaseGrant& grant);
+  void apply_grant(const std::string& member_identity, const wire::GroupLeaseGrant& grant);
 
   [[nodiscard]] wire::GroupLeaseRequest make_request() const;
   // Returns the members that should get make_request() now, and forgets those of earlier groups.

@@ -5,7 +5,7 @@
 namespace privacy_relay::directory {
 
 wire::GroupFenceResponse GroupMember::apply_fence(const wire::GroupFence& fence, TimePoint now) {
-  // An earlier process at this address may have answered any fence below the current serial.
+  // An earlier process of this relay may have answered any fence below the current serial.
   ControllerState& controller =
       controllers_.try_emplace(fence.controller_index(), ControllerState{.min_serial = fence.serial()})
           .first->second;
@@ -14,7 +14,7 @@ wire::GroupFenceResponse GroupMember::apply_fence(const wire::GroupFence& fence,
 
   // That process's grants are unknown, but they were made before start_time_.
   TimePoint expiry = std::max(now, start_time_ + std::chrono::milliseconds(fence.longest_group_lease_ms()));
-  for (const auto& [address, holder] : controller.holders) {
+  for (const auto& [identity, holder] : controller.holders) {
     if (holder.serial < fence.min_serial()) {
       expiry = std::max(expiry, holder.expiry);
     }
@@ -25,7 +25,7 @@ wire::GroupFenceResponse GroupMember::apply_fence(const wire::GroupFence& fence,
   return response;
 }
 
-wire::GroupLeaseGrant GroupMember::grant_lease(const std::string& holder_address,
+wire::GroupLeaseGrant GroupMember::grant_lease(const std::string& holder_identity,
                                                const wire::GroupLeaseRequest& request, TimePoint now) {
   wire::GroupLeaseGrant grant;
   grant.set_request_time(request.request_time());
@@ -36,7 +36,7 @@ wire::GroupLeaseGrant GroupMember::grant_lease(const std::string& holder_address
       continue;
     }
     const std::uint32_t duration_ms = controller->second.group_lease_ms;
-    Holder& holder = controller->second.holders[holder_address];
+    Holder& holder = controller->second.holders[holder_identity];
     holder.serial = std::max(holder.serial, request.serials(index));
     holder.expiry = std::max(holder.expiry, now + std::chrono::milliseconds(duration_ms));
     grant.add_durations_ms(duration_ms);
@@ -47,14 +47,6 @@ wire::GroupLeaseGrant GroupMember::grant_lease(const std::string& holder_address
 void GroupMember::remove_expired_holders(TimePoint now) {
   for (auto& [index, controller] : controllers_) {
     absl::erase_if(controller.holders, [now](const auto& holder) { return holder.second.expiry <= now; });
-  }
-}
-
-void GroupMember::add_holder_addresses(std::set<std::string>& addresses) const {
-  for (const auto& [index, controller] : controllers_) {
-    for (const auto& [address, holder] : controller.holders) {
-      addresses.insert(address);
-    }
   }
 }
 

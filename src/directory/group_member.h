@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -18,10 +17,9 @@ class GroupMember {
   explicit GroupMember(TimePoint start_time) : start_time_(start_time) {}
 
   [[nodiscard]] wire::GroupFenceResponse apply_fence(const wire::GroupFence& fence, TimePoint now);
-  [[nodiscard]] wire::GroupLeaseGrant grant_lease(const std::string& holder_address,
+  [[nodiscard]] wire::GroupLeaseGrant grant_lease(const std::string& holder_identity,
                                                   const wire::GroupLeaseRequest& request, TimePoint now);
   void remove_expired_holders(TimePoint now);
-  void add_holder_addresses(std::set<std::string>& addresses) const;
 
  private:
   struct Holder {

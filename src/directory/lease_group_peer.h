@@ -14,8 +14,8 @@ namespace privacy_relay::directory {
 class LeaseGroupPeer : private RelayLinks::Observer {
  public:
   // `on_grant` runs after `lease` has changed.
-  LeaseGroupPeer(Runtime& runtime, RelayLinks& links, GroupLease& lease, RelayOverrides& overrides,
-                 std::function<void()> on_grant);
+  LeaseGroupPeer(Runtime& runtime, RelayLinks& links, std::uint64_t disk_id, GroupLease& lease,
+                 RelayOverrides& overrides, std::function<void()> on_grant);
 
   void request_leases();
   [[nodiscard]] GroupMember& get_member() { return member_; }
@@ -25,6 +25,7 @@ class LeaseGroupPeer : private RelayLinks::Observer {
 
   Runtime& runtime_;
   RelayLinks& links_;
+  std::uint64_t disk_id_;
   GroupLease& lease_;
   RelayOverrides& overrides_;
   std::function<void()> on_grant_;

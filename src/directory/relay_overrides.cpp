@@ -32,9 +32,10 @@ OverrideSet::Entries index_entries(const wire::OverrideList& list) {
 
 }  // namespace
 
-RelayOverrides::RelayOverrides(OverrideSet& overrides, DirectOverrideFile file, Callbacks callbacks)
+RelayOverrides::RelayOverrides(OverrideSet& overrides, std::shared_ptr<RelayStateFile> file,
+                               Callbacks callbacks)
     : overrides_(overrides), callbacks_(std::move(callbacks)), file_(std::move(file)) {
-  direct_.add_entries(file_.read_list());
+  direct_.add_entries(file_->get_initial_state().list());
   publish_entries();
 }
 
@@ -62,6 +63,14 @@ void RelayOverrides::publish_entries() {
   for (const auto& [id, creator] : direct_.get_creators_by_id()) {
     entries.black_creators.insert(creator);
   }
+  DirectOverrides stored_entries;
+  stored_entries.add_entries(direct_.make_list());
+  for (const wire::DirectOverride& entry : stored_list_.overrides()) {
+    if (direct_.is_merged(entry.id()) && entries.black_creators.contains(CreatorId{entry.creator_id()})) {
+      stored_entries.add_entry(entry);
+    }
+  }
+  stored_list_ = stored_entries.make_list();
   overrides_.set_entries(std::move(entries));
 }
 
@@ -88,14 +97,16 @@ void RelayOverrides::on_message(Connection& connection, const Message& message) 
                fmt::format("{} direct overrides already wait for the controllers", creators.size()));
     return;
   }
-  if (direct_.add_entry(*request)) {
+  const int previous_count = stored_list_.overrides_size();
+  direct_.add_entry(*request);
+  *stored_list_.add_overrides() = *request;
+  publish_entries();
+  if (stored_list_.overrides_size() > previous_count) {
     spdlog::info("{} forces creator {} to black", connection.get_peer_address(), request->creator_id());
-    publish_entries();
     callbacks_.on_direct_override();
   }
-  wire::DirectOverrideStatus status = callbacks_.describe_relays();
-  status.set_storage(creators.contains(request->id()) ? store_direct_overrides()
-                                                      : wire::DirectOverrideStatus::STORAGE_DURABLE);
+  wire::DirectOverrideStatus status = callbacks_.describe_relay();
+  status.set_storage(store_direct_overrides());
   send_proto(connection, MessageType::kDirectOverrideStatus, status);
 }
 

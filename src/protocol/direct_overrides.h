@@ -37,6 +37,7 @@ class DirectOverrides {
     std::erase_if(creators_, [this](const auto& entry) { return merged_ids_.contains(entry.first); });
   }
 
+  [[nodiscard]] bool is_merged(std::uint64_t id) const { return merged_ids_.contains(id); }
   [[nodiscard]] const std::map<std::uint64_t, CreatorId>& get_creators_by_id() const { return creators_; }
 
   [[nodiscard]] wire::DirectOverrideList make_list() const {

@@ -19,6 +19,11 @@ inline constexpr int kClockDriftDivisor = 100;
   return std::min(TimePoint(Duration(request_time)), now) + duration - duration / kClockDriftDivisor;
 }
 
+// The time by which a lease has ended that lasts for `remaining` more on another host's clock.
+[[nodiscard]] inline TimePoint get_granter_expiry(Duration remaining, TimePoint now) {
+  return now + remaining + remaining / kClockDriftDivisor;
+}
+
 // The number of members that must grant a group lease. A relay alone renews nothing, because nobody could
 // then tell a controller that its lease has ended.
 [[nodiscard]] constexpr std::size_t get_renewal_quorum(std::size_t member_count) {

@@ -76,6 +76,7 @@ enum class MessageType : std::uint16_t {
   kGroupFence = 0x0508,
   kGroupFenceResponse = 0x0509,
   kDirectOverrideList = 0x050a,
+  kRelayLeave = 0x050b,
   kRegistryHello = 0x0511,
   kCommittedBatch = 0x0512,
   kConfirmation = 0x0513,

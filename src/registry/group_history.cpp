@@ -1,10 +1,35 @@
 #include "registry/group_history.h"
 
+#include <fmt/format.h>
+
 #include "protocol/lease_rules.h"
 
 namespace privacy_relay::registry {
+namespace {
 
-void GroupHistory::add_earlier_group(GroupMembers members, std::uint64_t end_serial) {
+constexpr std::string_view kLeftPrefix = "left@";
+
+}  // namespace
+
+bool GroupHistory::has_left(const std::string& member) {
+  return member.starts_with(kLeftPrefix);
+}
+
+void GroupHistory::remove_member(const std::string& member, std::uint64_t serial, TimePoint grant_expiry) {
+  const std::string name = fmt::format("{}{}@{}", kLeftPrefix, serial, member);
+  for (Group& group : groups_) {
+    std::ranges::replace(group.members, member, name);
+    std::ranges::sort(group.members);
+  }
+  add_fence_response(name, UINT64_MAX, grant_expiry);
+}
+
+void GroupHistory::add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry) {
+  for (const std::string& member : members) {
+    if (has_left(member)) {
+      add_fence_response(member, UINT64_MAX, grant_expiry);
+    }
+  }
   groups_.push_back({.members = std::move(members), .begin_serial = 1, .end_serial = end_serial});
 }
 
@@ -54,9 +79,9 @@ std::uint64_t GroupHistory::get_min_unfenced_serial(const Group& group) const {
   return std::max(group.begin_serial, select_quorum_value(std::move(serials), quorum));
 }
 
-bool GroupHistory::is_member(const std::string& address) const {
+bool GroupHistory::is_member(const std::string& identity) const {
   return std::ranges::any_of(
-      groups_, [&](const Group& group) { return std::ranges::binary_search(group.members, address); });
+      groups_, [&](const Group& group) { return std::ranges::binary_search(group.members, identity); });
 }
 
 std::uint64_t GroupHistory::get_fenced_serial(const std::string& member) const {

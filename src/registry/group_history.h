@@ -19,18 +19,23 @@ class GroupHistory {
   };
 
   // `members` renew the serials below `end_serial` of an earlier process. Must precede start_group().
-  void add_earlier_group(GroupMembers members, std::uint64_t end_serial);
+  // The grants of those that have left expire by `grant_expiry`.
+  void add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry);
   // `members` replace the current group from `serial` on.
   void start_group(GroupMembers members, std::uint64_t serial);
   // From `effective_time` on, the member's grants for serials below `min_serial` have expired.
   void add_fence_response(const std::string& member, std::uint64_t min_serial, TimePoint effective_time);
+  // The member has left every existing group for good, and its grants expire by `grant_expiry`. It is
+  // replaced by a name that no relay has, which keeps the quorums. `serial` is the current one.
+  void remove_member(const std::string& member, std::uint64_t serial, TimePoint grant_expiry);
   // Recomputes is_fenced(), and removes the groups whose serials are all fenced. The delegations with a
   // serial below `min_unexpired_serial` have expired.
   void update(TimePoint now, std::uint64_t min_unexpired_serial);
 
   // Serial 0 stands for a lease without a delegation.
   [[nodiscard]] bool is_fenced(std::uint64_t serial) const { return serial < min_unfenced_serial_; }
-  [[nodiscard]] bool is_member(const std::string& address) const;
+  [[nodiscard]] bool is_member(const std::string& identity) const;
+  [[nodiscard]] static bool has_left(const std::string& member);
   [[nodiscard]] std::uint64_t get_fenced_serial(const std::string& member) const;
   // Oldest first. The last one is the current group.
   [[nodiscard]] const std::vector<Group>& get_groups() const { return groups_; }

@@ -5,7 +5,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <tuple>
+
+#include "protocol/lease_rules.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -15,28 +16,34 @@ constexpr std::size_t kMaxMemberCount = 5;
 
 }  // namespace
 
-GroupMembers select_group_members(std::vector<const wire::RelayEndpoint*> relays) {
-  const auto get_priority = [](const wire::RelayEndpoint* relay) {
-    return std::pair(XXH3_64bits(relay->node_name().data(), relay->node_name().size()),
-                     std::string_view(relay->address()));
-  };
-  std::ranges::sort(relays, {}, get_priority);
+GroupMembers select_group_members(const EndpointsByIdentity& relays) {
+  std::multimap<std::uint64_t, const EndpointsByIdentity::value_type*> relays_by_priority;
+  for (const auto& entry : relays) {
+    const std::string& name = entry.second->node_name();
+    relays_by_priority.emplace(XXH3_64bits(name.data(), name.size()), &entry);
+  }
 
   absl::flat_hash_set<std::string_view> node_names;
   absl::flat_hash_map<std::string_view, std::size_t> domain_sizes;
   std::vector<std::pair<std::size_t, std::string_view>>
-      candidates;  // The rank in the domain, and the address.
-  for (const wire::RelayEndpoint* relay : relays) {
+      candidates;  // The rank in the domain, and the identity.
+  for (const auto& [priority, entry] : relays_by_priority) {
+    const auto& [identity, relay] = *entry;
     if (node_names.insert(relay->node_name()).second) {
-      candidates.emplace_back(domain_sizes[relay->failure_domain()]++, relay->address());
+      candidates.emplace_back(domain_sizes[relay->failure_domain()]++, identity);
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
 
-  // With three of five members in one of two domains, the loss of that domain would block every fence.
-  const std::size_t max_count = domain_sizes.size() == 2 ? kMaxMemberCount - 1 : kMaxMemberCount;
+  // A domain with a renewal quorum could renew leases alone, so its loss would block every fence. The last
+  // member has the highest rank.
+  std::size_t member_count = std::min(kMaxMemberCount, candidates.size());
+  while (domain_sizes.size() > 1 &&
+         candidates[member_count - 1].first + 1 >= get_renewal_quorum(member_count)) {
+    --member_count;
+  }
   GroupMembers members;
-  for (std::size_t index = 0; index < std::min(max_count, candidates.size()); ++index) {
+  for (std::size_t index = 0; index < member_count; ++index) {
     members.emplace_back(candidates[index].second);
   }
   std::ranges::sort(members);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -7,11 +8,13 @@
 
 namespace privacy_relay::registry {
 
-// The addresses of a lease group's members, sorted.
+// The identities of a lease group's members, sorted.
 using GroupMembers = std::vector<std::string>;
 
-// Returns at most five of `relays`: from different processes, and spread evenly over failure domains. The
-// result does not depend on their order, so controllers select the same group without agreeing on it.
-[[nodiscard]] GroupMembers select_group_members(std::vector<const wire::RelayEndpoint*> relays);
+using EndpointsByIdentity = std::map<std::string_view, const wire::RelayEndpoint*>;
+
+// Returns at most five of `relays`: from different processes, and spread evenly over failure domains.
+// Controllers with the same relays select the same group without agreeing on it.
+[[nodiscard]] GroupMembers select_group_members(const EndpointsByIdentity& relays);
 
 }  // namespace privacy_relay::registry

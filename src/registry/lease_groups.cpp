@@ -7,6 +7,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/lease_rules.h"
+#include "protocol/relay_identity.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -40,50 +41,100 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       relays_(2 * kFenceLagPeriods),
       stored_groups_(
           runtime, store, options.controller_index, [this](const auto& record) { load_groups(record); },
-          [this] { is_delegating_ = true; }),
+          [this] { on_stored(); }),
       serial_timer_(runtime, period_, [this] { advance_serial(); }) {}
 
 void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
   first_serial_ = (record.start_count() + 1) << kPeriodBitCount;
   serial_ = first_serial_;
+  last_grant_serial_ = first_serial_;
   if (record.deployment_id() == options_.deployment_id) {
+    planned_roster_ = record.roster();
     earlier_group_lease_ = std::chrono::milliseconds(record.longest_group_lease_ms());
     earlier_delegation_ = std::chrono::milliseconds(record.longest_delegation_ms());
     for (const wire::StoredLeaseGroups::Group& group : record.groups()) {
       selected_members_.assign(group.members().begin(), group.members().end());
-      history_.add_earlier_group(selected_members_, first_serial_);
+      history_.add_earlier_group(selected_members_, first_serial_,
+                                 get_granter_expiry(earlier_group_lease_, runtime_.now()));
     }
   }
   history_.start_group(selected_members_, first_serial_);
-  update();
+  history_.update(runtime_.now(), 0);
+  roster_.load_roster(planned_roster_, first_serial_);
   store_groups();
 }
 
-void LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& request) {
+void LeaseGroups::on_stored() {
+  is_delegating_ = true;
+  roster_.set_stored_roster(planned_roster_);
+  send_fences();
+}
+
+bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& request) {
   if (!request.endpoint().address().empty()) {
-    relays_.add_connection(connection, request.endpoint());
-    sent_fences_.erase(request.endpoint().address());
+    const std::string identity = format_relay_identity(request.disk_id(), request.endpoint().address());
+    relays_.add_connection(connection, identity, request.endpoint());
+    roster_.set_departed(identity, false);
+    sent_fences_.erase(identity);
+    is_roster_plan_due_ = true;
+  }
+  if (relays_.find_relay(connection) == nullptr) {
+    return false;
   }
   relays_.record_request(connection, serial_, runtime_.now() + options_.lease);
+  if (is_admitted(connection)) {
+    last_grant_serial_ = serial_;
+  }
+  return true;
+}
+
+bool LeaseGroups::is_admitted(const Connection& connection) const {
+  const RelayList::Relay* relay = relays_.find_relay(connection);
+  return is_delegating_ && relay != nullptr && roster_.is_admitted(relay->identity);
 }
 
 void LeaseGroups::add_delegation(wire::LeaseGrant& grant) const {
-  if (!is_delegating_) {
-    return;
-  }
   wire::LeaseDelegation& delegation = *grant.mutable_delegation();
   delegation.set_controller_index(static_cast<std::uint32_t>(options_.controller_index));
   delegation.set_serial(serial_);
   delegation.set_duration_ms(to_wire_milliseconds(options_.max_outage));
+  delegation.set_roster_version(roster_.get_version());
   *delegation.mutable_members() = {get_members().begin(), get_members().end()};
 }
 
 void LeaseGroups::apply_fence_response(Connection& connection, const wire::GroupFenceResponse& response) {
-  if (const std::string* address = relays_.find_address(connection)) {
-    const Duration remaining = std::chrono::milliseconds(response.remaining_ms());
-    history_.add_fence_response(*address, response.min_serial(),
-                                runtime_.now() + remaining + remaining / kClockDriftDivisor);
+  RelayList::Relay* relay = relays_.find_relay(connection);
+  if (relay == nullptr || relay->unanswered_roster_versions.empty()) {
+    return;
   }
+  history_.add_fence_response(
+      relay->identity, response.min_serial(),
+      get_granter_expiry(std::chrono::milliseconds(response.remaining_ms()), runtime_.now()));
+  roster_.add_acknowledgment(relay->identity, relay->unanswered_roster_versions.front());
+  relay->unanswered_roster_versions.pop_front();
+  is_roster_plan_due_ = true;
+}
+
+void LeaseGroups::remove_relay(Connection& connection) {
+  const RelayList::Relay* relay = relays_.find_relay(connection);
+  if (relay == nullptr || first_serial_ == 0) {
+    return;
+  }
+  const std::string identity = relay->identity;
+  spdlog::info("relay {} has left", identity);
+  relays_.remove_connection(connection);
+  relays_.remove_relays([&](const RelayList::Relay& candidate) { return candidate.identity == identity; });
+  roster_.set_departed(identity, true);
+  history_.remove_member(identity, serial_, get_granter_expiry(get_longest_group_lease(), runtime_.now()));
+  selected_members_ = get_members();
+  leaving_connections_.push_back(&connection);
+  is_roster_plan_due_ = true;
+  store_groups();
+}
+
+void LeaseGroups::remove_connection(const Connection& connection) {
+  relays_.remove_connection(connection);
+  std::erase(leaving_connections_, &connection);
 }
 
 void LeaseGroups::request_fence(std::uint64_t serial) {
@@ -94,8 +145,9 @@ void LeaseGroups::request_fence(std::uint64_t serial) {
   }
 }
 
-void LeaseGroups::update() {
-  if (first_serial_ == 0) {
+void LeaseGroups::update(const Conditions& conditions) {
+  is_paused_ = conditions.is_fencing_paused;
+  if (!is_delegating_) {
     return;
   }
   // A period is never shorter than period_, so the serials are a lower bound of the elapsed time.
@@ -104,9 +156,92 @@ void LeaseGroups::update() {
     min_unexpired_serial = std::max(first_serial_, serial_ - count_periods(options_.max_outage));
   }
   history_.update(runtime_.now(), min_unexpired_serial);
-  if (is_delegating_) {
-    send_fences();
+  send_fences();
+  // After a restart, this controller would lack such an override, and so would the relays that it had
+  // admitted.
+  if (!conditions.has_direct_overrides && std::exchange(is_roster_plan_due_, false)) {
+    plan_roster(conditions.has_earlier_grants);
   }
+  if (stored_groups_.is_stored()) {
+    for (Connection* connection : std::exchange(leaving_connections_, {})) {
+      send_proto(*connection, MessageType::kRelayLeave, wire::RelayLeave());
+    }
+  }
+}
+
+void LeaseGroups::plan_roster(bool has_earlier_grants) {
+  Roster::Observation observation{
+      .has_earlier_leases = has_earlier_grants || !is_restart_complete(),
+      .has_responsive_relay = !list_member_candidates().empty(),
+      .have_delegations_expired = get_remaining_delegation(last_grant_serial_) <= Duration()};
+  for (const auto& [identity, relay] : relays_.get_relays()) {
+    if (!has_lease_ended(relay)) {
+      observation.active_relays.insert(identity);
+    }
+  }
+  planned_roster_ = roster_.plan_roster(std::move(observation));
+  store_groups();
+}
+
+EndpointsByIdentity LeaseGroups::list_member_candidates() const {
+  EndpointsByIdentity candidates;
+  for (const auto& [identity, relay] : relays_.get_relays()) {
+    if (relays_.is_responsive(relay, serial_) && roster_.is_admitted(identity)) {
+      candidates.emplace(identity, &relay.endpoint);
+    }
+  }
+  return candidates;
+}
+
+bool LeaseGroups::has_lease_ended(const RelayList::Relay& relay) const {
+  return !relays_.is_responsive(relay, serial_) && relay.lease_expiry <= runtime_.now() &&
+         is_fenced(relay.last_serial);
+}
+
+std::vector<std::string> LeaseGroups::describe_waits() const {
+  std::vector<std::string> waits;
+  std::set<std::string> silent_addresses;
+  Duration longest_wait{};
+  for (const GroupHistory::Group& group : history_.get_groups()) {
+    std::vector<std::string> addresses;
+    for (const std::string& member : group.members) {
+      const RelayList::Relay* relay = relays_.find_relay(member);
+      if (!GroupHistory::has_left(member) && (relay == nullptr || !relays_.is_responsive(*relay, serial_))) {
+        addresses.push_back(get_relay_address(member));
+      }
+    }
+    const Duration wait = get_remaining_delegation(std::min(group.end_serial, last_grant_serial_));
+    if (addresses.size() >= get_renewal_quorum(group.members.size()) && wait > Duration()) {
+      silent_addresses.insert(addresses.begin(), addresses.end());
+      longest_wait = std::max(longest_wait, wait);
+    }
+  }
+  if (!silent_addresses.empty()) {
+    waits.push_back(
+        fmt::format("writes can wait for up to {} s, because the relays that were at {} may still renew "
+                    "leases without it",
+                    longest_wait / 1s, fmt::join(silent_addresses, ", ")));
+  }
+  const auto joining_count = std::ranges::count_if(relays_.get_relays(), [this](const auto& entry) {
+    return relays_.is_responsive(entry.second, serial_) && !roster_.is_admitted(entry.first);
+  });
+  const auto& admitted_relays = roster_.get_stored_roster().admitted_relays();
+  if (joining_count > 0 && !admitted_relays.empty() && list_member_candidates().empty()) {
+    waits.push_back(
+        fmt::format("{} new relays wait for up to {} s, because none of the {} earlier ones answers, such as "
+                    "the one that was at {}",
+                    joining_count, std::max(get_remaining_delegation(last_grant_serial_), Duration()) / 1s,
+                    admitted_relays.size(), get_relay_address(admitted_relays[0])));
+  } else if (joining_count > 0) {
+    waits.push_back(fmt::format("{} new relays wait until the store has them", joining_count));
+  }
+  return waits;
+}
+
+// The time until every delegation up to `serial` has expired. Requires first_serial_ <= serial <= serial_.
+Duration LeaseGroups::get_remaining_delegation(std::uint64_t serial) const {
+  const Duration duration = std::max(options_.max_outage, earlier_delegation_);
+  return period_ * static_cast<std::int64_t>(serial + count_periods(duration) - serial_);
 }
 
 std::uint64_t LeaseGroups::count_periods(Duration duration) const {
@@ -114,11 +249,12 @@ std::uint64_t LeaseGroups::count_periods(Duration duration) const {
 }
 
 void LeaseGroups::advance_serial() {
-  relays_.remove_expired_leases(runtime_.now());
+  relays_.remove_relays([this](const RelayList::Relay& relay) { return has_lease_ended(relay); });
   if (!is_delegating_) {
     return;
   }
   ++serial_;
+  is_roster_plan_due_ = true;
   select_group();
   // An earlier group is fenced at once, while enough of its members can still answer.
   for (const GroupHistory::Group& group : history_.get_groups()) {
@@ -130,13 +266,13 @@ void LeaseGroups::advance_serial() {
   for (auto& [member, sent] : sent_fences_) {
     sent.min_serial = history_.get_fenced_serial(member);
   }
-  update();
+  send_fences();
   member_gauge_.Set(static_cast<double>(get_members().size()));
   group_gauge_.Set(static_cast<double>(history_.get_groups().size()));
 }
 
 void LeaseGroups::select_group() {
-  GroupMembers members = select_group_members(relays_.list_responsive_relays(serial_));
+  GroupMembers members = select_group_members(list_member_candidates());
   // Relays reconnect to a restarted controller at different times, and the first ones must not form the
   // group. A controller that hears no relay may be the one that is cut off.
   if (serial_ <= first_serial_ + kFenceLagPeriods || members.empty() ||
@@ -160,6 +296,7 @@ void LeaseGroups::store_groups() {
   record.set_longest_delegation_ms(to_wire_milliseconds(
       std::max(options_.max_outage, has_earlier_leases ? earlier_delegation_ : Duration())));
   record.set_deployment_id(options_.deployment_id);
+  *record.mutable_roster() = planned_roster_;
   // The next process continues with the last group. Equal groups are stored once, so that a controller that
   // restarts repeatedly does not grow the record.
   std::set<GroupMembers> earlier_groups;
@@ -184,35 +321,42 @@ void LeaseGroups::send_fences() {
       send_fence(member);
     }
   }
+  // Until there is a group, its future members acknowledge the roster.
+  if (get_members().empty()) {
+    for (const std::string& member : select_group_members(list_member_candidates())) {
+      send_fence(member);
+    }
+  }
 }
 
 void LeaseGroups::send_fence(const std::string& member) {
-  Connection* connection = relays_.find_connection(member);
-  if (connection == nullptr || connection->get_queued_bytes() > kMaxQueuedBytes) {
+  RelayList::Relay* relay = relays_.find_relay(member);
+  if (relay == nullptr || relay->connection->get_queued_bytes() > kMaxQueuedBytes) {
     return;
   }
-  const auto [entry, is_first] = sent_fences_.try_emplace(member);
-  SentFence& sent = entry->second;
-  const bool needs_relay_list =
-      sent.relay_list_version != relays_.get_version() && std::ranges::binary_search(get_members(), member);
+  SentFence& sent = sent_fences_[member];
+  const bool needs_roster = sent.roster_version != roster_.get_version();
   // When a partition heals, the other relays get time to reconnect before a member refuses their serials.
-  const std::uint64_t min_serial =
-      relays_.count_responsive_periods(member, serial_) >= kFenceLagPeriods ? min_serial_ : 0;
-  if (!is_first && sent.min_serial >= min_serial && !needs_relay_list) {
+  const bool has_been_responsive =
+      relays_.is_responsive(*relay, serial_) && relay->first_serial <= serial_ - kFenceLagPeriods;
+  const std::uint64_t min_serial = has_been_responsive ? min_serial_ : 0;
+  if (sent.min_serial >= min_serial && !needs_roster) {
     return;
   }
-  sent = {.min_serial = min_serial, .relay_list_version = relays_.get_version()};
+  sent = {.min_serial = min_serial, .roster_version = roster_.get_version()};
+  relay->unanswered_roster_versions.push_back(roster_.get_version());
   wire::GroupFence fence;
   fence.set_controller_index(static_cast<std::uint32_t>(options_.controller_index));
   fence.set_min_serial(min_serial);
   fence.set_serial(serial_);
   fence.set_group_lease_ms(to_wire_milliseconds(get_group_lease(options_.lease)));
   fence.set_longest_group_lease_ms(to_wire_milliseconds(get_longest_group_lease()));
-  if (needs_relay_list) {
-    const std::vector<std::string> addresses = relays_.list_leased_addresses();
-    *fence.mutable_relay_addresses() = {addresses.begin(), addresses.end()};
+  fence.set_roster_version(roster_.get_version());
+  if (const wire::StoredRoster& roster = roster_.get_stored_roster(); needs_roster && roster.is_complete()) {
+    *fence.mutable_roster() = roster.admitted_relays();
+    fence.mutable_roster()->MergeFrom(roster.unadmitted_relays());
   }
-  send_proto(*connection, MessageType::kGroupFence, fence);
+  send_proto(*relay->connection, MessageType::kGroupFence, fence);
 }
 
 }  // namespace privacy_relay::registry

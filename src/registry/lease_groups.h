@@ -7,11 +7,13 @@
 #include "registry/group_history.h"
 #include "registry/registry.h"
 #include "registry/relay_list.h"
+#include "registry/roster.h"
 #include "registry/stored_groups.h"
 
 namespace privacy_relay::registry {
 
 // Delegates the renewal of one controller's leases to a group of relays, and revokes delegations by fences.
+// It stores the groups together with the roster, from which it selects them.
 //
 // The serial advances once for each period in which the controller runs. Counting periods instead of elapsed
 // time keeps a controller that resumes after a pause from fencing relays whose requests it has not read yet.
@@ -19,37 +21,54 @@ class LeaseGroups {
  public:
   LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options, const Metrics& metrics);
 
-  void add_request(Connection& connection, const wire::LeaseRequest& request);
-  // Does nothing until the store has recorded this process's groups.
+  // What the rest of the controller knows.
+  struct Conditions {
+    bool is_fencing_paused = false;
+    bool has_earlier_grants = true;     // Those of this controller's earlier processes may be unexpired.
+    bool has_direct_overrides = false;  // Some are not in the store yet.
+  };
+
+  // Returns false if the connection has not named its relay, or that relay has a later connection.
+  [[nodiscard]] bool add_request(Connection& connection, const wire::LeaseRequest& request);
+  // True if the connection's relay may get a lease.
+  [[nodiscard]] bool is_admitted(const Connection& connection) const;
+  // Requires is_admitted().
   void add_delegation(wire::LeaseGrant& grant) const;
   void apply_fence_response(Connection& connection, const wire::GroupFenceResponse& response);
-  void remove_connection(const Connection& connection) { relays_.remove_connection(connection); }
+  // Handles a RelayLeave, and answers it later.
+  void remove_relay(Connection& connection);
+  void remove_connection(const Connection& connection);
 
   // Revokes the delegations up to `serial`. It does nothing while a responsive relay may still hold that
   // serial, so the caller repeats it until is_fenced().
   void request_fence(std::uint64_t serial);
-  // While paused, no fence starts.
-  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // Must be called periodically.
-  void update();
+  void update(const Conditions& conditions);
 
   [[nodiscard]] bool is_fenced(std::uint64_t serial) const { return history_.is_fenced(serial); }
   // True once no delegation of this controller's earlier processes can be renewed.
   [[nodiscard]] bool is_restart_complete() const { return is_delegating_ && is_fenced(first_serial_ - 1); }
+  // Names the relays whose silence delays writes or new relays. Empty if there is none.
+  [[nodiscard]] std::vector<std::string> describe_waits() const;
 
  private:
   struct SentFence {
     std::uint64_t min_serial = 0;
-    std::uint64_t relay_list_version = 0;
+    std::uint64_t roster_version = 0;
   };
 
   void load_groups(const wire::StoredLeaseGroups& record);
+  void on_stored();
   void advance_serial();
+  void plan_roster(bool has_earlier_grants);
+  [[nodiscard]] EndpointsByIdentity list_member_candidates() const;
+  [[nodiscard]] bool has_lease_ended(const RelayList::Relay& relay) const;
   void select_group();
   void store_groups();
   void send_fences();
   void send_fence(const std::string& member);
   [[nodiscard]] Duration get_longest_group_lease() const;
+  [[nodiscard]] Duration get_remaining_delegation(std::uint64_t serial) const;
   [[nodiscard]] std::uint64_t count_periods(Duration duration) const;
   [[nodiscard]] const GroupMembers& get_members() const { return history_.get_groups().back().members; }
 
@@ -70,7 +89,13 @@ class LeaseGroups {
   std::uint64_t serial_ = 0;
   std::uint64_t min_serial_ = 0;
 
+  Roster roster_;
+  wire::StoredRoster planned_roster_;  // It becomes roster_ once it is in the store.
+  bool is_roster_plan_due_ = true;
+  std::uint64_t last_grant_serial_ = 0;  // No grant has a higher one.
+
   RelayList relays_;
+  std::vector<Connection*> leaving_connections_;  // They await the answer to their RelayLeave.
   std::map<std::string, SentFence> sent_fences_;  // By member, on its current connection.
 
   StoredGroups stored_groups_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/codec.h"
+#include "protocol/relay_identity.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -80,13 +81,28 @@ void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& r
   send_message(session, MessageType::kLeaseGrant, grant);
 }
 
-void LeaseTable::set_address(Connection& connection, const std::string& address) {
+void LeaseTable::set_identity(Connection& connection, const std::string& identity) {
   if (const std::optional<SessionId> session_id = open_session(connection)) {
     for (auto& [id, session] : sessions_) {
-      session.is_replaced = session.is_replaced || (id != *session_id && session.address == address);
+      session.is_replaced = session.is_replaced || (id != *session_id && session.identity == identity);
     }
-    sessions_.at(*session_id).address = address;
+    sessions_.at(*session_id).identity = identity;
   }
+}
+
+void LeaseTable::release_leases(Connection& connection) {
+  const std::optional<SessionId> session_id = open_session(connection);
+  if (!session_id || sessions_.at(*session_id).is_replaced) {
+    return;
+  }
+  const std::string& identity = sessions_.at(*session_id).identity;
+  for (auto& [id, session] : sessions_) {
+    if (session.identity == identity) {
+      session.last_grant = {};
+    }
+  }
+  std::erase_if(pending_pushes_,
+                [&](const auto& push) { return sessions_.at(push.second.session_id).identity == identity; });
 }
 
 void LeaseTable::broadcast_message(MessageType type, const google::protobuf::MessageLite& proto) {
@@ -242,6 +258,18 @@ bool LeaseTable::has_lease(Connection& connection) const {
   const auto session =
       session_id == session_ids_.end() ? sessions_.end() : sessions_.find(session_id->second);
   return session != sessions_.end() && session->second.last_grant.expiry > runtime_.now();
+}
+
+std::set<std::string> LeaseTable::list_blocking_relays() const {
+  std::set<std::string> addresses;
+  for (const auto& [push_id, push] : pending_pushes_) {
+    const Session& session = sessions_.at(push.session_id);
+    // A relay that answers renews its lease after a quarter of it.
+    if (session.connection == nullptr || push.last_grant.expiry < runtime_.now() + lease_ / 2) {
+      addresses.insert(get_relay_address(session.identity));
+    }
+  }
+  return addresses;
 }
 
 std::size_t LeaseTable::count_leases() const {

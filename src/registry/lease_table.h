@@ -21,8 +21,10 @@ class LeaseTable {
              const Metrics& metrics);
 
   void grant_lease(Connection& connection, const wire::LeaseRequest& request);
-  // Must be called with the endpoint of a session's first request.
-  void set_address(Connection& connection, const std::string& address);
+  // Must be called for a session's first request.
+  void set_identity(Connection& connection, const std::string& identity);
+  // The connection's relay has left, which ends the leases of all its sessions.
+  void release_leases(Connection& connection);
   void add_subscription(Connection& connection, const wire::FaceSubscribe& request);
   void remove_subscription(Connection& connection, CreatorId creator);
   void complete_push(Connection& connection, std::uint64_t push_id);
@@ -41,6 +43,8 @@ class LeaseTable {
   std::uint64_t fill_confirmation(wire::Confirmation& confirmation) const;
   [[nodiscard]] bool has_lease(Connection& connection) const;
   [[nodiscard]] std::size_t count_leases() const;
+  // The addresses of the relays that delay a write because they do not answer.
+  [[nodiscard]] std::set<std::string> list_blocking_relays() const;
 
  private:
   using SessionId = std::uint64_t;
@@ -51,7 +55,7 @@ class LeaseTable {
   };
   struct Session {
     Connection* connection = nullptr;  // Null once closed.
-    std::string address;
+    std::string identity;
     bool is_replaced = false;  // The relay has opened a later session.
     LastGrant last_grant;
     std::set<CreatorId> creators;

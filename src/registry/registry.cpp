@@ -4,6 +4,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/controller_links.h"
+#include "protocol/relay_identity.h"
 #include "registry/lease_table.h"
 #include "registry/request_queue.h"
 #include "registry/restart_guard.h"
@@ -86,6 +87,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   void on_closed(Connection& connection) {
     leases_.close_session(connection);
     groups_.remove_connection(connection);
+    remove_waiting_request(connection);
     peer_indices_.erase(&connection);
   }
 
@@ -95,11 +97,28 @@ class Registry::Implementation : public ControllerLinks::Observer {
     return {.is_ready = log_.is_ready() && restart_guard_.can_grant(),
             .alarm = log_.get_alarm(),
             .revision = log_.get_revision(),
-            .leased_relay_count = leases_.count_leases()};
+            .leased_relay_count = leases_.count_leases(),
+            .waits = describe_waits()};
   }
 
  private:
   friend class Registry;
+
+  [[nodiscard]] std::vector<std::string> describe_waits() const {
+    std::vector<std::string> waits = groups_.describe_waits();
+    if (!have_earlier_leases_ended()) {
+      waits.emplace_back("it confirms no write until the leases from before its start have ended");
+    }
+    if (const std::set<std::string> addresses = leases_.list_blocking_relays(); !addresses.empty()) {
+      waits.push_back(
+          fmt::format("writes wait for the leases of the silent relays at {}", fmt::join(addresses, ", ")));
+    }
+    return waits;
+  }
+
+  [[nodiscard]] bool have_earlier_leases_ended() const {
+    return restart_guard_.can_confirm() && groups_.is_restart_complete();
+  }
 
   bool handle_relay_message(Connection& connection, const Message& message) {
     switch (message.type) {
@@ -119,6 +138,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
       case MessageType::kGroupFenceResponse:
         return handle_proto<wire::GroupFenceResponse>(
             message, [&](const auto& response) { groups_.apply_fence_response(connection, response); });
+      case MessageType::kRelayLeave:
+        leases_.release_leases(connection);
+        groups_.remove_relay(connection);
+        remove_waiting_request(connection);
+        return true;
       case MessageType::kDirectOverrideList:
         return handle_proto<wire::DirectOverrideList>(message, [&](const auto& list) {
           if (direct_overrides_.add_entries(list)) {
@@ -133,12 +157,21 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void handle_lease_request(Connection& connection, const wire::LeaseRequest& request) {
     log_.observe_revision(request.highest_revision());
-    groups_.add_request(connection, request);
+    remove_waiting_request(connection);
+    if (!groups_.add_request(connection, request)) {
+      send_proto(connection, MessageType::kSessionReset, wire::SessionReset());
+      return;
+    }
     if (request.has_endpoint()) {
-      leases_.set_address(connection, request.endpoint().address());
+      leases_.set_identity(connection,
+                           format_relay_identity(request.disk_id(), request.endpoint().address()));
       if (!direct_overrides_.get_creators_by_id().empty()) {
         send_proto(connection, MessageType::kDirectOverrideList, direct_overrides_.make_list());
       }
+    }
+    if (!groups_.is_admitted(connection)) {
+      waiting_requests_.emplace_back(&connection, request).second.clear_endpoint();
+      return;
     }
     // A lagging controller may renew, because it confirms nothing that it lacks. It grants no first lease:
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
@@ -148,6 +181,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
         (!may_be_rolled_back || (leases_.has_lease(connection) && log_.get_alarm().empty()))) {
       leases_.grant_lease(connection, request);
     }
+  }
+
+  void remove_waiting_request(const Connection& connection) {
+    std::erase_if(waiting_requests_, [&](const auto& waiting) { return waiting.first == &connection; });
   }
 
   bool handle_peer_message(Connection& connection, const Message& message) {
@@ -282,7 +319,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     confirmation.set_revision(log_.get_revision());
     confirmation.set_batch_id(log_.get_batch_id());
     std::uint64_t confirmed_count = 0;
-    if (restart_guard_.can_confirm() && groups_.is_restart_complete() && log_.get_alarm().empty()) {
+    if (have_earlier_leases_ended() && log_.get_alarm().empty()) {
       confirmation.set_is_confirming(true);
       confirmed_count = leases_.fill_confirmation(confirmation);
     }
@@ -309,9 +346,15 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void on_tick() {
     // After a restart, relays depend on their earlier delegations until their faces are loaded again.
-    groups_.set_paused(!groups_.is_restart_complete() &&
-                       cache_.count_missing_records() > kMaxRecordsPerRequest);
-    groups_.update();
+    groups_.update({.is_fencing_paused = !groups_.is_restart_complete() &&
+                                         cache_.count_missing_records() > kMaxRecordsPerRequest,
+                    .has_earlier_grants = !restart_guard_.can_confirm(),
+                    .has_direct_overrides = !direct_overrides_.get_creators_by_id().empty()});
+    for (const auto& [connection, request] : std::vector(waiting_requests_)) {
+      if (groups_.is_admitted(*connection)) {
+        handle_lease_request(*connection, request);
+      }
+    }
     leases_.remove_expired_state();
     cache_.request_record(kOverridesRecordId);  // A gap in the log empties the cache.
     request_missing_records();
@@ -336,6 +379,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   RecordCache cache_;
   LeaseGroups groups_;
   LeaseTable leases_;
+  // The last request of each relay that is not admitted yet.
+  std::vector<std::pair<Connection*, wire::LeaseRequest>> waiting_requests_;
   DirectOverrides direct_overrides_;
   bool have_overrides_changed_ = false;
   std::function<void()> on_override_change_;

@@ -20,7 +20,7 @@ struct RegistryOptions {
   std::size_t controller_index = 0;               // This controller's index in controller_addresses.
   Duration lease = 4s;
   Duration max_outage = 180s;  // How long a lease group may renew a lease without this controller.
-  std::string deployment_id;   // Lease groups that were stored under another ID are ignored.
+  std::string deployment_id;   // Lease groups and rosters stored under another ID are ignored.
   std::string face_key;        // Secret bytes, equal on all controllers.
   // Bounds the cached faces of creators that no relay subscribes to.
   std::size_t max_idle_cache_bytes = std::size_t{64} << 20U;
@@ -35,6 +35,7 @@ struct RegistryStatus {
   std::string alarm;      // Not empty while the store's content is refused: rolled back or unreadable.
   std::uint64_t revision = 0;
   std::size_t leased_relay_count = 0;
+  std::vector<std::string> waits;  // What delays writes or new relays on this controller, and why.
 };
 
 // Every callback is invoked exactly once within a bounded time, never from inside the method that received

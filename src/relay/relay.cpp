@@ -46,8 +46,8 @@ RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
                                        std::move(verifiers), metrics);
   };
   backend.create_face_directory = [&](ControllerLinks& links, RelayLinks& relay_links) {
-    return directory::create_face_directory(
-        runtime, links, relay_links, {options.endpoint, options.state_directory, options.file_name}, metrics);
+    return directory::create_face_directory(runtime, links, relay_links,
+                                            {options.endpoint, options.state_file}, metrics);
   };
   return backend;
 }
@@ -174,7 +174,7 @@ class Relay::Server : private ControllerLinks::Observer {
     metrics.remaining_egress.Set(options_.config.max_egress_bytes_per_second -
                                  context_.reserved_egress_bytes_per_second);
 
-    if (on_drained_ && (now >= drain_deadline_ || streams_.is_drained())) {
+    if (on_drained_ && (now >= drain_deadline_ || streams_.is_drained()) && faces_->leave_cluster()) {
       std::exchange(on_drained_, nullptr)();
     }
   }

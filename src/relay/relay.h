@@ -24,8 +24,9 @@ struct RelayOptions {
   std::vector<std::string> controller_addresses;
   VerifierKind verifier = VerifierKind::kChecker;
   RelayConfig config;
-  std::filesystem::path state_directory;  // See FaceDirectoryOptions.
-  std::string file_name;
+  std::filesystem::path state_directory;  // For stream ends. Empty keeps them only in memory.
+  std::string file_name;  // Unique among the relays that share state_directory, and the same after a restart.
+  std::shared_ptr<directory::RelayStateFile> state_file;
   audit::Sink* audit_sink = nullptr;  // Optional; must outlive the relay.
 };
 

@@ -146,6 +146,28 @@ def test_force_black_without_controllers_outlasts_a_restart_of_every_node(start_
     restarted.publish_until_verified(FRAME)
 
 
+def test_status_names_crashed_group_members_but_no_write_waits_for_stopped_ones(start_cluster):
+    cluster = start_cluster(relays=3, failure_domains=3, settings=f"[registry]\nlease_ms = {LEASE_SECONDS * 1000}")
+    wait_for_lease_groups(cluster)
+    kill_nodes(cluster.relays[1:])
+    addresses = [relay.address for relay in cluster.relays[1:]]
+    wait_until(lambda: any("writes can wait for up to 17" in line and all(address in line for address in addresses)
+                           for line in cluster.run_command("status").stdout.splitlines()))
+    for relay in cluster.relays[1:]:
+        relay.start()
+    wait_until(lambda: all(relay.is_ready() for relay in cluster.relays))
+    wait_for_lease_groups(cluster)
+
+    for relay in cluster.relays[1:]:
+        relay.drain()
+    kill_nodes(cluster.controllers)
+    for controller in cluster.controllers:
+        controller.start()
+    force_black_by_controller(cluster)
+    wait_until(lambda: cluster.run_command("status", check=False).stdout.count("registry loaded") == 3)
+    assert "writes can wait" not in cluster.run_command("status", check=False).stdout
+
+
 def test_force_black_is_in_effect_when_it_returns_without_a_leader(cluster):
     stream = Stream(cluster, 1)
     with publish_face(stream):

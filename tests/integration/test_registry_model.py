@@ -1,8 +1,11 @@
 """Model checking of the registry protocol."""
 import subprocess
 
+import pytest
+
 from cluster import SOURCE_DIRECTORY
 
 
-def test_protocol_passes_and_every_mutant_fails():
-    subprocess.run([SOURCE_DIRECTORY / "tests/model/check_registry.sh"], check=True, timeout=900)
+@pytest.mark.parametrize("script", ["check_registry.sh", "check_roster.sh"])
+def test_protocol_passes_and_every_mutant_fails(script):
+    subprocess.run([SOURCE_DIRECTORY / "tests/model" / script], check=True, timeout=900)

@@ -5,7 +5,8 @@
  *
  * Time advances in ticks, at any point. Grants of the controller and of member 1 can be delayed for any time or
  * lost, and both nodes can restart. The other members' grants arrive at once, which keeps the state space
- * small. A fence and its answer are one step, because a later answer only delays the confirmation.
+ * small. Member 1 can also leave and return, and another relay can take its address.
+ * A fence and its answer are one step, because a later answer only delays the confirmation.
  *
  * check_registry.sh sets OLD_GROUP and NEW_GROUP, the bit masks of the members for serial 1 and for later
  * serials. Each MUTANT_ macro removes one rule of the protocol and must produce a counterexample.
@@ -27,6 +28,13 @@
 #define FENCE_QUORUM(t) (GROUP_SIZE(t) - RENEWAL_QUORUM(t) + 1)
 #endif
 
+#ifdef MUTANT_LEAVE_IS_NOT_RECORDED
+#define HAS_LEFT(t, i) false
+#else
+#define HAS_LEFT(t, i) ((t) == 1 && (i) == 1 && has_member_left && leave_timer == 0)
+#endif
+#define IS_FENCED(t, i) (HAS_LEFT(t, i) || (promised_serials[i] > (t) && promise_timers[i] == 0))
+
 /* The controller */
 byte serial = 1;
 byte session_serial, session_timer;  /* Of the last grant since the restart. */
@@ -34,6 +42,8 @@ byte outer_timers[SERIALS + 1];      /* By serial. */
 byte blocking_serial, blocking_timer;
 byte promised_serials[MEMBERS], promise_timers[MEMBERS];
 bool is_written;
+bool has_member_left;  /* In the store: member 1 has left OLD_GROUP. */
+byte leave_timer;
 
 /* The members */
 byte min_serials[MEMBERS] = 1;  /* 0 from a restart until the next fence. */
@@ -52,6 +62,8 @@ byte member_grant_timer;
 hidden byte m, t, count, is_confirmed;
 
 inline check_property() {
+  /* No write waits for a member that has left, once its grants have expired. */
+  assert(!(has_member_left && leave_timer == 0 && !IS_FENCED(1, 1)));
   is_confirmed = is_written && blocking_timer == 0;
 #ifdef MUTANT_FENCE_ONLY_LAST_GROUP
   for (t : MAX(1, blocking_serial) .. blocking_serial) {
@@ -60,7 +72,7 @@ inline check_property() {
 #endif
     count = 0;
     for (m : 0 .. MEMBERS - 1) {
-      count = count + (IS_MEMBER(t, m) && promised_serials[m] > t && promise_timers[m] == 0 -> 1 : 0)
+      count = count + (IS_MEMBER(t, m) && IS_FENCED(t, m) -> 1 : 0)
     }
     is_confirmed = is_confirmed && (outer_timers[t] == 0 || count >= FENCE_QUORUM(t))
   }
@@ -100,7 +112,28 @@ inline fence_member(i, fence_serial) {
 active [MEMBERS] proctype run_member() {
 end:
   do
+#ifdef MUTANT_RETURN_TO_THE_SAME_GROUP
   :: d_step { _pid == 1 -> fence_member(_pid, 0) }
+#else
+  :: d_step { _pid == 1 && !(has_member_left && serial == 1) -> fence_member(_pid, 0) }
+#endif
+#ifdef MUTANT_MEMBER_IS_AN_ADDRESS
+  :: d_step { _pid == 1 ->  /* Another relay at its address answers the fence. */
+       promised_serials[1] = serial;
+       promise_timers[1] = LEASE
+     }
+#endif
+#ifdef MUTANT_HOLDER_IS_AN_ADDRESS
+  :: d_step { holder_timers[_pid] > 0 -> holder_serials[_pid] = serial }  /* Another relay presents a new serial. */
+#endif
+  :: d_step { _pid == 1 && serial == 1 && !has_member_left ->
+       has_member_left = true;
+#ifndef MUTANT_LEAVE_IGNORES_GRANTS
+       leave_timer = LEASE;
+#endif
+       min_serials[1] = 0;
+       check_property()
+     }
   :: d_step { serial > 1 && (IS_MEMBER(1, _pid) || IS_MEMBER(2, _pid)) -> fence_member(_pid, serial) }
   :: d_step { IS_MEMBER(relay_serial, _pid) && min_serials[_pid] > 0 && relay_serial >= min_serials[_pid] ->
        holder_serials[_pid] = relay_serial;
@@ -185,6 +218,7 @@ end:
      }
   :: d_step {
        DECREMENT(session_timer);
+       DECREMENT(leave_timer);
        DECREMENT(blocking_timer);
        DECREMENT(relay_timer);
        DECREMENT(relay_outer_timer);

@@ -137,6 +137,10 @@ void SimulatedCluster::start_process(NodeId id) {
     options.endpoint.set_address(get_address(runtime));
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);
+    if (!node.state_file) {
+      node.state_file = std::make_shared<MemoryStateFile>(get_address(runtime), id.index + 1);
+    }
+    options.state_file = node.state_file;
     node.relay = std::make_unique<relay::Relay>(
         runtime, options, verify::create_verifiers(config_.verifier, config_.transforms), authorizer_,
         metrics_.with_label("node", runtime.get_name()));

@@ -10,6 +10,7 @@
 #include "bench/scenario.h"
 #include "controller/controller.h"
 #include "relay/relay.h"
+#include "support/memory_state_file.h"
 #include "support/memory_store.h"
 #include "support/permissive_authorizer.h"
 #include "support/simulated_network.h"
@@ -36,6 +37,7 @@ struct NodeId {
 struct SimulatedNode {
   SimulatedRuntime* runtime = nullptr;
   std::unique_ptr<worker::Worker> worker;
+  std::shared_ptr<MemoryStateFile> state_file;  // A relay's; it outlasts the process.
   std::unique_ptr<relay::Relay> relay;
   std::unique_ptr<store::Store> store;
   std::unique_ptr<controller::Controller> controller;

@@ -44,6 +44,7 @@ HttpResponse describe_status(Controller& controller, const HttpRequest& /*reques
                              {"registry",
                               {{"is_ready", registry.is_ready},
                                {"alarm", registry.alarm},
+                               {"waits", registry.waits},
                                {"revision", std::to_string(registry.revision)},
                                {"leased_relay_count", registry.leased_relay_count}}}});
 }

@@ -17,6 +17,7 @@ struct ControllerHealth {
   std::uint64_t term = 0;
   bool is_registry_ready = false;
   std::string registry_alarm;
+  std::vector<std::string> registry_waits;
 };
 
 // What one controller knows. Only the leader's has streams and capacity.

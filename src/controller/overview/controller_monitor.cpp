@@ -24,6 +24,7 @@ void decode_status(const HttpResult& result, ControllerHealth& controller) {
     controller.term = status.at("term");
     controller.is_registry_ready = status.at("registry").at("is_ready");
     controller.registry_alarm = status.at("registry").at("alarm");
+    controller.registry_waits = status.at("registry").value("waits", std::vector<std::string>());
   } catch (const nlohmann::json::exception& error) {
     controller.error = error.what();
   }

@@ -113,7 +113,8 @@ ClusterView OverviewService::get_view(const std::string& stream_search) const {
          .is_leader = view.status.is_leader,
          .term = view.status.term,
          .is_registry_ready = registry.is_ready,
-         .registry_alarm = registry.alarm};
+         .registry_alarm = registry.alarm,
+         .registry_waits = registry.waits};
   return view;
 }
 

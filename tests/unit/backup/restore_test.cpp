@@ -90,6 +90,25 @@ TEST_F(RestoreTest, WithoutARecordALaterRestoreStillIssuesHigherIdentifiers) {
   EXPECT_EQ(second.new_term, first.new_term + 60);
 }
 
+TEST_F(RestoreTest, LeaseSerialsExceedThoseOfStartsAfterTheBackup) {
+  const std::string key = registry::get_groups_key(2);
+  wire::StoredLeaseGroups groups;
+  groups.set_start_count(7);
+  groups.add_groups()->add_members("relay:1");
+  store_->apply_transaction({.puts = {{key, groups.SerializeAsString()}}});
+  write_backup(execute_, cipher_, options_.backup_path);
+  options_.accepts_incomplete_record = true;
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    const std::uint64_t last_start_count = groups.start_count() + 50;
+    lose_store();
+    options_.time += std::chrono::hours(1);
+    restore_store(execute_, cipher_, options_);
+    ASSERT_TRUE(groups.ParseFromString(execute_({.reads = {{.begin_key = key}}}).ranges.at(0).at(0).value));
+    EXPECT_GE(groups.start_count(), last_start_count);
+    EXPECT_TRUE(groups.groups().empty());
+  }
+}
+
 TEST_F(RestoreTest, RecordOverridesAClockThatIsBehind) {
   write_backup(execute_, cipher_, options_.backup_path);
   records_[0].append_writes({}, {.revision = std::uint64_t{1} << 40U, .term = 5000});

@@ -35,9 +35,9 @@ class LeaseGroupTest : public RegistryTest {
 
   // Returns the relays that are, or are not, members of the group.
   std::vector<SubscribingRelay*> list_relays(bool is_member) {
-    std::vector<const wire::RelayEndpoint*> endpoints;
+    EndpointsByIdentity endpoints;
     for (const SubscribingRelay& relay : relays) {
-      endpoints.push_back(&relay.options.endpoint);
+      endpoints.emplace(relay.options.endpoint.address(), &relay.options.endpoint);
     }
     const GroupMembers members = select_group_members(endpoints);
     std::vector<SubscribingRelay*> selected;
@@ -166,16 +166,121 @@ TEST_F(LeaseGroupTest, RestartedMembersWaitForTheGrantsOfTheirEarlierProcesses) 
   delete_face();
 }
 
-TEST_F(LeaseGroupTest, GroupChangesOnlyOnceTheStoreHasIt) {
-  start_relays(2);
+TEST_F(LeaseGroupTest, GroupAndRosterChangeOnlyOnceTheStoreHasThem) {
+  start_relays(4);
   const prometheus::Gauge& member_count = controllers[0].metrics.add_gauge("registry_group_members", "");
   backend.faults.is_unavailable = true;
-  add_relays(1, {kAlice});
-  EXPECT_EQ(member_count.Value(), 2);
+  relays[0].kill();
+  relays[1].kill();
+  const SubscribingRelay& new_relay = start_relay({}, make_directory_options("relay-4"));
+  network.run_for(2 * kLease);
+  EXPECT_EQ(member_count.Value(), 4);
+  EXPECT_FALSE(new_relay.has_lease());
+  EXPECT_THAT(get_status(0).waits, testing::ElementsAre("1 new relays wait until the store has them"));
   backend.faults.is_unavailable = false;
   network.run_for(kLease);
   EXPECT_EQ(member_count.Value(), 3);
+  EXPECT_TRUE(new_relay.has_lease());
 }
+
+TEST_F(LeaseGroupTest, RelaysRestartWithoutTheStore) {
+  start_relays(3);
+  backend.faults.is_unavailable = true;
+  relays[0].kill();
+  relays[1].leave_cluster(network);
+  network.run_for(30s);
+  relays[0].start();
+  relays[1].start();
+  EXPECT_TRUE(network.run_until([this] { return relays[0].has_lease() && relays[1].has_lease(); }, 100ms));
+}
+
+TEST_F(LeaseGroupTest, RelayAtTheAddressOfACutOffMemberCannotAnswerItsFence) {
+  start_relays(3);
+  for (const std::size_t index : {0, 1}) {
+    partition_from_controllers(relays[index]);
+    network.partition(relays[index].node, relays[2].node);
+  }
+  network.run_for(6s);
+  add_relay({}, make_directory_options("relay-1", 2));
+  EXPECT_THAT(get_status(0).waits, testing::ElementsAre(testing::HasSubstr("relay-0:1, relay-1:1")));
+  EXPECT_GT(delete_face(kMaxOutage), kMaxOutage - 10s);
+  network.run_for(kLease);
+  EXPECT_THAT(get_status(0).waits, testing::IsEmpty());
+}
+
+TEST_F(LeaseGroupTest, RelayAtTheAddressOfACutOffHolderDoesNotHideItsGrants) {
+  start_relays(8);
+  const SubscribingRelay& relay = *list_relays(false)[0];
+  partition_from_controllers(relay);
+  network.run_for(10s);
+  add_relay({}, make_directory_options(relay.node.get_name(), 2));
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 10s));
+}
+
+TEST_F(LeaseGroupTest, NoWriteWaitsForRelaysThatHaveLeft) {
+  start_relays(6);
+  for (SubscribingRelay* member : list_relays(true)) {
+    member->leave_cluster(network);
+  }
+  EXPECT_LT(delete_face(), 20ms);
+  EXPECT_THAT(get_status(0).waits, testing::IsEmpty());
+}
+
+TEST_F(LeaseGroupTest, RestartedControllersKnowWhichRelaysHaveLeft) {
+  start_relays(3);
+  for (SubscribingRelay& relay : relays) {
+    relay.leave_cluster(network);
+  }
+  kill_controllers();
+  start_controllers();
+  add_relay({kAlice});
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+}
+
+TEST_F(LeaseGroupTest, WriteWaitsForTheGrantsOfMembersThatHaveLeft) {
+  start_relays(8);
+  partition_from_controllers(*list_relays(false)[0]);
+  network.run_for(10s);
+  for (SubscribingRelay* member : list_relays(true)) {
+    member->leave_cluster(network);
+    member->start();
+  }
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+  EXPECT_FALSE(network.run_until([this] { return list_relays(false)[0]->has_lease(); }, 10s));
+}
+
+TEST_F(LeaseGroupTest, WriteWaitsOneLeaseForACrashAfterAQuickRollingReplacement) {
+  start_relays(6);
+  for (std::size_t index = 0; index < 6; ++index) {
+    add_relay({kAlice});
+    relays[index].leave_cluster(network);
+  }
+  relays.back().kill();
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+}
+
+class DomainLossTest : public LeaseGroupTest, public testing::WithParamInterface<std::string> {};
+
+// The parameter has each relay's domain.
+TEST_P(DomainLossTest, WriteWaitsOneLeaseForTheLargestDomain) {
+  version_ = replace_face(0, kAlice, make_reference("alice"));
+  for (const char domain : GetParam()) {
+    directory::FaceDirectoryOptions options = make_directory_options(fmt::format("relay-{}", relays.size()));
+    options.endpoint.set_failure_domain({domain});
+    add_relay({kAlice}, options);
+  }
+  network.run_for(2 * kLease);
+  for (SubscribingRelay& relay : relays) {
+    if (relay.options.endpoint.failure_domain() == "a") {
+      relay.kill();
+    }
+  }
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+}
+
+INSTANTIATE_TEST_SUITE_P(Domains, DomainLossTest,
+                         testing::Values("baa", "baaaa", "bbaaa", "bcaaa", "bcdaaaa"));
 
 TEST_F(LeaseGroupTest, GroupFollowsARollingReplacementOfEveryRelay) {
   start_relays(3);
@@ -290,17 +395,15 @@ INSTANTIATE_TEST_SUITE_P(RelayCounts, SmallClusterTest, testing::Values(1, 2, 3,
 // Selects from `domain_count` domains with ten processes of two threads each.
 std::multiset<char> select_domains(int domain_count) {
   std::deque<wire::RelayEndpoint> relays;
-  std::vector<const wire::RelayEndpoint*> endpoints;
+  EndpointsByIdentity endpoints;
   for (int index = 0; index < 20 * domain_count; ++index) {
     wire::RelayEndpoint& relay = relays.emplace_back();
     relay.set_failure_domain(std::to_string(index / 20));
     relay.set_node_name(fmt::format("{}-{}", index / 20, index / 2));
     relay.set_address(fmt::format("{}:{}", relay.node_name(), index % 2));
-    endpoints.push_back(&relay);
+    endpoints.emplace(relay.address(), &relay);
   }
   const GroupMembers members = select_group_members(endpoints);
-  std::ranges::reverse(endpoints);
-  EXPECT_EQ(select_group_members(endpoints), members);
   std::set<std::string> processes;
   std::multiset<char> domains;
   for (const std::string& member : members) {

@@ -135,19 +135,25 @@ TEST_F(RegistryTest, RestartedControllerGrantsNothingWithoutTheStore) {
 TEST_F(RegistryTest, StoreOutageBlocksWritesButNotLeasesOrNewStandbys) {
   replace_face(0, kAlice, make_reference("first"));
   const SubscribingRelay& relay = add_relay({kAlice});
+  SubscribingRelay& standby = add_relay();
   backend.faults.is_unavailable = true;
   EXPECT_FALSE(network.run_until([&] { return !relay.has_lease(); }, 3 * kLease));
-  EXPECT_EQ(add_relay({kAlice}).get_reference(kAlice), make_reference("first"));
+  standby.subscribe(kAlice);
+  network.run_for(100ms);
+  EXPECT_EQ(standby.get_reference(kAlice), make_reference("first"));
   EXPECT_EQ(execute_write(0, {kBob, make_reference("bob"), {}, "request"}).status, FaceStatus::kUnavailable);
 }
 
 TEST_F(RegistryTest, FaceLoadedByOneControllerReachesRelaysDuringAnOutage) {
+  SubscribingRelay& relay = add_relay();
   std::map<CreatorId, bool> is_loaded;
   controllers[0].registry->load_face(kAlice, [&](bool result) { is_loaded[kAlice] = result; });
   network.run_for(10ms);
   backend.faults.is_unavailable = true;
   controllers[0].registry->load_face(kBob, [&](bool result) { is_loaded[kBob] = result; });
-  EXPECT_EQ(add_relay({kAlice}).get_reference(kAlice), "");
+  relay.subscribe(kAlice);
+  network.run_for(100ms);
+  EXPECT_EQ(relay.get_reference(kAlice), "");
   network.run_for(2s);
   EXPECT_EQ(is_loaded, (std::map<CreatorId, bool>{{kAlice, true}, {kBob, false}}));
 }

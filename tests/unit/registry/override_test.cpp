@@ -1,11 +1,7 @@
 // Overrides under the lease, and force-black sent directly to relays.
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "api_client/direct_override_sender.h"
-#include "directory/direct_override_file.h"
-#include "support/temporary_directory.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {
@@ -111,8 +107,8 @@ TEST_F(OverrideTest, OverridesOfRelease020AreInForceAndCanBeChanged) {
   ASSERT_EQ(change_override(0, {alice_black_, false}), Outcome::kStored);
   kill_controllers();
   start_controllers();
-  relay.kill();
   const SubscribingRelay& new_relay = add_relay({kAlice});
+  relay.kill();
   EXPECT_TRUE(is_alice_visible());
   EXPECT_TRUE(new_relay.get_overrides().get_excluded_workers().contains("w"));
 }
@@ -195,21 +191,11 @@ TEST_F(OverrideTest, RelayWithoutAListOfRelaysCannotConfirmADirectOverrideAlone)
 }
 
 TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
-  const TemporaryDirectory directory;
-  directory::FaceDirectoryOptions options = make_directory_options("relay");
-  options.state_directory = directory.get_path();
-  options.file_name = "relay";
-  SubscribingRelay& relay = add_relay({kAlice}, options);
+  SubscribingRelay& relay = add_relay({kAlice});
   network.run_for(kLease);
   kill_controllers();
   const auto sender = send_direct_override(relay);
-  // The file is written by a real thread.
-  for (int attempt = 0; attempt < 10'000 && !sender->is_complete(); ++attempt) {
-    network.run_for(100ms);
-    std::this_thread::sleep_for(1ms);
-  }
-  ASSERT_TRUE(sender->is_durable());
-  EXPECT_THAT(directory::list_local_relay_addresses(directory.get_path()), testing::ElementsAre("relay:1"));
+  ASSERT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
   relay.kill();
   relay.start();
   relay.subscribe(kAlice);
@@ -217,6 +203,112 @@ TEST_F(OverrideTest, DirectOverrideOutlastsARestartOfEveryNode) {
   EXPECT_TRUE(stays_black(10s));
   EXPECT_TRUE(relay.has_lease());
   EXPECT_TRUE(controllers[0].overrides->get_entries().contains(alice_black_));
+}
+
+TEST_F(OverrideTest, DirectOverrideDoesNotSucceedWhileCutOffRelaysRenewEachOther) {
+  add_relays(3, {kAlice});
+  for (const std::size_t index : {0, 1}) {
+    partition_from_controllers(relays[index]);
+    network.partition(relays[index].node, relays[2].node);
+    network.partition(relays[index].node, admin_);
+  }
+  network.run_for(10s);
+  const auto sender = send_direct_override(relays[2]);
+  ASSERT_TRUE(network.run_until([&] { return sender->is_complete(); }, 180s));
+  EXPECT_FALSE(is_alice_visible());
+}
+
+TEST_F(OverrideTest, DirectOverrideDoesNotSucceedWithTheRosterOfOneController) {
+  add_relays(5, {kAlice});
+  network.partition(relays[0].node, admin_);
+  network.partition(relays[0].node, controllers[0].node);
+  for (std::size_t index = 1; index < relays.size(); ++index) {
+    network.partition(relays[index].node, relays[0].node);
+    network.partition(relays[index].node, controllers[1].node);
+    network.partition(relays[index].node, controllers[2].node);
+  }
+  network.run_for(20s);
+  controllers[0].is_store_reachable = false;
+  const auto sender = send_direct_override(relays[1]);
+  EXPECT_FALSE(network.run_until([&] { return sender->is_complete(); }, 20s));
+  EXPECT_TRUE(is_alice_visible());
+}
+
+TEST_F(OverrideTest, OutdatedRosterOfOneControllerDoesNotDelayADirectOverride) {
+  add_relays(4, {kAlice});
+  controllers[0].kill();
+  relays[0].leave_cluster(network);
+  network.run_for(1s);
+  controllers[1].kill();
+  controllers[2].kill();
+  const auto sender = send_direct_override(relays[1]);
+  EXPECT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
+}
+
+TEST_F(OverrideTest, RelayThatMissedADirectOverrideJoinsOnlyThroughOneThatHasIt) {
+  add_relays(3, {kAlice});
+  relays[0].kill();
+  network.run_for(10s);
+  kill_controllers();
+  auto sender = send_direct_override(relays[1]);
+  ASSERT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
+  sender.reset();
+  relays[1].kill();
+  relays[2].kill();
+  start_controllers();
+  relays[0].start();
+  relays[0].subscribe(kAlice);
+  EXPECT_TRUE(stays_black(170s));
+  EXPECT_THAT(get_status(0).waits, testing::Contains(testing::HasSubstr("none of the 2 earlier ones")));
+  relays[1].start();
+  EXPECT_TRUE(stays_black(10s));
+  EXPECT_TRUE(relays[0].has_lease());
+}
+
+TEST_F(OverrideTest, NewRelayJoinsAfterTheLongestOutageIfEveryEarlierOneIsLost) {
+  add_relays(2, {});
+  std::ranges::for_each(relays, &SubscribingRelay::kill);
+  const SubscribingRelay& relay = start_relay({}, make_directory_options("relay-2"));
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 179s));
+  EXPECT_TRUE(network.run_until([&] { return relay.has_lease(); }, 3s));
+}
+
+TEST_F(OverrideTest, DirectOverrideNamesARelayThatHasRestartedAndOneWithAFullDisk) {
+  add_relays(5, {kAlice});
+  kill_controllers();
+  relays[1].kill();
+  relays[1].start();
+  dynamic_cast<MemoryStateFile&>(*relays[2].options.state_file).is_full = true;
+  const auto sender = send_direct_override(relays[0]);
+  EXPECT_FALSE(network.run_until([&] { return sender->is_complete(); }, 1s));
+  EXPECT_FALSE(is_alice_visible());
+  EXPECT_THAT(sender->describe_failures(),
+              testing::MatchesRegex("\n  relay relay-1:1: applied, .* since its start .*"
+                                    "\n  relay relay-2:1: applied, but it cannot write its state directory"));
+}
+
+TEST_F(OverrideTest, DirectOverrideHoldsOnARestartedRelayThatReachesOnlyLaggingControllers) {
+  add_relays(2, {kAlice});
+  for (const std::size_t index : {1, 2}) {
+    controllers[index].is_store_reachable = false;
+    network.partition(controllers[index].node, controllers[0].node);
+    for (const SubscribingRelay& relay : relays) {
+      network.partition(controllers[index].node, relay.node);
+    }
+  }
+  auto sender = send_direct_override(relays[0]);
+  ASSERT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms));
+  sender.reset();
+  network.run_for(10s);
+  ASSERT_TRUE(controllers[0].registry->get_direct_overrides().get_creators_by_id().empty());
+  relays[0].kill();
+  network.partition(controllers[0].node, relays[0].node);
+  network.heal(controllers[1].node, relays[0].node);
+  network.heal(controllers[2].node, relays[0].node);
+  relays[0].start();
+  relays[0].subscribe(kAlice);
+  EXPECT_TRUE(stays_black(10s));
+  EXPECT_TRUE(relays[0].has_lease());
 }
 
 }  // namespace

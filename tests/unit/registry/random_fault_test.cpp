@@ -1,12 +1,14 @@
 // Seeded runs with random faults. P4 and force-black are checked after every simulated event.
 #include <random>
 
+#include "api_client/direct_override_sender.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {
 namespace {
 
 constexpr std::uint64_t kCreatorCount = 4;
+constexpr std::size_t kMaxRelayCount = 9;
 constexpr Duration kShortLease = 400ms;
 
 class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public RegistryCluster {
@@ -121,6 +123,49 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
     }
   }
 
+  // Replaces the previous command, which has then failed. The new one can reach only some relays.
+  void start_direct_force_black() {
+    direct_creator_ = CreatorId{kCreatorCount + ++force_black_count_};
+    wire::DirectOverride request;
+    request.set_id(random_());
+    request.set_creator_id(to_integer(direct_creator_));
+    std::vector<std::string> seed_addresses;
+    for (const SubscribingRelay& relay : relays) {
+      seed_addresses.push_back(relay.node.get_name() + ":1");
+    }
+    network.partition(admin_, relays[draw_index(relays.size())].node);
+    direct_sender_ = std::make_unique<DirectOverrideSender>(admin_, seed_addresses, request);
+  }
+
+  void change_random_relay() {
+    SubscribingRelay& relay = relays[draw_index(relays.size())];
+    if (relay.node.is_running() && draw_index(2) == 0) {
+      relay.leave_cluster(network);
+    } else if (relays.size() < kMaxRelayCount) {
+      const std::string name =
+          draw_index(2) == 0 ? relay.node.get_name() : "relay-" + std::to_string(relays.size());
+      start_relay({draw_creator()}, make_directory_options(name, random_()));
+    }
+  }
+
+  // Splits the controllers and the relays into two sides, of which one has the store.
+  void split_cluster() {
+    std::array<std::vector<SimulatedRuntime*>, 2> sides;
+    sides.at(draw_index(2)).push_back(&admin_);
+    for (RegistryController& controller : controllers) {
+      controller.is_store_reachable = draw_index(4) != 0;
+      sides.at(controller.is_store_reachable ? 0 : 1).push_back(&controller.node);
+    }
+    for (SubscribingRelay& relay : relays) {
+      sides.at(draw_index(2)).push_back(&relay.node);
+    }
+    for (SimulatedRuntime* first : sides[0]) {
+      for (SimulatedRuntime* second : sides[1]) {
+        network.partition(*first, *second);
+      }
+    }
+  }
+
   [[nodiscard]] bool is_stale(const SubscribingRelay& relay) const {
     for (const auto& [creator, version] : acknowledged_versions_) {
       const FacePointer face = relay.get_usable_face(creator);
@@ -136,6 +181,10 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
   // Only an acknowledgment or an event of its own can make a relay stale. A paused relay counts too: it may
   // resume and ingest a frame before it reads any message.
   bool has_stale_face() {
+    if (network.get_active_node() == &admin_ && direct_sender_ && direct_sender_->is_complete()) {
+      direct_sender_.reset();
+      black_creators_.push_back(direct_creator_);
+    }
     const std::size_t acknowledgment_count = acknowledged_references_.size() + black_creators_.size();
     const bool has_new_acknowledgment =
         std::exchange(checked_count_, acknowledgment_count) != acknowledgment_count;
@@ -145,6 +194,9 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
   }
 
   std::mt19937_64 random_;
+  SimulatedRuntime& admin_ = network.add_node("admin", Role::kAdmin);
+  std::unique_ptr<DirectOverrideSender> direct_sender_;
+  CreatorId direct_creator_{};
   std::size_t checked_count_ = 0;
   std::uint64_t force_black_count_ = 0;
   std::vector<CreatorId> black_creators_;
@@ -189,6 +241,32 @@ TEST_P(RandomFaultTest, NoRelayUsesAFaceOlderThanAnAcknowledgedWrite) {
     network.run_for(20ms);
     EXPECT_EQ(relays[0].get_reference(creator), make_reference("last"));
   }
+}
+
+TEST_P(RandomFaultTest, NoRelayLacksADirectOverrideOrAWriteWhileRelaysJoinAndLeave) {
+  add_relays(1 + GetParam() % 5, {CreatorId{0}, CreatorId{1}});
+  const std::vector<std::function<void()>> actions = {[this] { change_random_relay(); },
+                                                      [this] { inject_random_fault(); },
+                                                      [this] { split_cluster(); },
+                                                      [this] { end_faults(); },
+                                                      [this] { start_direct_force_black(); },
+                                                      [this] { start_direct_force_black(); },
+                                                      [this] { start_random_write(); },
+                                                      [this] { change_random_subscription(); }};
+  for (int round = 0; round < 12; ++round) {
+    // The faults of a round last for less than max_outage, after which a controller would start a new roster.
+    for (int step = 0; step < 10; ++step) {
+      actions[draw_index(actions.size())]();
+      ASSERT_FALSE(network.run_until([this] { return has_stale_face(); }, draw_index(300) * 1ms)) << round;
+    }
+    end_faults();
+    ASSERT_FALSE(network.run_until([this] { return has_stale_face(); }, 1500ms)) << round;
+  }
+  start_direct_force_black();
+  network.heal_all();
+  ASSERT_FALSE(network.run_until([this] { return has_stale_face(); }, 2s));
+  EXPECT_FALSE(direct_sender_) << direct_sender_->describe_failures();
+  EXPECT_TRUE(std::ranges::all_of(relays, &SubscribingRelay::has_lease));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<std::uint64_t>(0, 40));

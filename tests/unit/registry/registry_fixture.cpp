@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/relay_identity.h"
+
 namespace privacy_relay::registry {
 
 std::string make_reference(const std::string& name) {
@@ -50,11 +52,12 @@ void RegistryController::on_closed(Connection& connection, const std::string& /*
   std::erase_if(connections_, [&](const auto& candidate) { return candidate.get() == &connection; });
 }
 
-directory::FaceDirectoryOptions make_directory_options(const std::string& name) {
+directory::FaceDirectoryOptions make_directory_options(const std::string& name, std::uint64_t disk_id) {
   directory::FaceDirectoryOptions options;
   options.endpoint.set_address(name + ":1");
   options.endpoint.set_node_name(name);
   options.endpoint.set_failure_domain(name);
+  options.state_file = std::make_shared<MemoryStateFile>(options.endpoint.address(), disk_id);
   return options;
 }
 
@@ -64,7 +67,7 @@ SubscribingRelay::Process::Process(SimulatedRuntime& runtime,
     : links(runtime, controller_addresses, {MessageType::kRelayHello, {}}),
       relay_links(runtime, options.endpoint.address()),
       directory(directory::create_face_directory(runtime, links, relay_links, options, metrics)),
-      listener(runtime.listen(options.endpoint.address(), [this](std::unique_ptr<Connection> connection) {
+      listener(runtime.listen(runtime.get_name() + ":1", [this](std::unique_ptr<Connection> connection) {
         if (connection->get_peer_role() == Role::kAdmin) {
           directory->add_admin_connection(std::move(connection));
         } else {
@@ -90,6 +93,15 @@ void SubscribingRelay::start() {
     node.restart();
   }
   process_ = std::make_unique<Process>(node, controller_addresses_, options);
+}
+
+void SubscribingRelay::leave_cluster(SimulatedNetwork& network) {
+  EXPECT_TRUE(network.run_until([this] { return process_->directory->leave_cluster(); }, 2s));
+  kill();
+}
+
+std::string SubscribingRelay::get_identity() const {
+  return format_relay_identity(options.state_file->get_initial_state().disk_id(), options.endpoint.address());
 }
 
 void SubscribingRelay::subscribe(CreatorId creator) {
@@ -131,8 +143,8 @@ SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creat
   return add_relay(creators, make_directory_options(fmt::format("relay-{}", relays.size())));
 }
 
-SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators,
-                                             const directory::FaceDirectoryOptions& options) {
+SubscribingRelay& RegistryCluster::start_relay(const std::vector<CreatorId>& creators,
+                                               const directory::FaceDirectoryOptions& options) {
   const Duration clock_offset = static_cast<int>(relays.size() + 1) * 77s;
   SubscribingRelay& relay = relays.emplace_back(
       network.add_node(fmt::format("relay-{}", relays.size()), Role::kRelay, clock_offset), addresses,
@@ -140,6 +152,12 @@ SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creat
   for (const CreatorId creator : creators) {
     relay.subscribe(creator);
   }
+  return relay;
+}
+
+SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators,
+                                             const directory::FaceDirectoryOptions& options) {
+  SubscribingRelay& relay = start_relay(creators, options);
   const auto has_face = [&](CreatorId creator) { return relay.get_usable_face(creator) != nullptr; };
   EXPECT_TRUE(
       network.run_until([&] { return relay.has_lease() && std::ranges::all_of(creators, has_face); }, 1s));

@@ -10,6 +10,7 @@
 #include "controller/overrides.h"
 #include "directory/face_directory.h"
 #include "registry/registry.h"
+#include "support/memory_state_file.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 
@@ -47,15 +48,18 @@ class RegistryController : public ConnectionHandler {
   std::unique_ptr<Listener> listener_;
 };
 
-// The part of a relay that holds leases. It listens on its endpoint's address.
+// The part of a relay that holds leases. It listens on port 1 of its host.
 class SubscribingRelay {
  public:
   SubscribingRelay(SimulatedRuntime& runtime, std::vector<std::string> controller_addresses,
                    directory::FaceDirectoryOptions directory_options);
   void kill();
   void start();
+  // Stops like a drained relay.
+  void leave_cluster(SimulatedNetwork& network);
   void subscribe(CreatorId creator);
   void unsubscribe(CreatorId creator);
+  [[nodiscard]] std::string get_identity() const;
   [[nodiscard]] bool is_alive() const { return process_ != nullptr; }
   [[nodiscard]] bool has_lease() const {
     return process_ && process_->directory->has_quorum_lease(node.now());
@@ -89,7 +93,8 @@ class SubscribingRelay {
 };
 
 // A relay with its own node name and failure domain.
-[[nodiscard]] directory::FaceDirectoryOptions make_directory_options(const std::string& name);
+[[nodiscard]] directory::FaceDirectoryOptions make_directory_options(const std::string& name,
+                                                                     std::uint64_t disk_id = 1);
 
 class RegistryCluster {
  public:
@@ -97,6 +102,9 @@ class RegistryCluster {
 
   explicit RegistryCluster(std::uint64_t seed = 1, RegistryOptions options = {});
 
+  // Starts a relay on a new host, and returns at once.
+  SubscribingRelay& start_relay(const std::vector<CreatorId>& creators,
+                                const directory::FaceDirectoryOptions& options);
   // Returns after the relay has a lease and the faces of `creators`.
   SubscribingRelay& add_relay(const std::vector<CreatorId>& creators = {});
   SubscribingRelay& add_relay(const std::vector<CreatorId>& creators,

@@ -1,0 +1,150 @@
+#include "directory/relay_state_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <future>
+
+#include "base/file_descriptor.h"
+#include "base/read_file.h"
+#include "base/types.h"
+#include "base/write_file.h"
+
+namespace privacy_relay::directory {
+namespace {
+
+using Status = wire::DirectOverrideStatus;
+
+constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20U;
+constexpr const char* kDirectoryName = "direct-overrides";
+
+wire::StoredRelayState read_state(const std::filesystem::path& path) {
+  wire::StoredRelayState state;
+  if (!state.ParseFromString(read_file(path, kMaxFileBytes)) || state.relay_address().empty()) {
+    throw std::runtime_error(fmt::format("{} does not hold a StoredRelayState", path.string()));
+  }
+  return state;
+}
+
+class LockedStateFile : public RelayStateFile {
+ public:
+  LockedStateFile(std::filesystem::path path, const std::string& relay_address, std::uint64_t new_disk_id)
+      : path_(std::move(path)) {
+    try {
+      acquire_lock();
+    } catch (const std::system_error& error) {
+      spdlog::error("{}", error.what());
+    }
+    load_state();
+    // The lock proves that the previous process has exited, unless the directory is a copy.
+    const bool is_original = state_.lock_inode() == lock_inode_ || state_.lock_inode() == 0;
+    if (!lock_ || !is_original || state_.relay_address() != relay_address) {
+      state_.set_relay_address(relay_address);
+      state_.set_disk_id(new_disk_id);
+    }
+    // The identity is on the disk before a controller can learn it.
+    start_write(state_.list());
+    write_.wait();
+  }
+
+  [[nodiscard]] const wire::StoredRelayState& get_initial_state() const override { return state_; }
+
+  Status::Storage store_overrides(const wire::DirectOverrideList& list) override {
+    if (write_.valid() && write_.wait_for(0s) == std::future_status::ready) {
+      finish_write();
+    }
+    if (!write_.valid()) {
+      if (!has_write_failed_ && list.SerializeAsString() == written_list_) {
+        return Status::STORAGE_DURABLE;
+      }
+      start_write(list);
+    }
+    return has_write_failed_ ? Status::STORAGE_FAILED : Status::STORAGE_PENDING;
+  }
+
+ private:
+  void acquire_lock() {
+    std::filesystem::create_directories(path_.parent_path());
+    const std::string lock_path = path_.string() + ".lock";
+    FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    struct stat status {};
+    if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0 || fstat(lock.get(), &status) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot lock " + lock_path);
+    }
+    lock_ = std::move(lock);
+    lock_inode_ = status.st_ino;
+  }
+
+  void load_state() {
+    try {
+      if (std::filesystem::exists(path_)) {
+        state_ = read_state(path_);
+      }
+    } catch (const std::runtime_error& error) {
+      const std::string damaged_path = path_.string() + ".damaged";
+      spdlog::error("{}; renaming it to {}, and joining as a new relay", error.what(), damaged_path);
+      std::error_code ignored_error;
+      std::filesystem::rename(path_, damaged_path, ignored_error);
+    }
+  }
+
+  void start_write(const wire::DirectOverrideList& list) {
+    written_list_ = list.SerializeAsString();
+    write_ = std::async(std::launch::async, [this, list] {
+      if (!lock_) {
+        acquire_lock();
+      }
+      wire::StoredRelayState state = state_;
+      state.set_lock_inode(lock_inode_);
+      *state.mutable_list() = list;
+      write_private_file(path_, state.SerializeAsString());
+    });
+  }
+
+  void finish_write() {
+    try {
+      write_.get();
+      has_write_failed_ = false;
+    } catch (const std::system_error& error) {
+      if (!std::exchange(has_write_failed_, true)) {
+        spdlog::error("force-black cannot succeed without controllers: {}", error.what());
+      }
+    }
+  }
+
+  std::filesystem::path path_;
+  wire::StoredRelayState state_;
+  // After the constructor, only the running write accesses these two.
+  FileDescriptor lock_;
+  std::uint64_t lock_inode_ = 0;
+  std::string written_list_;  // Of the last write that was started.
+  bool has_write_failed_ = false;
+  std::future<void> write_;  // Its destructor waits for the write.
+};
+
+}  // namespace
+
+std::shared_ptr<RelayStateFile> open_relay_state_file(const std::filesystem::path& state_directory,
+                                                      const std::string& name,
+                                                      const std::string& relay_address,
+                                                      std::uint64_t new_disk_id) {
+  return std::make_shared<LockedStateFile>(state_directory / kDirectoryName / name, relay_address,
+                                           new_disk_id);
+}
+
+std::vector<std::string> list_local_relay_addresses(const std::filesystem::path& state_directory) {
+  std::vector<std::string> addresses;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(state_directory / kDirectoryName, error)) {
+    try {
+      addresses.push_back(read_state(entry.path()).relay_address());
+    } catch (const std::runtime_error& read_error) {
+      spdlog::debug("{}", read_error.what());
+    }
+  }
+  return addresses;
+}
+
+}  // namespace privacy_relay::directory

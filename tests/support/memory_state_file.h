@@ -1,0 +1,31 @@
+#pragma once
+
+#include "directory/relay_state_file.h"
+
+namespace privacy_relay {
+
+// A relay's disk. A restart keeps the object; an empty disk is a new one with another `disk_id`.
+class MemoryStateFile : public directory::RelayStateFile {
+ public:
+  MemoryStateFile(const std::string& relay_address, std::uint64_t disk_id) {
+    state_.set_relay_address(relay_address);
+    state_.set_disk_id(disk_id);
+  }
+
+  [[nodiscard]] const wire::StoredRelayState& get_initial_state() const override { return state_; }
+
+  wire::DirectOverrideStatus::Storage store_overrides(const wire::DirectOverrideList& list) override {
+    if (is_full && list.SerializeAsString() != state_.list().SerializeAsString()) {
+      return wire::DirectOverrideStatus::STORAGE_FAILED;
+    }
+    *state_.mutable_list() = list;
+    return wire::DirectOverrideStatus::STORAGE_DURABLE;
+  }
+
+  bool is_full = false;
+
+ private:
+  wire::StoredRelayState state_;
+};
+
+}  // namespace privacy_relay
