@@ -28,6 +28,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         links_(links),
         endpoint_(options.endpoint),
         disk_id_(options.state_file->get_initial_state().disk_id()),
+        previous_identity_(options.state_file->get_initial_state().previous_identity()),
         quorum_gauge_(metrics.add_gauge("face_quorum_lease", "1 while the relay has a majority of leases.")),
         group_gauge_(metrics.add_gauge("face_group_lease",
                                        "1 while the relay's lease would outlast the controllers.")),
@@ -89,6 +90,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
+    request.set_previous_identity(previous_identity_);
     return request;
   }
 
@@ -131,11 +133,12 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request = make_lease_request();
     *request.mutable_endpoint() = endpoint_;
     request.set_disk_id(disk_id_);
-    links_.send(link_index, MessageType::kLeaseRequest, request);
+    // The overrides of the previous identity must arrive before it leaves.
     if (const wire::DirectOverrideList& list = relay_overrides_.get_stored_list();
         !list.overrides().empty()) {
       links_.send(link_index, MessageType::kDirectOverrideList, list);
     }
+    links_.send(link_index, MessageType::kLeaseRequest, request);
     faces_.open_session(link_index);
     is_session_new_[link_index] = true;
   }
@@ -209,6 +212,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   ControllerLinks& links_;
   wire::RelayEndpoint endpoint_;
   std::uint64_t disk_id_;
+  std::string previous_identity_;
   prometheus::Gauge& quorum_gauge_;
   prometheus::Gauge& group_gauge_;
   prometheus::Gauge& storage_gauge_;

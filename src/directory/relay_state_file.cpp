@@ -6,11 +6,13 @@
 #include <sys/stat.h>
 
 #include <future>
+#include <map>
 
 #include "base/file_descriptor.h"
 #include "base/read_file.h"
 #include "base/types.h"
 #include "base/write_file.h"
+#include "protocol/relay_identity.h"
 
 namespace privacy_relay::directory {
 namespace {
@@ -28,6 +30,20 @@ wire::StoredRelayState read_state(const std::filesystem::path& path) {
   return state;
 }
 
+std::map<std::string, std::filesystem::path> list_paths_by_address(
+    const std::filesystem::path& state_directory) {
+  std::map<std::string, std::filesystem::path> paths;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(state_directory / kDirectoryName, error)) {
+    try {
+      paths.emplace(read_state(entry.path()).relay_address(), entry.path());
+    } catch (const std::runtime_error& read_error) {
+      spdlog::debug("{}", read_error.what());
+    }
+  }
+  return paths;
+}
+
 class LockedStateFile : public RelayStateFile {
  public:
   LockedStateFile(std::filesystem::path path, const std::string& relay_address, std::uint64_t new_disk_id)
@@ -39,14 +55,20 @@ class LockedStateFile : public RelayStateFile {
     }
     load_state();
     // The lock proves that the previous process has exited, unless the directory is a copy.
-    const bool is_original = state_.lock_inode() == lock_inode_ || state_.lock_inode() == 0;
-    if (!lock_ || !is_original || state_.relay_address() != relay_address) {
+    const bool has_previous_process_exited = lock_ && !state_.relay_address().empty() &&
+                                             (state_.lock_inode() == lock_inode_ || state_.lock_inode() == 0);
+    if (!has_previous_process_exited || state_.relay_address() != relay_address) {
+      state_.set_previous_identity(
+          has_previous_process_exited ? format_relay_identity(state_.disk_id(), state_.relay_address()) : "");
       state_.set_relay_address(relay_address);
       state_.set_disk_id(new_disk_id);
     }
     // The identity is on the disk before a controller can learn it.
     start_write(state_.list());
-    write_.wait();
+    finish_write();
+    if (has_write_failed_) {
+      state_.clear_previous_identity();  // The next process could still use it.
+    }
   }
 
   [[nodiscard]] const wire::StoredRelayState& get_initial_state() const override { return state_; }
@@ -130,19 +152,19 @@ std::shared_ptr<RelayStateFile> open_relay_state_file(const std::filesystem::pat
                                                       const std::string& name,
                                                       const std::string& relay_address,
                                                       std::uint64_t new_disk_id) {
-  return std::make_shared<LockedStateFile>(state_directory / kDirectoryName / name, relay_address,
-                                           new_disk_id);
+  std::filesystem::path path = state_directory / kDirectoryName / name;
+  // A relay that was renamed keeps its file.
+  const auto paths = list_paths_by_address(state_directory);
+  if (std::error_code error; !std::filesystem::exists(path, error) && paths.contains(relay_address)) {
+    path = paths.at(relay_address);
+  }
+  return std::make_shared<LockedStateFile>(path, relay_address, new_disk_id);
 }
 
 std::vector<std::string> list_local_relay_addresses(const std::filesystem::path& state_directory) {
   std::vector<std::string> addresses;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(state_directory / kDirectoryName, error)) {
-    try {
-      addresses.push_back(read_state(entry.path()).relay_address());
-    } catch (const std::runtime_error& read_error) {
-      spdlog::debug("{}", read_error.what());
-    }
+  for (const auto& [address, path] : list_paths_by_address(state_directory)) {
+    addresses.push_back(address);
   }
   return addresses;
 }

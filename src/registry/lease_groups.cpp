@@ -78,6 +78,10 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
     sent_fences_.erase(identity);
     is_roster_plan_due_ = true;
   }
+  if (const std::string& previous = request.previous_identity();
+      history_.is_member(previous) || roster_.is_admitted(previous)) {
+    remove_relay(previous);
+  }
   if (relays_.find_relay(connection) == nullptr) {
     return false;
   }
@@ -115,19 +119,25 @@ void LeaseGroups::apply_fence_response(Connection& connection, const wire::Group
   is_roster_plan_due_ = true;
 }
 
-void LeaseGroups::remove_relay(Connection& connection) {
+void LeaseGroups::apply_leave(Connection& connection) {
   const RelayList::Relay* relay = relays_.find_relay(connection);
   if (relay == nullptr || first_serial_ == 0) {
     return;
   }
   const std::string identity = relay->identity;
   spdlog::info("relay {} has left", identity);
-  relays_.remove_connection(connection);
+  remove_relay(identity);
+  leaving_connections_.push_back(&connection);
+}
+
+void LeaseGroups::remove_relay(const std::string& identity) {
+  if (const RelayList::Relay* relay = relays_.find_relay(identity)) {
+    relays_.remove_connection(*relay->connection);
+  }
   relays_.remove_relays([&](const RelayList::Relay& candidate) { return candidate.identity == identity; });
   roster_.set_departed(identity, true);
   history_.remove_member(identity, serial_, get_granter_expiry(get_longest_group_lease(), runtime_.now()));
   selected_members_ = get_members();
-  leaving_connections_.push_back(&connection);
   is_roster_plan_due_ = true;
   store_groups();
 }

@@ -35,8 +35,8 @@ class LeaseGroups {
   // Requires is_admitted().
   void add_delegation(wire::LeaseGrant& grant) const;
   void apply_fence_response(Connection& connection, const wire::GroupFenceResponse& response);
-  // Handles a RelayLeave, and answers it later.
-  void remove_relay(Connection& connection);
+  // The answer follows later.
+  void apply_leave(Connection& connection);
   void remove_connection(const Connection& connection);
 
   // Revokes the delegations up to `serial`. It does nothing while a responsive relay may still hold that
@@ -59,6 +59,7 @@ class LeaseGroups {
 
   void load_groups(const wire::StoredLeaseGroups& record);
   void on_stored();
+  void remove_relay(const std::string& identity);
   void advance_serial();
   void plan_roster(bool has_earlier_grants);
   [[nodiscard]] EndpointsByIdentity list_member_candidates() const;

@@ -140,7 +140,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
             message, [&](const auto& response) { groups_.apply_fence_response(connection, response); });
       case MessageType::kRelayLeave:
         leases_.release_leases(connection);
-        groups_.remove_relay(connection);
+        groups_.apply_leave(connection);
         remove_waiting_request(connection);
         return true;
       case MessageType::kDirectOverrideList:

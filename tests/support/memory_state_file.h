@@ -7,7 +7,9 @@ namespace privacy_relay {
 // A relay's disk. A restart keeps the object; an empty disk is a new one with another `disk_id`.
 class MemoryStateFile : public directory::RelayStateFile {
  public:
-  MemoryStateFile(const std::string& relay_address, std::uint64_t disk_id) {
+  MemoryStateFile(const std::string& relay_address, std::uint64_t disk_id,
+                  const std::string& previous_identity = "") {
+    state_.set_previous_identity(previous_identity);
     state_.set_relay_address(relay_address);
     state_.set_disk_id(disk_id);
   }

@@ -238,6 +238,21 @@ TEST_F(LeaseGroupTest, RestartedControllersKnowWhichRelaysHaveLeft) {
   EXPECT_LT(delete_face(), kMaxWriteWait);
 }
 
+TEST_F(LeaseGroupTest, NothingWaitsForRelaysThatRestartWithTheirDisksAtOtherAddresses) {
+  start_relays(3);
+  kill_controllers();
+  std::ranges::for_each(relays, &SubscribingRelay::kill);
+  for (std::size_t index = 0; index < 3; ++index) {
+    directory::FaceDirectoryOptions options = make_directory_options(fmt::format("relay-{}", relays.size()));
+    options.state_file =
+        std::make_shared<MemoryStateFile>(options.endpoint.address(), 2, relays[index].get_identity());
+    start_relay({kAlice}, options);
+  }
+  start_controllers();
+  EXPECT_TRUE(network.run_until([this] { return relays.back().has_lease(); }, 1s));
+  EXPECT_LT(delete_face(), kMaxWriteWait);
+}
+
 TEST_F(LeaseGroupTest, WriteWaitsForTheGrantsOfMembersThatHaveLeft) {
   start_relays(8);
   partition_from_controllers(*list_relays(false)[0]);

@@ -57,8 +57,17 @@ TEST_F(RelayStateFileTest, IdIsNewWhileThePreviousProcessMayRun) {
   std::filesystem::copy(state_directory_, directory_.get_path() / "copy",
                         std::filesystem::copy_options::recursive);
   state_directory_ = directory_.get_path() / "copy";
-  EXPECT_EQ(open_file(3)->get_initial_state().disk_id(), 3);
-  EXPECT_EQ(open_file(4, "other:1")->get_initial_state().disk_id(), 4);
+  const wire::StoredRelayState copy = open_file(3)->get_initial_state();
+  EXPECT_EQ(copy.disk_id(), 3);
+  EXPECT_EQ(copy.previous_identity(), "");
+}
+
+TEST_F(RelayStateFileTest, NewNameKeepsTheIdentityAndNewAddressReplacesIt) {
+  open_file(1);
+  EXPECT_EQ(open_relay_state_file(state_directory_, "renamed.0", "r:1", 2)->get_initial_state().disk_id(), 1);
+  const wire::StoredRelayState state = open_file(3, "other:1")->get_initial_state();
+  EXPECT_EQ(state.disk_id(), 3);
+  EXPECT_EQ(state.previous_identity(), "0000000000000001@r:1");
 }
 
 TEST_F(RelayStateFileTest, FileOfRelease030KeepsItsAddressAsTheIdentity) {
