@@ -32,6 +32,8 @@ fences. The same argument blocks writes when three of five members vanish togeth
 `up` selects new ports on each start, so its controllers would have waited 180 s for members that no longer exist. Identifying members by
 node name would be unsafe if two processes shared a name. `up` knows that its earlier relays are dead, and says so with `deployment_id`.
 
+Members were named by address until [relay-roster.md](relay-roster.md).
+
 ## Timing
 
 The default lease went from 5 s to 4 s. A restarted controller waits one lease from its start, so 5 s could never give "writes resume within
