@@ -4,6 +4,7 @@ install(TARGETS privacy-relay DESTINATION bin COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/privacy-relay COMPONENT runtime)
 install(FILES CHANGELOG.md DESTINATION share/doc/privacy-relay COMPONENT runtime)
 install(DIRECTORY packaging/prometheus DESTINATION share/privacy-relay COMPONENT runtime)
+install(DIRECTORY examples/mediamtx DESTINATION share/privacy-relay COMPONENT video)
 install(DIRECTORY clients/python/privacy_relay DESTINATION lib/python3/dist-packages COMPONENT runtime
         PATTERN __pycache__ EXCLUDE)
 
@@ -34,9 +35,9 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS python3-protobuf)
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS packaging/debian/*)
 
 set(CPACK_DEBIAN_VIDEO_PACKAGE_NAME privacy-relay-video)
-set(CPACK_DEBIAN_VIDEO_DESCRIPTION "The video codec and the dlib face detector.")
+set(CPACK_DEBIAN_VIDEO_DESCRIPTION "The video codec, the face detectors and the configurations for MediaMTX.")
 set(CPACK_DEBIAN_VIDEO_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_VIDEO_PACKAGE_DEPENDS "privacy-relay (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_VIDEO_PACKAGE_DEPENDS "privacy-relay (= ${PROJECT_VERSION}), ca-certificates, curl")
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME privacy-relay-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library and the transform plugin header.")

@@ -36,11 +36,14 @@ void CodecProcess::start_process(std::vector<std::string> arguments, bool is_dec
   Pipe pipe;
   // A smaller pipe still works, so a failure is ignored.
   fcntl(pipe.reader.get(), F_SETPIPE_SZ, kPipeBytes);
-  process_.emplace(ChildProcessOptions{.executable = get_component_path("privacy-relay-codec"),
-                                       .arguments = std::move(arguments),
-                                       .output_descriptor = is_decoder ? pipe.writer.get() : -1,
-                                       .is_error_output_inherited = true,
-                                       .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get()});
+  process_.emplace(
+      ChildProcessOptions{.executable = get_component_path("privacy-relay-codec"),
+                          .arguments = std::move(arguments),
+                          .output_descriptor = is_decoder ? pipe.writer.get() : -1,
+                          .is_error_output_inherited = true,
+                          .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
+                          // libavfilter links OpenBLAS, which would start a thread for each core.
+                          .additional_environment = {"OPENBLAS_NUM_THREADS=1"}});
   descriptor_ = std::move(is_decoder ? pipe.reader : pipe.writer);
 }
 
