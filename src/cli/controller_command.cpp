@@ -24,8 +24,13 @@ constexpr Duration kResignTimeout = 500ms;
 constexpr Duration kCoalescingInterval = 1ms;
 constexpr Duration kRecordSyncPeriod = 1s;
 
-void run_controller(const IndexedNodeFlags& flags) {
-  const Config config = load_config(flags.config_path);
+struct ControllerFlags : IndexedNodeFlags {
+  std::optional<std::string> deployment_id;
+};
+
+void run_controller(const ControllerFlags& flags) {
+  Config config = load_config(flags.config_path);
+  config.registry.deployment_id = flags.deployment_id.value_or(config.registry.deployment_id);
   flags.check_index(config.controllers.size(), "controllers");
   const ControllerAddresses& addresses = config.controllers[flags.index];
   Node node({.role = Role::kController,
@@ -75,8 +80,9 @@ void run_controller(const IndexedNodeFlags& flags) {
 void add_controller_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("controller", "Run a controller: health, admission and the registry");
-  const auto flags = std::make_shared<IndexedNodeFlags>();
+  const auto flags = std::make_shared<ControllerFlags>();
   add_node_flags(command, *flags);
+  command.add_option("--deployment-id", flags->deployment_id, "Overrides registry.deployment_id");
   command.callback([flags] { run_controller(*flags); });
 }
 

@@ -123,7 +123,12 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
       PlanBuilder(options, reservation ? reservation->get_base_port() : options.base_port).get_plan();
   plan.port_reservation = reservation;
   // The relays of an earlier run have exited, and their ports may differ from this run's.
-  plan.config.registry.deployment_id = std::to_string(std::random_device()());
+  const std::string deployment_id = std::to_string(std::random_device()());
+  for (NodePlan& node : plan.nodes) {
+    if (node.role == Role::kController) {
+      node.arguments.insert(node.arguments.end(), {"--deployment-id", deployment_id});
+    }
+  }
   return plan;
 }
 
@@ -131,7 +136,7 @@ void write_cluster_files(const ClusterPlan& plan) {
   std::filesystem::create_directories(plan.config_path.parent_path() / "logs");
   generate_keys(plan.config.key_directory, plan.hosts);
   std::ofstream file(plan.config_path);
-  if (!(file << format_config(plan.config) << std::flush)) {
+  if (!(file << format_config_without_defaults(plan.config, plan.config_path) << std::flush)) {
     throw std::runtime_error("cannot write " + plan.config_path.string());
   }
 }

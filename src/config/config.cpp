@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <sstream>
+#include <utility>
 
 #include "base/read_file.h"
 #include "config/config_visitors.h"
@@ -116,6 +117,18 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   return config;
 }
 
+void erase_equal_values(toml::table& table, const toml::table& defaults) {  // NOLINT(misc-no-recursion)
+  for (const auto& [key, default_value] : defaults) {
+    toml::table* child = table[key].as_table();
+    if (child != nullptr) {
+      erase_equal_values(*child, *default_value.as_table());
+    }
+    if (child != nullptr ? child->empty() : std::as_const(table)[key] == defaults[key]) {
+      table.erase(key);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> Config::get_controller_addresses() const {
@@ -145,6 +158,20 @@ Config load_settings(const std::filesystem::path& path) {
 std::string format_config(const Config& config) {
   ConfigWriter root;
   visit_config(root, config);
+  std::ostringstream text;
+  text << root.table << '\n';
+  return text.str();
+}
+
+std::string format_config_without_defaults(const Config& config, const std::filesystem::path& path) {
+  ConfigWriter root;
+  visit_config(root, config);
+  const Config default_config = read_settings({}, path);
+  ConfigWriter defaults;
+  visit_config(defaults, default_config);
+  // The default of `transforms` depends on the verifier and on the release.
+  defaults.table.erase("transforms");
+  erase_equal_values(root.table, defaults.table);
   std::ostringstream text;
   text << root.table << '\n';
   return text.str();

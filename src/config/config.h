@@ -113,5 +113,8 @@ struct Config {
 
 // Returns TOML that load_config() reads as an equal Config.
 [[nodiscard]] std::string format_config(const Config& config);
+// For the file at `path`. A program of an earlier release refuses a key that it does not know.
+[[nodiscard]] std::string format_config_without_defaults(const Config& config,
+                                                         const std::filesystem::path& path);
 
 }  // namespace privacy_relay

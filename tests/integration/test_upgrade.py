@@ -9,6 +9,7 @@ import os
 import re
 import subprocess
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -88,6 +89,14 @@ def run_clients(cluster, binaries, expected_faces):
         yield
     short_streams.result()
     expected_faces[WRITTEN_CREATOR] = last_face.result()
+
+
+def test_up_writes_no_key_that_released_clients_refuse(start_cluster):
+    cluster = start_cluster(controllers=1, settings="[worker]\nslot_count = 7")
+    config = tomllib.loads(cluster.config_path.read_text())
+    assert config.keys() <= {"key_directory", "transforms", "controllers", "stores", "worker"}
+    assert config["worker"] == {"slot_count": 7}
+    cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 5, binary=PREVIOUS_BINARY)
 
 
 @pytest.mark.parametrize("is_upgrade", [False, True], ids=["rolling_restart", "upgrade"])
