@@ -1,7 +1,6 @@
 #include "backup/change_recorder.h"
 
-#include <spdlog/spdlog.h>
-
+#include <algorithm>
 #include <utility>
 
 #include "protocol/direct_overrides.h"
@@ -13,13 +12,18 @@ constexpr std::size_t kMaxQueuedWrites = 200'000;
 
 }  // namespace
 
-ChangeRecorder::ChangeRecorder(std::filesystem::path path, const Metrics& metrics)
-    : path_(std::move(path)),
-      record_(path_),
-      initial_revision_(record_->read_progress().revision),
+ChangeRecorder::ChangeRecorder(const std::filesystem::path& path, const Metrics& metrics)
+    : marker_(path),
+      record_(path, metrics.add_gauge("change_record_file_failed",
+                                      "1 if the change record is unwritable, or was found damaged.")),
+      initial_revision_(marker_.get_revision()),
       dropped_counter_(metrics.add_counter("change_record_dropped_writes_total",
-                                           "Writes that are missing from this controller's change record.")),
-      writer_([this](const std::stop_token& stop_token) { run_writer(stop_token); }) {}
+                                           "Writes that are missing from this controller's change record.")) {
+  record_.try_operation([this](ChangeRecord& record) {
+    initial_revision_ = std::max(initial_revision_, record.read_progress().revision);
+  });
+  writer_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
+}
 
 void ChangeRecorder::record_batch(const wire::LogBatch& batch) {
   const std::scoped_lock lock(mutex_);
@@ -41,25 +45,34 @@ void ChangeRecorder::record_progress(RecordedProgress progress) {
   has_work_.notify_one();
 }
 
-// After a stop request it still writes what is queued.
+// After a stop request it still writes what is queued. Failed writes are repeated with the next batch or
+// progress.
 void ChangeRecorder::run_writer(const std::stop_token& stop_token) {
+  std::vector<RecordedWrite> writes;
   std::unique_lock lock(mutex_);
   while (has_work_.wait(lock, stop_token, [this] { return !queued_writes_.empty() || queued_progress_; })) {
-    const std::vector<RecordedWrite> writes = std::exchange(queued_writes_, {});
-    const std::optional<RecordedProgress> progress = std::exchange(queued_progress_, {});
+    std::ranges::move(std::exchange(queued_writes_, {}), std::back_inserter(writes));
+    const bool needs_sync = queued_progress_.has_value();
+    const RecordedProgress progress = std::exchange(queued_progress_, {}).value_or(RecordedProgress{});
     lock.unlock();
     try {
-      if (!record_) {
-        record_.emplace(path_);
-      }
-      record_->append_writes(writes, progress.value_or(RecordedProgress{}));
-      if (progress) {
-        record_->sync();
-      }
+      marker_.raise_revision(std::max(progress.revision, writes.empty() ? 0 : writes.back().version));
     } catch (const std::runtime_error& error) {
-      spdlog::error("the change record lacks {} writes: {}", writes.size(), error.what());
+      spdlog::error("cannot update the revision marker: {}", error.what());
+    }
+    const bool is_written = record_.try_operation([&](ChangeRecord& record) {
+      record.append_writes(writes, progress);
+      writes.clear();
+      if (needs_sync) {
+        record.sync();
+      }
+    });
+    if (!is_written) {
+      record_.close_file();  // Rolls the transaction back.
+    }
+    if (writes.size() >= kMaxQueuedWrites) {
       dropped_counter_.Increment(static_cast<double>(writes.size()));
-      record_.reset();  // Closing the file rolls the transaction back.
+      writes.clear();
     }
     lock.lock();
   }

@@ -6,19 +6,20 @@
 #include <thread>
 
 #include "backup/change_record.h"
+#include "backup/revision_marker.h"
 #include "base/metrics.h"
+#include "database/recovering_file.h"
 #include "protocol/registry.pb.h"
 
 namespace privacy_relay::backup {
 
 // Writes a controller's ChangeRecord on a background thread. A slow or full disk never delays the controller:
-// writes are dropped and counted, and a restore finds the gap.
+// writes wait in a bounded queue, and the RevisionMarker lets a restore find those that were never written.
 class ChangeRecorder {
  public:
-  // Throws std::runtime_error if the file cannot be opened.
-  ChangeRecorder(std::filesystem::path path, const Metrics& metrics);
+  ChangeRecorder(const std::filesystem::path& path, const Metrics& metrics);
 
-  // The highest revision that the record had at startup.
+  // The highest revision that the record or its marker had at startup.
   [[nodiscard]] std::uint64_t get_initial_revision() const { return initial_revision_; }
 
   void record_batch(const wire::LogBatch& batch);
@@ -28,8 +29,9 @@ class ChangeRecorder {
  private:
   void run_writer(const std::stop_token& stop_token);
 
-  std::filesystem::path path_;
-  std::optional<ChangeRecord> record_;  // Used by the writer; empty after an error.
+  // Both are used by the writer.
+  RevisionMarker marker_;
+  RecoveringFile<ChangeRecord> record_;
   std::uint64_t initial_revision_;
   prometheus::Counter& dropped_counter_;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "backup/revision_marker.h"
 #include "controller/records.pb.h"
 #include "protocol/direct_overrides.h"
 #include "registry/store_format.h"
@@ -92,7 +93,9 @@ class Restore {
       for (const std::filesystem::path& path : paths) {
         ChangeRecord record(path);
         record.merge_into(changes_);
-        const std::uint64_t revision = record.read_progress().revision;
+        const std::uint64_t revision =
+            std::max(record.read_progress().revision, RevisionMarker(path).get_revision());
+        changes_.progress.revision = std::max(changes_.progress.revision, revision);
         is_current = is_current || revision >= summary_.restored_revision;
       }
       controller_count += is_current ? 1 : 0;

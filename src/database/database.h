@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <map>
 #include <memory>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -14,6 +15,11 @@ struct sqlite3;
 struct sqlite3_stmt;
 
 namespace privacy_relay {
+
+class DamagedDatabaseError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 // One SQLite file. Methods throw std::runtime_error with its path and SQLite's message.
 class Database {
@@ -31,10 +37,17 @@ class Database {
     sqlite3_stmt* statement_;
   };
 
+  // kReadOnly creates and modifies no file, and reads the write-ahead log too.
+  enum class Access : std::uint8_t { kReadWrite, kReadOnly };
+
   // The file must exist; an empty one is an empty database.
-  explicit Database(std::filesystem::path path);
+  explicit Database(std::filesystem::path path, Access access = Access::kReadWrite);
   // Creates the file, with mode 0600, and its directory if they are missing. Returns `path`.
   static const std::filesystem::path& create_file(const std::filesystem::path& path);
+  // Renames a closed database and its write-ahead log to STEM.damaged-TIME.EXTENSION. Returns the new path.
+  static std::filesystem::path rename_damaged_file(const std::filesystem::path& path);
+  // Makes the commits of an open database in WAL mode durable. Any thread may call it.
+  static void sync_log(const std::filesystem::path& path);
 
   // `sql` is one statement.
   void execute(const std::string& sql, std::initializer_list<Parameter> parameters = {},

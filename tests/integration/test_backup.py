@@ -108,6 +108,35 @@ def test_old_disks_raise_the_alarm_across_restarts_until_they_are_restored(start
     assert list_registered_creators(cluster, [1, 2]) == [1]
 
 
+def test_restore_refuses_a_record_that_lacks_its_newest_writes(start_cluster, tmp_path):
+    cluster = start_cluster(**STORE_ONLY)
+    wait_for_record(cluster, register_face(cluster, 1))
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    with sqlite3.connect(next(cluster.directory.glob("data/changes-*.sqlite"))) as connection:
+        connection.execute(
+            "CREATE TRIGGER fail_write BEFORE UPDATE ON progress BEGIN SELECT RAISE(ABORT, 'full'); END")
+    cluster.run_command("face", "delete", "--creator", 1)
+    cluster.controllers[0].drain()
+    replace_store(cluster)
+    result = cluster.run_command("restore", "--input", tmp_path / "backup", check=False)
+    assert result.returncode == 1 and "no change record has revision" in result.stderr
+
+
+def test_controller_starts_with_a_damaged_record_and_keeps_it(start_cluster):
+    cluster = start_cluster(**STORE_ONLY)
+    controller = cluster.controllers[0]
+    register_face(cluster, 1)
+    controller.drain()
+    path = next(cluster.directory.glob("data/changes-*.sqlite"))
+    damaged_content = path.read_bytes()[:5000]
+    path.write_bytes(damaged_content)
+    controller.start()
+    controller.wait_until_ready(timeout=20)
+    assert list_registered_creators(cluster, [1]) == [1]
+    assert controller.get_metric("change_record_file_failed") == 1
+    assert [copy.read_bytes() for copy in path.parent.glob("*.damaged-*.sqlite")] == [damaged_content]
+
+
 def test_unusable_input_changes_nothing(start_cluster, tmp_path):
     cluster = start_cluster(**STORE_ONLY)
     version = register_face(cluster, 1)
