@@ -24,6 +24,7 @@ groups:
         expr: |
           increase(privacy_relay_audit_dropped_records_total[10m]) > 0
             or increase(privacy_relay_audit_uncopied_blocks_total[10m]) > 0
+            or privacy_relay_audit_file_failed == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write its audit log, or copy it to another relay"}
 
@@ -81,7 +82,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} may hold deleted faces for longer than stated"}
       - alert: ChangeRecordIncomplete
-        expr: increase(privacy_relay_change_record_dropped_writes_total[10m]) > 0
+        expr: |
+          increase(privacy_relay_change_record_dropped_writes_total[10m]) > 0
+            or privacy_relay_change_record_file_failed == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write its change record"}
       - alert: StoreMemberNotVoting

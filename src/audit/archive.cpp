@@ -57,6 +57,14 @@ Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std
         "DELETE FROM seals WHERE chain_id = old.chain_id AND block_index = old.block_index; END"}) {
     database_.execute(sql);
   }
+  // The last blocks of the chains that a crash left without a seal. Older ones cannot get a timely seal.
+  database_.execute(
+      "SELECT chain_id, block_index, header FROM (SELECT chain_id, max(block_index) AS block_index, header "
+      "FROM blocks INDEXED BY blocks_by_time WHERE first_time >= (unixepoch() - ?) * 1000000000 "
+      "GROUP BY chain_id) LEFT JOIN seals USING (chain_id, block_index) WHERE seal IS NULL LIMIT ?",
+      {kMaxSealDelaySeconds, kMaxUnsealedBlocks}, [this](const Database::Row& row) {
+        unsealed_blocks_[compute_sha256(row.get_bytes(2))] = {row.get_integer(0), row.get_integer(1)};
+      });
 }
 
 void Archive::add_block(const Block& block) {

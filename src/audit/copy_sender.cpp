@@ -20,7 +20,6 @@ CopySender::CopySender(EventLoop& loop, const Metrics& metrics)
           metrics.add_counter("audit_uncopied_blocks_total", "Audit blocks that no other relay accepted.")),
       client_(loop, Role::kRelay) {}
 
-// The present holder is kept while it is a candidate, because controllers' lists differ briefly.
 void CopySender::set_candidates(std::vector<std::string> http_addresses) {
   if (http_addresses.empty()) {
     return;  // A restarted controller knows no other relay yet.
@@ -29,6 +28,21 @@ void CopySender::set_candidates(std::vector<std::string> http_addresses) {
       std::ranges::find(http_addresses, candidates_.empty() ? "" : candidates_[candidate_index_]);
   candidate_index_ = static_cast<std::size_t>(holder - http_addresses.begin()) % http_addresses.size();
   candidates_ = std::move(http_addresses);
+  for (std::size_t index = 0; index < candidate_index_; ++index) {
+    probe_candidate(candidates_[index]);
+  }
+}
+
+// The request is empty, so that an unreachable relay delays no block.
+void CopySender::probe_candidate(const std::string& address) {
+  client_.send(
+      make_call(address, kBlocksPath, BlockList(), kCopyTimeout), [this, address](const HttpResult& result) {
+        if (result.response.status == 200) {
+          const auto index =
+              static_cast<std::size_t>(std::ranges::find(candidates_, address) - candidates_.begin());
+          candidate_index_ = std::min(candidate_index_, index);
+        }
+      });
 }
 
 void CopySender::add_block(Block block) {

@@ -15,6 +15,7 @@ class CopySender {
  public:
   CopySender(EventLoop& loop, const Metrics& metrics);
 
+  // `http_addresses` is in order of preference. Copies return to a preferred relay once it answers a probe.
   void set_candidates(std::vector<std::string> http_addresses);
   // Drops the oldest queued block if no relay has accepted one for a long time.
   void add_block(Block block);
@@ -23,6 +24,8 @@ class CopySender {
   [[nodiscard]] bool is_idle() const { return !is_sending_; }
 
  private:
+  void probe_candidate(const std::string& address);
+
   prometheus::Counter& dropped_counter_;
   std::vector<std::string> candidates_;
   std::size_t candidate_index_ = 0;

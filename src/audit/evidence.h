@@ -1,6 +1,7 @@
 // What makes audit records tamper-evident: hash chains, and seals under a key that no relay has.
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,8 @@ namespace privacy_relay::audit {
 inline constexpr std::size_t kHashBytes = 32;
 // A seal proves nothing about changes before its own time, so a later one does not count.
 inline constexpr std::uint64_t kMaxSealDelaySeconds = 300;
+// A report also reads this much before and after its period, to find records that are missing at either end.
+inline constexpr std::chrono::nanoseconds kContextPeriod = std::chrono::seconds(5);
 
 [[nodiscard]] std::string compute_sha256(std::string_view bytes);
 

@@ -1,8 +1,8 @@
 #include "audit/recorder.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
+#include "audit/evidence.h"
 #include "audit/http_messages.h"
 
 namespace privacy_relay::audit {
@@ -14,17 +14,6 @@ constexpr std::size_t kBlockPeriodsPerCopy = 4;
 constexpr Duration kSealPeriod = 2s;
 constexpr Duration kExitTimeout = 300ms;
 constexpr std::size_t kMaxWaitingTasks = 64;
-
-// Returns false after an error, such as a full disk, which must not stop the relay.
-bool try_archive_operation(const auto& operation) {
-  try {
-    operation();
-    return true;
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("the audit log is incomplete: {}", error.what());
-    return false;
-  }
-}
 
 std::filesystem::path get_archive_path(const Config& config, const RelayAddress& relay) {
   const std::filesystem::path& directory = config.relay.audit_directory;
@@ -41,7 +30,10 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
       controllers_(config.controllers),
       written_counter_(metrics.add_counter("audit_records_total", "Audit records written.")),
       dropped_counter_(get_dropped_record_counter(metrics)),
-      archive_(get_archive_path(config, relay_), config.relay.audit_max_bytes),
+      archive_(
+          get_archive_path(config, relay_),
+          metrics.add_gauge("audit_file_failed", "1 if the audit file is unwritable, or was found damaged."),
+          config.relay.audit_max_bytes),
       copy_sender_(loop_, metrics),
       controller_client_(loop_, Role::kController) {
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
@@ -50,6 +42,12 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
     identity.set_verifier(std::string(kVerifierKindNames.at(to_integer(config.verifier))));
     identity.set_chain_id(loop_.generate_random());
     builders_.emplace_back(std::move(identity), metrics);
+  }
+  // The second attempt creates the replacement of a damaged file.
+  const auto open_archive = [this] { return archive_.try_operation([](const Archive&) {}); };
+  is_archive_writable_ = open_archive();
+  if (!is_archive_writable_) {
+    is_archive_writable_ = open_archive();
   }
   add_routes(server_loop, server);
   thread_ = std::thread([this] { run_loop(); });
@@ -73,11 +71,9 @@ void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
       return make_error_response(400, "a block's header is malformed");
     }
     const bool is_queued = post_task([this, list = std::move(list)] {
-      is_archive_writable_ = try_archive_operation([&] {
-        for (const Block& block : list.blocks()) {
-          archive_.add_block(block);
-        }
-      });
+      for (const Block& block : list.blocks()) {
+        archive_block(block);
+      }
     });
     // A refusal sends the later blocks to another relay.
     return is_queued && is_archive_writable_ ? HttpResponse{} : kBusy;
@@ -120,6 +116,7 @@ void Recorder::run_loop() {
     archive_own_blocks();
     if (++period_count % kBlockPeriodsPerCopy == 0) {
       copy_sender_.send_blocks();
+      start_sync();
     }
   });
   const PeriodicTimer seal_timer(loop_, kSealPeriod, [this] { request_seals(); });
@@ -130,14 +127,38 @@ void Recorder::run_loop() {
   archive_own_blocks();
   copy_sender_.send_blocks();
   request_seals();
-  loop_.run_until([this] { return copy_sender_.is_idle() && archive_.get_unsealed_blocks().empty(); },
-                  kExitTimeout);
+  loop_.run_until([this] { return copy_sender_.is_idle() && list_unsealed_blocks().empty(); }, kExitTimeout);
+}
+
+void Recorder::archive_block(const Block& block) {
+  is_archive_writable_ = archive_.try_operation([&block](Archive& archive) { archive.add_block(block); });
+  has_unsynced_writes_ = has_unsynced_writes_ || is_archive_writable_;
+}
+
+// Syncs on another thread, because a slow fsync must not delay the next blocks and their copies.
+void Recorder::start_sync() {
+  if (sync_result_.valid()) {
+    if (sync_result_.wait_for(0s) != std::future_status::ready) {
+      return;
+    }
+    archive_.try_operation([this](const Archive&) { sync_result_.get(); });
+  }
+  if (std::exchange(has_unsynced_writes_, false)) {
+    sync_result_ = std::async(std::launch::async, Database::sync_log, archive_.get_path());
+  }
+}
+
+std::map<std::string, Archive::BlockId> Recorder::list_unsealed_blocks() {
+  if (const Archive* archive = archive_.find_open_file()) {
+    return archive->get_unsealed_blocks();
+  }
+  return {};
 }
 
 void Recorder::archive_own_blocks() {
   for (BlockBuilder& builder : builders_) {
     for (BlockBuilder::FinishedBlock& finished : builder.take_blocks()) {
-      is_archive_writable_ = try_archive_operation([&] { archive_.add_block(finished.block); });
+      archive_block(finished.block);
       (is_archive_writable_ ? written_counter_ : dropped_counter_)
           .Increment(static_cast<double>(finished.record_count));
       copy_sender_.add_block(std::move(finished.block));
@@ -149,36 +170,41 @@ void Recorder::archive_own_blocks() {
 void Recorder::request_seals() {
   SealRequest request;
   *request.mutable_relay() = relay_;
-  for (const auto& [hash, block] : archive_.get_unsealed_blocks()) {
+  for (const auto& [hash, block] : list_unsealed_blocks()) {
     request.add_block_hashes(hash);
   }
   const std::string& address = controllers_[seal_request_count_++ % controllers_.size()].http_address;
   controller_client_.send(
       make_call(address, kSealsPath, request, kSealPeriod),
-      [this, blocks = archive_.get_unsealed_blocks()](const HttpResult& result) {
+      [this, blocks = list_unsealed_blocks()](const HttpResult& result) {
         SealResponse response;
         if (!parse_response(result, response) || std::cmp_not_equal(response.seals_size(), blocks.size())) {
           return;
         }
         copy_sender_.set_candidates({response.copy_addresses().begin(), response.copy_addresses().end()});
-        try_archive_operation([&] {
-          auto seal = response.seals().begin();
-          for (const auto& [hash, block] : blocks) {
-            archive_.add_seal(hash, block, *seal++);
-          }
-        });
+        auto seal = response.seals().begin();
+        for (const auto& entry : blocks) {
+          has_unsynced_writes_ |= archive_.try_operation(
+              [&](Archive& archive) { archive.add_seal(entry.first, entry.second, *seal); });
+          ++seal;
+        }
       });
 }
 
 HttpResponse Recorder::answer_query(const Query& query) {
+  constexpr Duration kMaxPeriod = kMaxQueryPeriod + 2 * kContextPeriod;
   if (query.last_unix_nanoseconds() - query.first_unix_nanoseconds() >
-      static_cast<std::uint64_t>(kMaxQueryPeriod / 1ns)) {
-    return make_error_response(400, fmt::format("a query may cover at most {} s", kMaxQueryPeriod / 1s));
+      static_cast<std::uint64_t>(kMaxPeriod / 1ns)) {
+    return make_error_response(400, fmt::format("a query may cover at most {} s", kMaxPeriod / 1s));
   }
   try {
     EvidenceList list;
-    find_evidence(archive_.get_database(), query,
-                  [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
+    // A full disk can prevent opening the archive for writing.
+    Archive* archive = archive_.find_open_file();
+    std::optional<Database> reader;
+    find_evidence(archive != nullptr ? archive->get_database()
+                                     : reader.emplace(archive_.get_path(), Database::Access::kReadOnly),
+                  query, [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
     return make_response(list);
   } catch (const std::runtime_error& error) {
     return make_error_response(500, error.what());

@@ -2,12 +2,14 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "audit/archive.h"
 #include "audit/block_builder.h"
 #include "audit/copy_sender.h"
 #include "config/config.h"
+#include "database/recovering_file.h"
 #include "http/http_server.h"
 
 namespace privacy_relay::audit {
@@ -17,7 +19,7 @@ namespace privacy_relay::audit {
 class Recorder {
  public:
   // `server` runs on `server_loop`, which must have stopped before the destruction. Only the recorder may use
-  // `own_loop`. Throws std::runtime_error if the archive cannot be opened.
+  // `own_loop`.
   Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& server, const Config& config,
            RelayAddress relay, const Metrics& metrics);
   Recorder(const Recorder&) = delete;
@@ -32,7 +34,10 @@ class Recorder {
   // Returns false, and does nothing, while too many tasks are waiting.
   [[nodiscard]] bool post_task(std::function<void()> task);
   void run_loop();
+  void archive_block(const Block& block);
   void archive_own_blocks();
+  void start_sync();
+  [[nodiscard]] std::map<std::string, Archive::BlockId> list_unsealed_blocks();
   void request_seals();
   [[nodiscard]] HttpResponse answer_query(const Query& query);
 
@@ -43,7 +48,9 @@ class Recorder {
   prometheus::Counter& written_counter_;
   prometheus::Counter& dropped_counter_;
   std::deque<BlockBuilder> builders_;
-  Archive archive_;
+  RecoveringFile<Archive> archive_;
+  bool has_unsynced_writes_ = false;
+  std::future<void> sync_result_;
   CopySender copy_sender_;
   HttpClient controller_client_;
   std::atomic<std::size_t> waiting_task_count_ = 0;

@@ -17,6 +17,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kValuesPerRegion = 4;
+// A publisher resends its unacknowledged frames at once, so their records follow a failover within this time.
+constexpr std::uint64_t kResendNanoseconds = 1'000'000'000;
 
 std::string format_time(std::uint64_t unix_nanoseconds) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
@@ -47,6 +49,14 @@ void describe_verification(const Record& record, const std::string& verifier, Js
 
 }  // namespace
 
+Report::Report(Query query, std::optional<SealKey> key)
+    : query_(std::move(query)), context_query_(query_), key_(std::move(key)) {
+  const auto margin = static_cast<std::uint64_t>(kContextPeriod.count());
+  context_query_.set_first_unix_nanoseconds(std::max(query_.first_unix_nanoseconds(), margin) - margin);
+  context_query_.set_last_unix_nanoseconds(std::min(query_.last_unix_nanoseconds(), INT64_MAX - margin) +
+                                           margin);
+}
+
 void Report::add_evidence(const Evidence& evidence, const std::string& holder) {
   const Integrity integrity = check_evidence(evidence, key_ ? &*key_ : nullptr);
   BlockHeader header;
@@ -63,14 +73,12 @@ void Report::add_evidence(const Evidence& evidence, const std::string& holder) {
 }
 
 void Report::add_segment_record(const Record& record, const std::string& log_name) {
-  if (matches_query(record, query_)) {
-    // A restarted relay may have emitted the frame again; its time tells the records apart.
-    add_frame({record}, log_name, record.unix_nanoseconds());
-  }
+  // A restarted relay may have emitted the frame again; its time tells the records apart.
+  add_frame({record}, log_name, record.unix_nanoseconds());
 }
 
 void Report::add_frame(Frame frame, const std::string& log_name, std::uint64_t chain_id) {
-  if (!matches_query(frame.record, query_)) {
+  if (!matches_query(frame.record, context_query_)) {
     return;
   }
   const auto [entry, is_new] =
@@ -90,6 +98,9 @@ std::vector<std::string> Report::format_frames() const {
   std::multimap<std::uint64_t, std::string> lines;
   for (const auto& [key, frame] : frames_) {
     const Record& record = frame.record;
+    if (!matches_query(record, query_)) {
+      continue;
+    }
     Json line = {{"time", format_time(record.unix_nanoseconds())},
                  {"relay", std::get<std::string>(key)},
                  {"stream_id", std::to_string(record.stream_id())},
@@ -115,27 +126,59 @@ std::vector<std::string> Report::format_frames() const {
 }
 
 Report::Summary Report::summarize_frames() const {
-  Summary summary{.frame_count = frames_.size(), .alterations = alterations_};
-  const Record* previous = nullptr;
+  Summary summary{.alterations = alterations_};
+  std::uint64_t first_time = UINT64_MAX;
+  std::uint64_t last_time = 0;
   for (const auto& [key, frame] : frames_) {
     const Record& record = frame.record;
+    if (!matches_query(record, query_)) {
+      continue;
+    }
+    ++summary.frame_count;
     summary.black_count += record.has_black_reason() ? 1 : 0;
     summary.unchanged_count +=
         !record.has_black_reason() && !frame.verifier.empty() && record.regions().empty() ? 1 : 0;
     summary.unsealed_count += frame.integrity == Integrity::kSealed ? 0 : 1;
-    if (previous != nullptr && previous->stream_id() == record.stream_id() &&
-        record.sequence() > previous->sequence()) {
-      summary.missing_count += record.sequence() - previous->sequence() - 1;
-    }
-    previous = &record;
+    first_time = std::min(first_time, record.unix_nanoseconds());
+    last_time = std::max(last_time, record.unix_nanoseconds());
   }
-  if (!frames_.empty()) {
-    const auto [first, last] = std::ranges::minmax_element(
-        frames_, {}, [](const auto& entry) { return entry.second.record.unix_nanoseconds(); });
-    summary.period = fmt::format(" from {} to {}", format_time(first->second.record.unix_nanoseconds()),
-                                 format_time(last->second.record.unix_nanoseconds()));
+  if (summary.frame_count > 0) {
+    summary.period = fmt::format(" from {} to {}", format_time(first_time), format_time(last_time));
   }
+  check_continuity(summary);
   return summary;
+}
+
+void Report::check_continuity(Summary& summary) const {
+  const Record* previous = nullptr;
+  std::uint64_t stream_start_time = 0;
+  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> chain_start_times;
+  for (const auto& [key, frame] : frames_) {
+    const auto& [stream_id, sequence, log_name, chain_id] = key;
+    const std::uint64_t time = frame.record.unix_nanoseconds();
+    const bool is_in_period = matches_query(frame.record, query_);
+    if (previous == nullptr || previous->stream_id() != stream_id) {
+      stream_start_time = time;
+      chain_start_times.clear();
+      summary.missing_start_count += is_in_period && sequence > 0 ? 1 : 0;
+    } else if (sequence > previous->sequence() && time >= query_.first_unix_nanoseconds() &&
+               previous->unix_nanoseconds() <= query_.last_unix_nanoseconds()) {
+      summary.missing_count += sequence - previous->sequence() - 1;
+    }
+    summary.is_period_covered |=
+        stream_start_time < query_.first_unix_nanoseconds() && time > query_.last_unix_nanoseconds();
+    // A record of release 0.2.0 has no chain.
+    const std::uint64_t chain_start_time =
+        chain_start_times.try_emplace({log_name, frame.verifier.empty() ? 0 : chain_id}, time).first->second;
+    const bool follows_failover =
+        chain_start_time != stream_start_time && time <= chain_start_time + kResendNanoseconds;
+    if (is_in_period && follows_failover && frame.record.has_black_reason()) {
+      const auto record_count = std::distance(frames_.lower_bound({stream_id, sequence, "", 0}),
+                                              frames_.lower_bound({stream_id, sequence + 1, "", 0}));
+      summary.failover_black_count += record_count == 1 ? 1 : 0;
+    }
+    previous = &frame.record;
+  }
 }
 
 }  // namespace privacy_relay::audit

@@ -13,14 +13,15 @@ namespace privacy_relay::audit {
 // The answer to one query, merged from any number of archives.
 class Report {
  public:
-  Report(Query query, std::optional<SealKey> key) : query_(std::move(query)), key_(std::move(key)) {}
+  Report(Query query, std::optional<SealKey> key);
 
   // `holder` names the relay or file that supplied it.
   void add_evidence(const Evidence& evidence, const std::string& holder);
   // For a record of release 0.2.0, which has no chain, verifier, transform version or regions.
   void add_segment_record(const Record& record, const std::string& log_name);
 
-  [[nodiscard]] const Query& get_query() const { return query_; }
+  // The query, extended by kContextPeriod at both ends.
+  [[nodiscard]] const Query& get_context_query() const { return context_query_; }
   // One JSON object for each frame, in order of time.
   [[nodiscard]] std::vector<std::string> format_frames() const;
 
@@ -31,6 +32,11 @@ class Report {
     std::size_t unchanged_count = 0;  // Verified frames in which the transform found nothing to change.
     std::size_t unsealed_count = 0;
     std::uint64_t missing_count = 0;  // Sequence numbers without a record, between those with one.
+    // Streams whose first known record is within the period, and is not that of their first frame.
+    std::size_t missing_start_count = 0;
+    // Black frames just after a failover, of which the previous relay left no record.
+    std::size_t failover_black_count = 0;
+    bool is_period_covered = false;  // One stream has records before and after the period.
     std::vector<std::string> alterations;
   };
   [[nodiscard]] Summary summarize_frames() const;
@@ -45,10 +51,12 @@ class Report {
   using FrameKey = std::tuple<std::uint64_t, std::uint64_t, std::string, std::uint64_t>;
 
   void add_frame(Frame frame, const std::string& log_name, std::uint64_t chain_id);
+  void check_continuity(Summary& summary) const;
 
   Query query_;
+  Query context_query_;
   std::optional<SealKey> key_;
-  std::map<FrameKey, Frame> frames_;
+  std::map<FrameKey, Frame> frames_;  // Those that match context_query_.
   std::vector<std::string> alterations_;
 };
 

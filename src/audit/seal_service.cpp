@@ -15,7 +15,7 @@ constexpr Duration kContactLifetime = std::chrono::hours(24);
 constexpr std::size_t kMaxContactCount = 20'000;
 constexpr std::size_t kMaxContactBytes = 1024;
 constexpr int kMaxHashCount = 1024;
-constexpr std::size_t kCopyCandidateCount = 3;
+constexpr int kCopyCandidateCount = 3;
 
 }  // namespace
 
@@ -53,16 +53,18 @@ SealResponse SealService::handle_request(const SealRequest& request) {
   for (const std::string& hash : request.block_hashes()) {
     *response.add_seals() = key_.create_seal(hash, static_cast<std::uint64_t>(std::time(nullptr)));
   }
-  // The opposite relay of the ring is in another failure domain unless one domain has most relays, and every
-  // relay is opposite to one other.
+  // The ring's order from the opposite relay spreads the copies evenly. Other failure domains come first.
   const auto position = static_cast<std::size_t>(
       std::ranges::lower_bound(ring_, std::array{relay.failure_domain(), relay.name(), std::string()}) -
       ring_.begin());
-  for (std::size_t offset = 0; offset < std::min(ring_.size(), kCopyCandidateCount); ++offset) {
-    const auto& [failure_domain, name, address] =
-        ring_[(position + ring_.size() / 2 + offset) % ring_.size()];
-    if (name != relay.name()) {
-      response.add_copy_addresses(address);
+  for (const bool is_same_domain : {false, true}) {
+    for (std::size_t offset = 0;
+         offset < ring_.size() && response.copy_addresses_size() < kCopyCandidateCount; ++offset) {
+      const auto& [failure_domain, name, address] =
+          ring_[(position + ring_.size() / 2 + offset) % ring_.size()];
+      if (name != relay.name() && (failure_domain == relay.failure_domain()) == is_same_domain) {
+        response.add_copy_addresses(address);
+      }
     }
   }
   return response;

@@ -46,7 +46,7 @@ std::vector<std::string> query_cluster(const Config& config, Report& report) {
   std::vector<HttpCall> calls;
   calls.reserve(names.size());
   for (const auto& [address, name] : names) {
-    calls.push_back(make_call(address, kQueryPath, report.get_query(), kRelayTimeout));
+    calls.push_back(make_call(address, kQueryPath, report.get_context_query(), kRelayTimeout));
   }
   HttpClient client(loop, Role::kRelay);
   std::vector<std::string> failures;
@@ -69,8 +69,8 @@ std::vector<std::string> query_directory(const std::filesystem::path& directory,
   for (const std::filesystem::path& path : std::filesystem::recursive_directory_iterator(directory)) {
     try {
       if (path.extension() == kArchiveExtension) {
-        Database archive(path);
-        find_evidence(archive, report.get_query(),
+        Database archive(path, Database::Access::kReadOnly);
+        find_evidence(archive, report.get_context_query(),
                       [&](const Evidence& evidence) { report.add_evidence(evidence, path); });
       } else if (path.extension() == kSegmentExtension) {
         const std::string log_name = path.parent_path().filename();

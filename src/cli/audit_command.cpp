@@ -49,16 +49,29 @@ audit::Query make_query(const AuditFlags& flags) {
 }
 
 // Returns the reasons why the records do not settle the question.
-std::vector<std::string> list_doubts(const audit::Report::Summary& summary) {
-  std::vector<std::string> doubts = summary.alterations;
+std::vector<std::string> list_unconfirmed_reasons(const audit::Report::Summary& summary,
+                                                  bool has_failed_source) {
+  std::vector<std::string> reasons = summary.alterations;
   if (summary.missing_count > 0) {
-    doubts.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
+    reasons.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
+  }
+  if (summary.missing_start_count > 0) {
+    reasons.emplace_back("the frame before a stream's first record has no record");
+  }
+  if (has_failed_source && !summary.is_period_covered) {
+    reasons.emplace_back(
+        "the records do not span the period, and a relay or file that may have more is unavailable");
+  }
+  if (summary.failover_black_count > 0) {
+    reasons.push_back(fmt::format(
+        "{} frames were black after a failover; the previous relay may have emitted them without a record",
+        summary.failover_black_count));
   }
   if (summary.unsealed_count > 0) {
-    doubts.push_back(
+    reasons.push_back(
         fmt::format("{} records have no seal that this host can check, or none yet", summary.unsealed_count));
   }
-  return doubts;
+  return reasons;
 }
 
 // A directory can be read without a configuration or the admin key; its records are then unsealed.
@@ -98,19 +111,19 @@ void run_audit(const AuditFlags& flags) {
   }
 
   const audit::Report::Summary summary = report.summarize_frames();
-  const std::vector<std::string> doubts = list_doubts(summary);
-  if (summary.frame_count == 0 && doubts.empty()) {
+  const std::vector<std::string> reasons = list_unconfirmed_reasons(summary, !failures.empty());
+  if (summary.frame_count == 0 && reasons.empty()) {
     throw std::runtime_error(
         "no record matches: the stream emitted nothing then, or its records have been deleted");
   }
   fmt::print(stderr, "{}{}: {} frames were verified, {} of them with nothing to obscure, and {} were black\n",
-             doubts.empty() ? "no leak" : "not confirmed", summary.period,
+             reasons.empty() ? "no leak" : "not confirmed", summary.period,
              summary.frame_count - summary.black_count, summary.unchanged_count, summary.black_count);
-  for (const std::string& doubt : doubts) {
+  for (const std::string& doubt : reasons) {
     fmt::print(stderr, "  - {}\n", doubt);
   }
   // A directory is expected to lack other hosts' records.
-  if (asks_cluster ? !doubts.empty() : !summary.alterations.empty()) {
+  if (asks_cluster || summary.frame_count == 0 ? !reasons.empty() : !summary.alterations.empty()) {
     throw CLI::RuntimeError(kUnconfirmedExitCode);
   }
 }

@@ -1,6 +1,7 @@
 """`privacy-relay audit` for a whole cluster."""
 import contextlib
 import json
+import shutil
 import sqlite3
 import time
 from datetime import datetime, timezone
@@ -93,6 +94,79 @@ def test_records_that_cannot_be_written_are_counted_and_the_copy_answers(cluster
     assert run_audit(cluster, middle_time)[0]
     assert primary.get_metric("audit_dropped_records_total") >= 60
     assert primary.get_metric("audit_records_total") == written_count
+
+
+def test_period_whose_holders_are_down_is_not_confirmed(cluster):
+    start_stream(cluster)
+    _, middle_time = watch_frames(cluster, 30)
+    for relay in cluster.relays:
+        relay.kill()
+    assert "do not span the period" in run_audit(cluster, middle_time, expected_exit_code=2)[1]
+
+
+def test_copies_return_to_the_other_failure_domain(start_cluster):
+    cluster = start_cluster(relays=4, controllers=1)
+    start_admitted_publisher(cluster, 1)
+    primary = cluster.get_node(list_admin_records(cluster, "streams")[0]["primary"])
+    remote_relays = [relay for relay in cluster.relays if relay.failure_domain != primary.failure_domain]
+
+    def wait_for_new_copy(relays):
+        statement = f"SELECT 1 FROM blocks WHERE first_time > {time.time_ns()}"
+        wait_until(lambda: any(execute_sql(get_archive_path(cluster, relay.name), statement)
+                               for relay in relays))
+    wait_for_new_copy(remote_relays)
+    for relay in remote_relays:
+        relay.kill()
+    wait_for_new_copy(set(cluster.relays) - {primary, *remote_relays})
+    for relay in remote_relays:
+        relay.start()
+    wait_for_new_copy(remote_relays)
+
+
+def test_directory_query_reads_the_write_ahead_log_and_modifies_nothing(cluster, tmp_path):
+    primary = start_stream(cluster)
+    primary.kill()
+    directory = tmp_path / "copy ?#%41"
+    directory.mkdir()
+    for path in cluster.directory.glob(f"data/audit/{primary.name}.*"):
+        shutil.copy(path, directory)
+
+    def read_records():
+        original_files = {path: path.read_bytes() for path in directory.iterdir()}
+        output = cluster.run_command("audit", "--creator", 1, "--directory", directory).stdout
+        assert {path: path.read_bytes() for path in directory.iterdir()} == original_files
+        return output
+    expected = read_records()
+    (directory / f"{primary.name}.sqlite-shm").unlink()
+    assert read_records() == expected
+    execute_sql(directory / f"{primary.name}.sqlite", "PRAGMA wal_checkpoint")
+    assert read_records() == expected
+
+
+def test_relay_starts_with_a_damaged_or_unwritable_file(cluster):
+    paths = [get_archive_path(cluster, relay.name) for relay in cluster.relays]
+    for relay in cluster.relays:
+        relay.drain()
+    damaged_content = paths[0].read_bytes()[:20_000]
+    paths[0].write_bytes(damaged_content)
+    paths[1].unlink()
+    paths[1].mkdir()
+    for relay in cluster.relays:
+        relay.start()
+    for relay in cluster.relays:
+        relay.wait_until_ready(timeout=20)
+        assert relay.get_metric("audit_file_failed") == 1
+    assert [path.read_bytes() for path in paths[0].parent.glob("*.damaged-*.sqlite")] == [damaged_content]
+    paths[1].rmdir()
+    start_admitted_publisher(cluster, 1)
+    wait_until(lambda: cluster.relays[1].get_metric("audit_file_failed") == 0)
+    wait_until(lambda: all(execute_sql(path, "SELECT 1 FROM blocks") for path in paths))
+
+
+def test_write_ahead_log_is_synced_and_a_failure_is_logged(cluster):
+    primary = start_stream(cluster)
+    get_archive_path(cluster, primary.name).with_suffix(".sqlite-wal").unlink()
+    wait_until(lambda: ".sqlite-wal" in primary.log_path.read_text(), timeout=5)
 
 
 def test_only_the_expected_certificates_reach_the_log(shared_cluster):

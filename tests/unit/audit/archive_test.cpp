@@ -94,6 +94,14 @@ TEST_F(ArchiveTest, SealCoversEveryEarlierBlockAndNoLaterOne) {
   EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("sealed", "sealed", "unsealed"));
 }
 
+TEST_F(ArchiveTest, LastBlocksAreSealedAfterARestart) {
+  add_frames(builder_, 0, 2);
+  archive_.emplace(path_, kMaxBytes);
+  seal_blocks(key_);
+  EXPECT_THAT(read_field<std::string>("integrity"), testing::ElementsAre("sealed", "sealed"));
+  EXPECT_THAT(archive_.emplace(path_, kMaxBytes).get_unsealed_blocks(), testing::IsEmpty());
+}
+
 TEST_F(ArchiveTest, EditedRecordIsEvident) {
   add_frames(builder_, 0, 3);
   seal_blocks(key_);
