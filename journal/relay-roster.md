@@ -69,3 +69,12 @@ second, lagging controller without reporting anything, and that one admitted a n
 the creator is black. The searches in the test suite are smaller (two relays with all restarts, three with one, three controllers with none), and still find that fault.
 
 `roster.pml` has no clock, so the timeout after which a controller starts a new roster is tested only in C++.
+
+The same exercise on the C++ code. Each mutation also fails its directed test.
+
+| Mutation | Seeded schedules with joins and leaves that fail, of 40 |
+| --- | --- |
+| An identity is an address | 33 |
+| A relay is unlisted when its grant expires | 8 |
+| One controller's roster is enough | 3 |
+| A holder is an address; a join needs no acknowledgment; no leave is sent; a leave ignores the member's grants; the disk drops a merged override; a domain can hold a quorum | 0 each |
