@@ -56,7 +56,7 @@ void Stream::assign(const wire::Assignment& assignment) {
     return;
   }
   wait_duration_ = {};
-  // The leader knows better than this relay's timeout whether the stream continues.
+  // A new placement shows that the leader still counts the stream, whose publisher may be on the other relay.
   if (is_new_placement && publisher_ == nullptr && (phase_ == Phase::kAbandoned || !is_primary())) {
     enter_phase(Phase::kReserved);
   } else {
@@ -241,8 +241,9 @@ void Stream::enter_phase(Phase phase) {
 }
 
 void Stream::detach_publisher(bool has_moved) {
+  const bool is_superseded = has_moved || has_stale_publisher();
   publisher_ = nullptr;
-  if (has_moved && phase_ == Phase::kActive) {
+  if (is_superseded && phase_ == Phase::kActive) {
     enter_phase(Phase::kReserved);
   }
 }

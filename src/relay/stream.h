@@ -20,7 +20,8 @@ class PublisherPort {
 // The lifecycle of one stream on one relay, as its primary or its standby.
 //
 // The phase follows the publisher. Independently of it, the leader may release the stream. A released or
-// ended stream remains for a few seconds, so that subscribers can fetch its last frames.
+// ended stream remains for a few seconds, so that subscribers can fetch its last frames. No timeout of this
+// relay removes a stream, because the leader and the clients may still count on it for a failover.
 class Stream : private FramePipeline::Delegate {
  public:
   class Delegate {
@@ -85,7 +86,7 @@ class Stream : private FramePipeline::Delegate {
   enum class Phase : std::uint8_t {
     kReserved,    // No publisher has opened the stream here, or it has moved away.
     kActive,      // Opened here. The publisher's connection may be lost for a while.
-    kAbandoned,   // The publisher was absent for too long. It may be on another relay.
+    kAbandoned,   // The publisher was absent for too long. It may be on another relay, and may return.
     kReplaced,    // The creator went live again.
     kEnding,      // The publisher has sent its end, and frames still wait for their results.
     kStoringEnd,  // Every frame has been emitted, and the store does not hold the end yet.
@@ -96,7 +97,9 @@ class Stream : private FramePipeline::Delegate {
   enum class Wait : std::uint8_t { kNothing, kPublisher, kMove, kDestruction };
 
   [[nodiscard]] bool has_publisher_end() const { return phase_ >= Phase::kEnding; }
-  [[nodiscard]] bool is_closed() const { return is_released_ || get_state() == wire::STREAM_ENDED; }
+  [[nodiscard]] bool is_closed() const {
+    return is_released_ || phase_ == Phase::kReplaced || phase_ >= Phase::kStoringEnd;
+  }
   [[nodiscard]] bool is_primary() const;
   [[nodiscard]] bool has_stale_publisher() const;
   [[nodiscard]] Wait get_wait() const;

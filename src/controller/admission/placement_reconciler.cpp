@@ -158,8 +158,10 @@ void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
 void PlacementReconciler::resume_stream(StreamRecord& stream) {
   orphaned_since_[stream.get_id()] = runtime_.now();
   if (is_available(stream.relays.primary) || is_available(stream.relays.standby)) {
-    // The repeated assignment restarts the primary's timeout for an absent publisher.
+    // The repeated assignment restarts the primary's timeout for an absent publisher, and creates the
+    // stream on a relay that lacks it.
     stream.on_primary.sent_generation = 0;
+    stream.on_standby.sent_generation = 0;
     repair_stream(stream);
   } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
              can_replace(stream.relays.primary, pair.primary)) {
@@ -191,6 +193,10 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
       // A relay that has not seen the newest epoch has only timed out.
       remove_stream(stream, get_timeout_cause(status.is_abandoned() || status.epoch() < stream.epoch));
       return;
+    }
+    if (status.is_abandoned() && generation == stream.get_generation()) {
+      // The stream continues. A new generation makes the standby reserve it again.
+      installer_.place_stream(stream, stream.relays);
     }
   } else if (status.state() == wire::STREAM_ACTIVE &&
              (status.epoch() > stream.epoch ||

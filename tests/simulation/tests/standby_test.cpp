@@ -1,0 +1,63 @@
+// The other relay of a stream's placement holds the stream, however the publisher has left it.
+#include "simulation/tests/client_fixture.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+class StandbyTest : public ClientFixture {
+ protected:
+  StandbyTest() : ClientFixture(4) {}
+
+  void SetUp() override {
+    ClientFixture::SetUp();
+    start_publisher();
+    ASSERT_TRUE(network.run_until([&] { return publisher_events.is_open; }));
+    start_subscription();
+    publish_frames(150);
+    first_relay.index = parse_node_index(publisher->get_placement().primary().node_name());
+    second_relay.index = parse_node_index(publisher->get_placement().standby().node_name());
+  }
+
+  void pause_first_relay() {
+    cluster.get_node(first_relay).runtime->pause();
+    publish_frames(15);
+    cluster.get_node(first_relay).runtime->resume();
+    ASSERT_EQ(publisher_events.move_count, 1);
+  }
+
+  void kill_controllers() {
+    for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+      cluster.kill_node({NodeKind::kController, index});
+    }
+  }
+
+  void expect_failover_from(NodeId relay) {
+    const std::size_t verified_count = subscriber_events.verified_count;
+    cluster.kill_node(relay);
+    publish_frames(90);
+    EXPECT_GE(subscriber_events.verified_count - verified_count, 85);
+  }
+
+  NodeId first_relay{NodeKind::kRelay};
+  NodeId second_relay{NodeKind::kRelay};
+};
+
+TEST_F(StandbyTest, RelayThatLearnsOfTheMoveBeforeTheResetHoldsTheStream) {
+  network.partition_one_way(publisher_host, *cluster.get_node(first_relay).runtime);
+  publisher_host.reset_connections();
+  publish_frames(15);
+  ASSERT_EQ(publisher_events.move_count, 1);
+  network.heal_all();
+  publish_frames(900);
+  expect_failover_from(second_relay);
+}
+
+TEST_F(StandbyTest, StreamReturnsToItsFirstRelayWithoutControllers) {
+  kill_controllers();
+  pause_first_relay();
+  publish_frames(600);
+  expect_failover_from(second_relay);
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
