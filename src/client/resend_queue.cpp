@@ -27,7 +27,10 @@ ResendQueue::ResendQueue(double bytes_per_second)
 
 SequenceNumber ResendQueue::append_frame(Buffer frame, TimePoint now, Connection* connection) {
   if (records_.size() == kMaxRecordCount) {
-    acknowledge(first_sequence_ + 1, now);  // Its bytes must not stay in flight for ever.
+    if (const auto& transmission = records_[0].transmission) {
+      uplink_.forget_payload(*transmission);
+    }
+    pop_record();
   }
   while (expired_count_ < records_.size() && now - records_[expired_count_].publish_time >= kFrameDeadline) {
     records_[expired_count_++].frame = {};

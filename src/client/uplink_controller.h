@@ -33,6 +33,8 @@ class UplinkController {
   [[nodiscard]] Transmission record_payload(std::size_t byte_count, TimePoint now);
   // `newest` is the last payload that the acknowledgment covers.
   void record_acknowledgment(const Transmission& newest, TimePoint now);
+  // Stops counting the payloads up to `newest` as in flight, without a latency sample.
+  void forget_payload(const Transmission& newest) { acknowledged_offset_ = newest.end_offset; }
   // Forgets the bytes in flight and the path's latency, but not the measured rate.
   void reset_connection();
 
