@@ -20,7 +20,7 @@ class RelayServer : private ReplySink {
 
   void set_fault(const Fault& fault);
   // While false, new attempts are answered with ResultStatus::kDraining.
-  void set_accepting_attempts(bool is_accepting) { is_accepting_attempts_ = is_accepting; }
+  void stop_accepting_attempts() { is_accepting_attempts_ = false; }
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }

@@ -44,7 +44,6 @@ class Worker::Implementation : public ControllerLinks::Observer {
         metrics_(metrics),
         server_(runtime, options_, incarnation_, metrics_),
         links_(runtime, options_.controller_addresses, create_hello(options_, incarnation_)),
-        drain_requests_(links_.size()),
         heartbeat_timer_(runtime, kWorkerHeartbeatPeriod,
                          [this] { links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat()); }),
         metrics_timer_(runtime, kMetricsPeriod, [this] { export_metrics(); }),
@@ -66,9 +65,10 @@ class Worker::Implementation : public ControllerLinks::Observer {
   }
 
   void start_drain(std::function<void()> on_drained) {
-    is_exiting_ = true;
     on_drained_ = std::move(on_drained);
-    update_drain_state();
+    spdlog::info("worker {} starts draining", options_.name);
+    drain_start_time_ = drain_start_time_.value_or(runtime_.now());
+    links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
     drain_timer_->arm_at(*drain_start_time_ + kDrainGracePeriod);
   }
 
@@ -77,43 +77,16 @@ class Worker::Implementation : public ControllerLinks::Observer {
     links_.send(controller_index, MessageType::kWorkerHeartbeat, create_heartbeat());
   }
 
-  void on_link_down(std::size_t controller_index) override {
-    drain_requests_[controller_index] = false;
-    update_drain_state();
-  }
-
   void on_link_message(std::size_t controller_index, const Message& message) override {
-    if (message.type == MessageType::kDrainRequest) {
-      if (const auto request = parse_proto<wire::DrainRequest>(message); request) {
-        drain_requests_[controller_index] = request->is_draining();
-        update_drain_state();
-      }
-    } else if (message.type == MessageType::kError) {
+    if (message.type == MessageType::kError) {
       const std::optional<wire::Error> error = parse_proto<wire::Error>(message);
       spdlog::warn("controller {} reported an error: {}", controller_index,
                    error ? error->description() : "(malformed)");
     }
   }
 
-  void update_drain_state() {
-    const bool is_draining = is_exiting_ || std::ranges::count(drain_requests_, true) > 0;
-    if (is_draining == drain_start_time_.has_value()) {
-      return;
-    }
-    spdlog::info("worker {} {} draining", options_.name, is_draining ? "starts" : "stops");
-    if (is_draining) {
-      drain_start_time_ = runtime_.now();
-      drain_timer_->arm_at(*drain_start_time_ + kDrainGracePeriod);
-    } else {
-      drain_start_time_.reset();
-      drain_timer_->cancel();
-      server_.set_accepting_attempts(true);
-    }
-    links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
-  }
-
   void on_drain_timer() {
-    server_.set_accepting_attempts(false);
+    server_.stop_accepting_attempts();
     if (!on_drained_) {
       return;
     }
@@ -150,13 +123,11 @@ class Worker::Implementation : public ControllerLinks::Observer {
   WorkerMetrics metrics_;
   RelayServer server_;
   ControllerLinks links_;
-  std::vector<bool> drain_requests_;  // For each controller.
   Duration exported_busy_slot_time_{};
   PeriodicTimer heartbeat_timer_;
   PeriodicTimer metrics_timer_;
   std::unique_ptr<Timer> drain_timer_;
   std::optional<TimePoint> drain_start_time_;
-  bool is_exiting_ = false;  // A controller cannot undo a drain that start_drain() began.
   std::function<void()> on_drained_;
 };
 

@@ -78,18 +78,6 @@ TEST_F(WorkerTest, DrainEndsDespiteAStalledSlot) {
   EXPECT_TRUE(network.run_until([&] { return is_drained; }, 2s));
 }
 
-TEST_F(WorkerTest, ControllerCanStartAndUndoADrain) {
-  start_worker();
-  for (const bool is_draining : {true, false}) {
-    wire::DrainRequest request;
-    request.set_is_draining(is_draining);
-    send_proto(*controller.get_connections().back().connection, MessageType::kDrainRequest, request);
-    network.run_for(1s);
-    EXPECT_EQ(get_last_heartbeat().is_draining(), is_draining);
-    expect_result(dispatch(), is_draining ? ResultStatus::kDraining : ResultStatus::kOk);
-  }
-}
-
 TEST_F(WorkerTest, RecordsRealFramesAroundTheEndOfAFault) {
   start_worker();
   worker->set_fault({.mode = FaultMode::kEcho});
