@@ -50,6 +50,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   void fill_pool_report(wire::PoolReport& report) override {
     pool_.get_meter().fill_report(runtime_.now(), report);
+    scheduler_.get_shedder().fill_report(report);
     report.set_face_load_seconds(to_seconds(pool_.get_cold_load_latency()));
   }
 

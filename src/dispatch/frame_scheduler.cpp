@@ -110,7 +110,7 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
   }
   verify::Demand demand = frame.get_demand();
   if (demand.quorum_size > context_.pool.get_quorum_size()) {
-    shedder_.record_raised_quorum(now);
+    shedder_.record_raised_quorum(now, demand.quorum_size);
   }
   if (demand.result_count == 0) {
     advance_held_frame(frame, now);

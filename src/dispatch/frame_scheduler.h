@@ -17,6 +17,7 @@ class FrameScheduler {
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body, TimePoint arrival_time);
   void on_link_failed(const WorkerLink& link);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
+  [[nodiscard]] const QuorumShedder& get_shedder() const { return shedder_; }
 
  private:
   void schedule_tick(TimePoint now);

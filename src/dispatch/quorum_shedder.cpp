@@ -28,4 +28,9 @@ void QuorumShedder::update_selection(TimePoint now, Duration elapsed, Duration p
   first_shed_stream_ = shed_count == 0 ? kNoStream : *std::prev(streams_.end(), shed_count);
 }
 
+void QuorumShedder::fill_report(wire::PoolReport& report) const {
+  report.set_raised_quorum_size(quorum_size_);
+  report.set_shed_from_stream_id(first_shed_stream_ == kNoStream ? 0 : to_integer(first_shed_stream_));
+}
+
 }  // namespace privacy_relay::dispatch

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kTickPeriod = 10ms;
 constexpr Duration kSlowTickPeriod = 1s;
+// That of the relays' load reports.
+constexpr Duration kQuorumPeriod = 200ms;
 // Relays reconnect to a restarted controller within this time.
 constexpr Duration kRelayDiscoveryDuration = 1s;
 constexpr Duration kInventoryTimeout = 1s;
@@ -48,6 +50,9 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
       tick_timer_(runtime_, kTickPeriod, [this] { on_tick(); }),
       slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }),
+      quorum_timer_(
+          runtime_, kQuorumPeriod,
+          [this] { quorum_load_ = measure_quorum_load(table_, allocations_, dispatches_per_frame_); }),
       migrator_timer_(runtime_, OverloadMigrator::kRoundPeriod, [this] { migrator_.run_round(); }) {
   for (auto& [address, node] : health_.get_membership().relays) {
     register_relay(node);
@@ -112,8 +117,9 @@ StreamRoom Leader::estimate_room() const {
 void Leader::fill_status(ControllerStatus& status) const {
   status.is_leader = true;
   status.stream_count = table_.get_streams().size();
-  status.shed_stream_count = static_cast<std::size_t>(table_.get_shed_load().stream_count);
-  status.admitted_load = get_admitted_frames_per_second() * dispatches_per_frame_;
+  status.shed_stream_count =
+      static_cast<std::size_t>(table_.get_shed_load().stream_count) + quorum_load_.shed_stream_count;
+  status.admitted_load = get_admitted_frames_per_second() * get_mean_quorum_size();
   const StreamRoom room = rebuilt_at_ ? estimate_room() : StreamRoom{0, "election"};
   status.room_stream_count = static_cast<std::size_t>(room.stream_count);
   status.binding_limit = room.binding_limit;
@@ -130,7 +136,8 @@ std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limi
   std::vector<StreamSummary> streams;
   const auto& records = table_.get_streams();
   for (auto entry = records.upper_bound(after); entry != records.end() && streams.size() < limit; ++entry) {
-    streams.push_back({entry->second.assignment, entry->second.epoch > 0, table_.is_shed(entry->first)});
+    streams.push_back({entry->second.assignment, entry->second.epoch > 0,
+                       table_.is_shed(entry->first) || is_shed_for_quorum(entry->second)});
   }
   return streams;
 }

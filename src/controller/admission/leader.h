@@ -8,6 +8,7 @@
 #include "controller/admission/granted_requests.h"
 #include "controller/admission/overload_migrator.h"
 #include "controller/admission/placement_reconciler.h"
+#include "controller/admission/quorum_load.h"
 #include "controller/admission/rebalancer.h"
 #include "controller/election.h"
 #include "controller/health/health_monitor.h"
@@ -72,8 +73,11 @@ class Leader {
   // The load of the previous leader that no inventory has listed yet.
   [[nodiscard]] double get_unreported_frames_per_second() const;
   [[nodiscard]] double get_frame_capacity() const { return capacity_.get_total() / dispatches_per_frame_; }
+  [[nodiscard]] double get_mean_quorum_size() const {
+    return dispatches_per_frame_ + quorum_load_.extra_dispatches_per_frame;
+  }
   [[nodiscard]] double get_frame_limit() const {
-    return get_admission_limit(capacity_) / dispatches_per_frame_;
+    return quorum_load_.shed_stream_count > 0 ? 0 : get_admission_limit(capacity_) / get_mean_quorum_size();
   }
   [[nodiscard]] double get_frame_shedding_capacity() const {
     return get_shedding_capacity(capacity_) / dispatches_per_frame_;
@@ -106,10 +110,12 @@ class Leader {
   OverloadMigrator migrator_;
   GrantPacer pacer_;
   LoadShedder shedder_;
+  QuorumLoad quorum_load_;
   GrantedRequests granted_requests_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;
+  PeriodicTimer quorum_timer_;
   PeriodicTimer migrator_timer_;
 };
 

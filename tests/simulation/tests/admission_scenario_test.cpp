@@ -6,6 +6,7 @@
 
 #include "bench/report.h"
 #include "simulation/scenario_run.h"
+#include "support/transform_names.h"
 
 namespace privacy_relay::simulation {
 namespace {
@@ -55,6 +56,17 @@ TEST(AdmissionScenario, HiddenSlowdownCostsKeptStreamsUnderHalfASecond) {
   scale_scenario(scenario, 0.4);
   const nlohmann::json report = expect_scenario_passes(scenario);
   EXPECT_LT(report.at("kept_blank_frames"), 15 * report.at("streams").at("kept").at("count").get<int>());
+}
+
+TEST(AdmissionScenario, RaisedQuorumRefusesNewStreams) {
+  spdlog::set_level(spdlog::level::off);
+  const bench::Scenario scenario =
+      bench::load_scenario(SOURCE_DIRECTORY "/tests/simulation/tests/raised_quorum.toml");
+  ScenarioOptions options;
+  options.config.transforms = {kOpaqueV1Path};
+  const nlohmann::json report = bench::create_report(scenario, ScenarioRun(scenario, options).run_scenario());
+  EXPECT_EQ(report.at("admitted_streams"), scenario.stream_groups.at(0).count)
+      << bench::format_summary(report);
 }
 
 }  // namespace

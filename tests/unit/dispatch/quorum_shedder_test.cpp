@@ -12,7 +12,7 @@ class QuorumShedderTest : public testing::Test {
     std::uint64_t shed_count = 0;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
       if (is_quorum_raised) {
-        shedder_.record_raised_quorum(now_);
+        shedder_.record_raised_quorum(now_, 3);
       }
       shedder_.update_selection(now_, 10ms, pool_wait);
       shed_count = 0;
