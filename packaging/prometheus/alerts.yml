@@ -54,6 +54,10 @@ groups:
         expr: privacy_relay_shed_streams > 0
         labels: {severity: page}
         annotations: {summary: "{{ $value }} streams are black for lack of worker capacity"}
+      - alert: RelaySelfTestFailed
+        expr: increase(privacy_relay_canary_self_test_failures_total[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} miscalculates its canaries"}
       - alert: RelayOverloaded
         expr: privacy_relay_relay_shed_frames_per_second > 0
         for: 30s

@@ -8,8 +8,6 @@ namespace {
 // An overloaded worker refuses a canary that it cannot finish within the budget. The gap between the
 // budget and the timeout covers its service time variance, so overload does not look like a fault.
 constexpr Duration kCanaryBudget = 100ms;
-// Wrong answers from this many workers in a row suggest that the relay is at fault.
-constexpr std::size_t kMaxWrongStreak = 4;
 
 prometheus::Counter& add_outcome_counter(const Metrics& metrics, const std::string& outcome) {
   return metrics.add_counter("canaries_total", "Canaries by outcome.", {{"outcome", outcome}});
@@ -25,7 +23,9 @@ CanaryProber::CanaryProber(Runtime& runtime, WorkerPool& pool, VerdictExchange& 
       passed_counter_(add_outcome_counter(metrics, "passed")),
       wrong_counter_(add_outcome_counter(metrics, "wrong")),
       timeout_counter_(add_outcome_counter(metrics, "timeout")),
-      refused_counter_(add_outcome_counter(metrics, "refused")) {}
+      refused_counter_(add_outcome_counter(metrics, "refused")),
+      self_test_failure_counter_(metrics.add_counter(
+          "canary_self_test_failures_total", "Wrong canaries after which the relay failed its self-test.")) {}
 
 void CanaryProber::run_maintenance() {
   std::erase_if(probes_,
@@ -36,6 +36,10 @@ void CanaryProber::run_maintenance() {
     if (probe.canary && now - probe.send_time >= WorkerHealth::kCanaryTimeout) {
       handle_timeout(*member.link, probe);
     }
+    if (probe.awaits_self_test && probe.source->has_known_answer()) {
+      probe.awaits_self_test = false;
+      exchange_.publish_verdict(*member.link, true);
+    }
     send_canary_if_due(*member.link, probe);
   }
 }
@@ -44,14 +48,11 @@ CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
   const auto [entry, is_new] = probes_.try_emplace(link.get_source().worker_incarnation);
   if (is_new) {
     verify::Verifier& verifier = link.get_verifier();
-    FacePointer& face = faces_[verifier.get_transform_version()];
-    if (!face) {
-      face = std::make_shared<Face>(Face{CreatorId{runtime_.generate_random() | kCanaryIdBit}, FaceVersion{1},
-                                         verifier.create_canary_reference(runtime_.generate_random())});
-    }
+    CanarySource& source =
+        sources_.try_emplace(verifier.get_transform_version(), runtime_, verifier).first->second;
     entry->second.link = &link;
-    entry->second.face = face;
-    entry->second.hold = &link.acquire_face(face->creator);
+    entry->second.source = &source;
+    entry->second.hold = &link.acquire_face(source.get_face().creator);
     exchange_.apply_verdicts(link);
   }
   return entry->second;
@@ -64,12 +65,10 @@ void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe) {
     return;
   }
   probe.attempt_id = kCanaryIdBit | ++canary_count_;
-  probe.canary = link.get_verifier().prepare_canary(StreamId{to_integer(probe.face->creator)},
-                                                    SequenceNumber{canary_count_}, probe.face,
-                                                    runtime_.generate_random());
+  probe.canary = probe.source->create_canary(SequenceNumber{canary_count_}, runtime_.generate_random());
   probe.send_time = now;
-  link.load_face(*probe.hold, *probe.face);
-  link.send_canary(probe.attempt_id, *probe.canary, kCanaryBudget);
+  link.load_face(*probe.hold, probe.source->get_face());
+  link.send_canary(probe.attempt_id, probe.canary->verification, kCanaryBudget);
 }
 
 void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output,
@@ -88,13 +87,12 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     }
     link.get_health().record_refusal(probe.send_time, runtime_.now());
   } else if (header.status != ResultStatus::kOk ||
-             !link.get_verifier().is_canary_correct(*probe.canary, header.binding, output)) {
-    handle_wrong_answer(link);
+             !probe.source->check_answer(*probe.canary, header.binding, output)) {
+    handle_wrong_answer(link, probe, probe.source->run_self_test(*probe.canary, header.binding, output));
   } else if (latency > WorkerHealth::kCanaryTimeout) {
     handle_timeout(link, probe);
   } else {
     passed_counter_.Increment();
-    wrong_workers_.clear();
     link.record_service(arrival_time, latency - std::min<Duration>(header.wait_microseconds * 1us, latency));
     pool_.get_meter().record_result(header, latency, true);
     link.get_health().record_pass(probe.send_time,
@@ -117,7 +115,8 @@ void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
   timeout_counter_.Increment();
   probe.canary.reset();
   WorkerHealth& health = link.get_health();
-  health.record_timeout(probe.send_time, probe.hold->get_state(*probe.face) == FaceHold::State::kLoaded);
+  health.record_timeout(probe.send_time,
+                        probe.hold->get_state(probe.source->get_face()) == FaceHold::State::kLoaded);
   if (health.get_timeout_count() >= WorkerHealth::kFailureTimeoutCount) {
     exchange_.publish_verdict(link, false);
   }
@@ -127,25 +126,13 @@ void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
   }
 }
 
-void CanaryProber::handle_wrong_answer(WorkerLink& link) {
+// A faulty relay would find every answer wrong, so its binding verdicts would empty the pool.
+void CanaryProber::handle_wrong_answer(WorkerLink& link, Probe& probe, bool has_passed_self_test) {
   wrong_counter_.Increment();
-  if (wrong_workers_.size() < kMaxWrongStreak) {
-    wrong_workers_.insert(link.get_source().worker_incarnation);
-  }
-  exchange_.publish_verdict(link, !is_own_fault_likely());
+  probe.awaits_self_test = !probe.source->has_known_answer();
+  self_test_failure_counter_.Increment(has_passed_self_test || probe.awaits_self_test ? 0 : 1);
+  exchange_.publish_verdict(link, has_passed_self_test);
   link.get_health().quarantine(runtime_.now() + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
-}
-
-// While this is true the relay's verdicts are not binding, so that one faulty relay cannot empty the pool.
-bool CanaryProber::is_own_fault_likely() const {
-  const WorkerPool::Members& members = pool_.get_members();
-  const auto unconfirmed_count = std::ranges::count_if(members, [&](const auto& entry) {
-    WorkerLink& link = *entry.second.link;
-    return link.get_health().get_state() == WorkerHealth::State::kQuarantined &&
-           !exchange_.is_failure_confirmed(link);
-  });
-  return wrong_workers_.size() >= std::clamp<std::size_t>(members.size() / 2, 2, kMaxWrongStreak) ||
-         unconfirmed_count > std::ssize(members) / 2;
 }
 
 }  // namespace privacy_relay::dispatch

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <map>
 #include <optional>
 
+#include "dispatch/canary_source.h"
 #include "dispatch/verdict_exchange.h"
 
 namespace privacy_relay::dispatch {
@@ -25,30 +24,30 @@ class CanaryProber {
  private:
   struct Probe {
     WorkerLink* link = nullptr;
-    FacePointer face;
+    CanarySource* source = nullptr;
     FaceHold* hold = nullptr;
-    std::optional<verify::Verification> canary;  // The outstanding one.
+    std::optional<Canary> canary;  // The outstanding one.
     std::uint64_t attempt_id = 0;
     TimePoint send_time;
+    bool awaits_self_test = false;  // A wrong answer arrived before `source` had a known answer.
   };
 
   Probe& get_probe(WorkerLink& link);
   void send_canary_if_due(WorkerLink& link, Probe& probe);
   void handle_timeout(WorkerLink& link, Probe& probe);
-  void handle_wrong_answer(WorkerLink& link);
-  [[nodiscard]] bool is_own_fault_likely() const;
+  void handle_wrong_answer(WorkerLink& link, Probe& probe, bool has_passed_self_test);
 
   Runtime& runtime_;
   WorkerPool& pool_;
   VerdictExchange& exchange_;
-  std::map<TransformVersion, FacePointer> faces_;
+  std::map<TransformVersion, CanarySource> sources_;
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
-  absl::flat_hash_set<std::uint64_t> wrong_workers_;  // Since the last canary that any worker passed.
   prometheus::Counter& passed_counter_;
   prometheus::Counter& wrong_counter_;
   prometheus::Counter& timeout_counter_;
   prometheus::Counter& refused_counter_;
+  prometheus::Counter& self_test_failure_counter_;
 };
 
 }  // namespace privacy_relay::dispatch

@@ -27,7 +27,8 @@ void VerdictExchange::publish_verdict(const WorkerLink& link, bool is_binding) {
   const bool is_first_verdict = own_verdicts_.get_verdicts(incarnation).empty();
   own_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
   all_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
-  if (is_first_verdict) {
+  // A repeated binding verdict must arrive before the other relays end the previous quarantine.
+  if (is_first_verdict || is_binding) {
     wire::PeerReport report;
     own_verdicts_.append_verdicts(incarnation, now, *report.mutable_verdicts());
     for (const std::string& address : directory_.list_recipients(incarnation)) {

@@ -5,7 +5,7 @@
 namespace privacy_relay::verify {
 
 // Accepts one result that satisfies the transform's postcondition. Requires Transform::has_checker().
-class CheckerVerifier final : public TransformVerifier {
+class CheckerVerifier : public TransformVerifier {
  public:
   using TransformVerifier::TransformVerifier;
 

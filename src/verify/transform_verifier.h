@@ -15,7 +15,7 @@ class TransformVerifier : public Verifier {
     return transform_.create_reference(seed);
   }
   [[nodiscard]] Verification prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
-                                            std::uint64_t secret_seed) final;
+                                            std::uint64_t secret_seed) override;
 
  protected:
   [[nodiscard]] const Transform& get_transform() const { return transform_; }

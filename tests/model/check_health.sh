@@ -13,4 +13,6 @@ for mutant in NO_FRAME_IS_EVER_SENT_AFTER_A_VERDICT PASS_NEVER_EXPIRES PASS_STAR
   check_model fail "-DMUTANT_$mutant"
 done
 check_model pass -DFAULTY_RELAY
-check_model fail -DFAULTY_RELAY -DMUTANT_NO_STREAK_LIMIT
+for mutant in NO_SELF_TEST STREAK_LIMIT NO_DEFERRED_VERDICT; do
+  check_model fail -DFAULTY_RELAY "-DMUTANT_$mutant"
+done

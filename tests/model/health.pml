@@ -8,7 +8,8 @@
  *   3. Once the observer of a wrong canary has had a path to the user, directly or through a controller or a
  *      verdict recipient, the user sends no frame until a canary has passed that it sent after the quarantine.
  *   4. Repeating and forwarding a verdict do not lengthen the quarantine.
- *   5. With FAULTY_RELAY: a relay that finds every canary wrong quarantines fewer than MAX_STREAK workers.
+ *   5. With FAULTY_RELAY: every wrong canary of a correct relay binds once that relay has had a correct answer,
+ *      and a relay that miscalculates every canary quarantines no correct worker.
  *
  * Time advances at any point, so the user can be paused for any duration. Each link is up or down in each
  * tick. Each MUTANT_ macro removes one rule and must produce a counterexample.
@@ -155,34 +156,45 @@ end:
 #else
 
 #define WORKERS 4
-#define MAX_STREAK 3
 
-bool is_in_streak[WORKERS];
+bool is_relay_faulty;
+bool has_known_answer;
+bool has_failed[WORKERS];        /* It gave a correct relay a wrong answer. */
+bool awaits_self_test[WORKERS];
+bool is_quarantined[WORKERS];    /* At the other relays. */
 byte streak_length;
-byte quarantine_timers[WORKERS];  /* At the other relays. */
 
-active proctype faulty_relay() {
-  byte index, quarantined_count;
+#if defined(MUTANT_NO_SELF_TEST)
+#define IS_BINDING true
+#elif defined(MUTANT_STREAK_LIMIT)
+#define IS_BINDING (has_known_answer && !is_relay_faulty && streak_length < WORKERS - 1)
+#else
+#define IS_BINDING (has_known_answer && !is_relay_faulty)
+#endif
+
+active proctype observer() {
+  byte index;
+  bool is_answer_correct;
   do
+  :: is_relay_faulty = true
   :: atomic {
        select(index : 0 .. WORKERS - 1);
-       streak_length = streak_length + !is_in_streak[index];
-       is_in_streak[index] = true;
+       if :: is_answer_correct = true :: is_answer_correct = false fi;
        if
-#ifdef MUTANT_NO_STREAK_LIMIT
-       :: true ->
-#else
-       :: streak_length < MAX_STREAK ->
-#endif
-          quarantine_timers[index] = QUARANTINE
-       :: else
+       :: is_answer_correct && !is_relay_faulty ->
+          has_known_answer = true;
+          streak_length = 0
+       :: else ->
+          streak_length = (streak_length < WORKERS -> streak_length + 1 : WORKERS);
+          has_failed[index] = has_failed[index] || !is_relay_faulty;
+          awaits_self_test[index] = !has_known_answer;
+          is_quarantined[index] = is_quarantined[index] || IS_BINDING
        fi;
-       quarantined_count = 0;
-       for (index : 0 .. WORKERS - 1) { quarantined_count = quarantined_count + (quarantine_timers[index] > 0) }
-       assert(quarantined_count < MAX_STREAK) }
-  :: atomic {
        for (index : 0 .. WORKERS - 1) {
-         quarantine_timers[index] = (quarantine_timers[index] > 0 -> quarantine_timers[index] - 1 : 0)
+#ifndef MUTANT_NO_DEFERRED_VERDICT
+         is_quarantined[index] = is_quarantined[index] || (awaits_self_test[index] && has_known_answer);
+#endif
+         assert(is_quarantined[index] == (has_failed[index] && has_known_answer))
        } }
   od
 }

@@ -157,23 +157,40 @@ TEST_F(VerdictTest, ShortStallOfAWorkerIsNoQuarantine) {
   EXPECT_EQ(black_count, 0);
 }
 
-TEST_F(VerdictTest, RelayThatFindsEveryCanaryWrongRemovesThreeWorkersAndIsolatesItself) {
-  start_cluster(3, 30);
+TEST_F(VerdictTest, WorkersThatAllFailOneRelaysCanariesGetNoFrameFromAnyRelay) {
+  start_streaming_cluster(3, 30);
   should_corrupt_canary = [](Path path) { return path.first == 0; };
-  EXPECT_GE(measure_min_healthy_count(3s), 27);
-  EXPECT_EQ(measure_min_healthy_count(5s), 30);
+  network.run_for(800ms);
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    EXPECT_EQ(count_frames_during(index, 300ms), 0);
+    EXPECT_EQ(relays[1].get_gauge("healthy_workers"), 0);
+  }
+}
+
+TEST_F(VerdictTest, WrongCanaryBeforeTheRelaysFirstCorrectOneBinds) {
+  should_corrupt_canary = [](Path path) { return path.first == 0; };
+  start_cluster(2, 8);
+  EXPECT_EQ(measure_min_healthy_count(1s), 8);
+  should_corrupt_canary = nullptr;
+  EXPECT_EQ(measure_min_healthy_count(2s), 0);
+}
+
+TEST_F(VerdictTest, RelayThatMiscalculatesEveryCanaryRemovesNoWorkerAndIsolatesItself) {
+  start_cluster(3, 30);
+  relays[0].should_corrupt_expected_output = [] { return true; };
+  EXPECT_EQ(measure_min_healthy_count(8s), 30);
   EXPECT_TRUE(relays[0].dispatcher->is_isolated());
   EXPECT_FALSE(relays[1].dispatcher->is_isolated());
 
-  should_corrupt_canary = nullptr;
+  relays[0].should_corrupt_expected_output = nullptr;
   network.run_for(1700ms);
   EXPECT_FALSE(relays[0].dispatcher->is_isolated());
 }
 
-TEST_F(VerdictTest, RelayThatFindsMostCanariesWrongLeavesHalfOfTheWorkers) {
+TEST_F(VerdictTest, RelayThatMiscalculatesMostCanariesLeavesHalfOfTheWorkers) {
   start_cluster(3, 30);
   int canary_count = 0;
-  should_corrupt_canary = [&](Path path) { return path.first == 0 && ++canary_count % 3 != 0; };
+  relays[0].should_corrupt_expected_output = [&] { return ++canary_count % 3 != 0; };
   EXPECT_GE(measure_min_healthy_count(10s), 14);
 }
 

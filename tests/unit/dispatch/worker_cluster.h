@@ -14,7 +14,7 @@
 #include "support/memory_store.h"
 #include "support/permissive_authorizer.h"
 #include "support/simulated_network.h"
-#include "verify/create_verifiers.h"
+#include "unit/dispatch/faulty_verifier.h"
 #include "worker/worker.h"
 
 namespace privacy_relay::dispatch {
@@ -40,7 +40,8 @@ struct TestRelay {
         listener(host.listen(relay_links.get_own_address(),
                              [this](auto connection) { relay_links.add_connection(std::move(connection)); })),
         dispatcher(create_dispatcher(host, controller_links, relay_links, host.get_name(),
-                                     verify::create_verifiers(config.verifier, {"stand-in"}), metrics)) {}
+                                     create_faulty_verifiers(config.verifier, should_corrupt_expected_output),
+                                     metrics)) {}
 
   static Message create_hello(SimulatedRuntime& host) {
     wire::RelayHello hello;
@@ -64,6 +65,7 @@ struct TestRelay {
   ControllerLinks controller_links;
   RelayLinks relay_links;
   std::unique_ptr<Listener> listener;
+  std::function<bool()> should_corrupt_expected_output;
   std::unique_ptr<Dispatcher> dispatcher;
 };
 

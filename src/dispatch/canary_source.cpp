@@ -1,0 +1,44 @@
+#include "dispatch/canary_source.h"
+
+namespace privacy_relay::dispatch {
+namespace {
+
+constexpr Duration kSelfTestFailureRetention = 60s;
+
+}  // namespace
+
+CanarySource::CanarySource(Runtime& runtime, verify::Verifier& verifier)
+    : runtime_(runtime),
+      verifier_(verifier),
+      face_(std::make_shared<Face>(Face{CreatorId{runtime.generate_random() | kCanaryIdBit}, FaceVersion{1},
+                                        verifier.create_canary_reference(runtime.generate_random())})) {}
+
+Canary CanarySource::create_canary(SequenceNumber sequence, std::uint64_t seed) const {
+  return {seed, verifier_.prepare_canary(StreamId{to_integer(face_->creator)}, sequence, face_, seed)};
+}
+
+bool CanarySource::check_answer(const Canary& canary, const Binding& claimed, const Buffer& output) {
+  const bool is_correct = verifier_.is_canary_correct(canary.verification, claimed, output);
+  if (is_correct && !known_answer_) {
+    known_answer_ = KnownAnswer{canary.seed, claimed, Buffer::copy_from(output.view())};
+  }
+  return is_correct;
+}
+
+bool CanarySource::run_self_test(const Canary& canary, const Binding& claimed, const Buffer& output) {
+  if (!known_answer_) {
+    return false;
+  }
+  const Canary repeated = create_canary(canary.verification.binding.sequence, canary.seed);
+  const Canary known = create_canary(known_answer_->binding.sequence, known_answer_->seed);
+  const bool has_passed =
+      repeated.verification.binding == canary.verification.binding &&
+      !verifier_.is_canary_correct(repeated.verification, claimed, output) &&
+      verifier_.is_canary_correct(known.verification, known_answer_->binding, known_answer_->output);
+  if (!has_passed) {
+    failure_time_ = runtime_.now();
+  }
+  return runtime_.now() > failure_time_ + kSelfTestFailureRetention;
+}
+
+}  // namespace privacy_relay::dispatch
