@@ -60,7 +60,7 @@ class StreamDecoder {
         decoder_(open_decoder(stream)) {}
 
   // An empty packet flushes the decoder.
-  void decode_packet(const AVPacket& packet, const PictureHandler& on_picture) {
+  void decode_packet(AVPacket& packet, const PictureHandler& on_picture) {
     if (take_damage_report() || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
       damage_.record_demuxer_loss();
     }
@@ -70,11 +70,18 @@ class StreamDecoder {
         gaps_.add_packet(static_cast<double>(packet.dts), is_key, decoder_->has_b_frames > 0)) {
       damage_.record_damage();
     }
-    decoder_->reordered_opaque = damage_.add_packet(is_key);
+    // libav would hide a key frame that an edit list trims from damage_, so a negative index marks it
+    // instead.
+    decoder_->reordered_opaque =
+        damage_.add_packet(is_key) * ((packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -1 : 1);
+    packet.flags &= ~AV_PKT_FLAG_DISCARD;
     if (avcodec_send_packet(decoder_.get(), &packet) < 0) {
       damage_.record_damage();
     }
     while (receive_frame()) {
+      if (frame_->reordered_opaque < 0) {
+        continue;
+      }
       if (const auto timestamp = timeline_.map_timestamp(get_input_time(*frame_, stream_))) {
         frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
         const Buffer picture =
@@ -96,7 +103,7 @@ class StreamDecoder {
       damage_.record_damage();
     }
     if (status >= 0) {
-      damage_.add_frame(frame_->reordered_opaque, frame_->key_frame != 0);
+      damage_.add_frame(std::abs(frame_->reordered_opaque), frame_->key_frame != 0);
     }
     return status >= 0;
   }

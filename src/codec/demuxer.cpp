@@ -1,5 +1,7 @@
 #include "codec/demuxer.h"
 
+#include <filesystem>
+
 namespace privacy_relay {
 
 Demuxer::Demuxer(const std::string& url, const std::string& ca_path) : url_(url), endpoint_(url, ca_path) {
@@ -11,13 +13,17 @@ Demuxer::Demuxer(const std::string& url, const std::string& ca_path) : url_(url)
 }
 
 void Demuxer::read_header() {
-  // The content of a byte stream, such as a playlist, can open no other file or URL. libav does not get its
-  // name, which it could take for the pattern of an image sequence.
+  // The content of a byte stream, such as a playlist, can open no other file or URL. Of its name libav gets
+  // only a file's extension, because it could take the rest for the pattern of an image sequence.
   const bool is_byte_stream = input_->pb != nullptr;
+  const std::string name = "input" + std::filesystem::path(is_file(url_) ? url_ : "").extension().string();
   LibavOptions options = {{"protocol_whitelist", is_byte_stream ? "none" : "rtp,tcp,udp"}};
+  if (is_byte_stream && avio_size(input_->pb) <= 0) {
+    av_dict_set(options.get(), "frame_size", "4096", 0);  // The read size for a photograph of unknown length.
+  }
   AVFormatContext* input = input_.release();  // A failure frees it.
   const int status = endpoint_.call_with_timeout(
-      avformat_open_input, &input, is_byte_stream ? "input" : url_.c_str(), nullptr, options.get());
+      avformat_open_input, &input, is_byte_stream ? name.c_str() : url_.c_str(), nullptr, options.get());
   input_.reset(input);
   check_status(status, status == AVERROR_INVALIDDATA || status == AVERROR(EINVAL)
                            ? "open the input, which must be video or a photograph, and not a playlist"

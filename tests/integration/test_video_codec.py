@@ -95,6 +95,14 @@ def test_heif_photograph_is_decoded_from_a_file_or_a_pipe(tmp_path, options):
     assert "cannot decode the HEIF photograph" in get_codec_error(*DECODE_PIPE, input=content[:100])
 
 
+@pytest.mark.parametrize("extension", ["jpg", "png", "webp"])
+def test_photograph_is_decoded_from_a_pipe(tmp_path, extension):
+    path = tmp_path / f"photograph.{extension}"
+    run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", path)
+    [picture] = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
+    assert_matches_ffmpeg(picture, path)
+
+
 def test_percent_in_a_file_name_is_literal(tmp_path):
     path = tmp_path / "jane%20doe.jpg"
     path.write_bytes((IMAGE_DIRECTORY / "hopper.jpg").read_bytes())
@@ -103,12 +111,13 @@ def test_percent_in_a_file_name_is_literal(tmp_path):
 
 
 def test_photograph_with_large_metadata_and_an_appended_video_is_decoded(tmp_path):
-    """Phones store a depth map before the pixels, and the video of a motion photograph after them."""
+    """Phones store a thumbnail and a depth map before the pixels, and a short video after them."""
     jpeg = (IMAGE_DIRECTORY / "hopper.jpg").read_bytes()
     run_ffmpeg("-f", "lavfi", "-i", "testsrc=duration=1", tmp_path / "motion.mp4")
-    for segment_count in 0, 30:
-        (tmp_path / "in.jpg").write_bytes(jpeg[:2] + (b"\xff\xe4\xff\xff" + bytes(65533)) * segment_count
-                                          + jpeg[2:] + (tmp_path / "motion.mp4").read_bytes())
+    segment = b"\xff\xe4\xff\xff" + (IMAGE_DIRECTORY / "profile.jpg").read_bytes().ljust(65533)
+    for segment_count in 1, 30:
+        (tmp_path / "in.jpg").write_bytes(jpeg[:2] + segment * segment_count + jpeg[2:]
+                                          + (tmp_path / "motion.mp4").read_bytes())
         assert_matches_ffmpeg(decode_pictures(tmp_path / "in.jpg")[0], IMAGE_DIRECTORY / "hopper.jpg")
 
 

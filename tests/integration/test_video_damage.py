@@ -1,10 +1,14 @@
 """After any loss in its input, each picture of privacy-relay-codec is either exact or obscured whole."""
 import random
+import subprocess
 
 import numpy
 import pytest
 
-from test_video_codec import DECODE_PIPE, decode_pictures, parse_pictures, run_codec
+from cluster import start_child
+from network_link import NetworkLink, run_in_network_namespace
+from test_video_codec import CODEC, DECODE_PIPE, decode_pictures, parse_pictures, run_codec
+from test_video_network import wait_for_listener
 from video_support import probe_video, run_ffmpeg
 
 TS_PACKET_BYTES = 188
@@ -48,6 +52,21 @@ def test_lost_datagram(tmp_path, encoder):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
 
 
+@run_in_network_namespace
+def test_srt_over_a_link_whose_retransmissions_are_too_late(request, tmp_path):
+    path, url = tmp_path / "clip.ts", "srt://127.0.0.1:8890?pkt_size=1316&latency=20000"
+    write_detailed_clip(path, "h265", frame_count=150)
+    link = NetworkLink(round_trip=0.2, loss_ratio=0.02, uplink_bytes_per_second=250_000)
+    with ((tmp_path / "pictures").open("wb") as output,
+          start_child([CODEC, "decode", f"{url}&mode=listener&listen_timeout=20000000", 720, 30],
+                      stdout=output)):
+        wait_for_listener(8890)
+        subprocess.run([*link.prefix, "ffmpeg", "-nostdin", "-v", "error", "-re", "-i", path, "-c", "copy",
+                        "-f", "mpegts", url], check=True)
+    classes = classify_pictures(parse_pictures((tmp_path / "pictures").read_bytes()), decode_pictures(path))
+    assert set(classes) == {"i", "o"}, classes
+
+
 def decode_without_frames(path, first_index, last_index):
     """A media server drops an incomplete frame, and its own container then shows no loss."""
     content = run_ffmpeg("-i", path, "-c", "copy", "-bsf:v",
@@ -78,3 +97,10 @@ def test_frames_that_the_camera_skips_are_no_loss(tmp_path):
                *ENCODERS["h264"], "-g", KEY_FRAME_INTERVAL, path)
     pictures = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
     assert classify_pictures(pictures, decode_pictures(path)) == "i" * 47
+
+
+def test_file_that_is_trimmed_after_a_key_frame_is_intact(tmp_path):
+    write_detailed_clip(tmp_path / "clip.mp4", "h264_reordered")
+    run_ffmpeg("-ss", 0.5, "-i", tmp_path / "clip.mp4", "-c", "copy", tmp_path / "trimmed.mp4")
+    pictures = decode_pictures(tmp_path / "trimmed.mp4")
+    assert classify_pictures(pictures, decode_pictures(tmp_path / "clip.mp4")) == "i" * 45

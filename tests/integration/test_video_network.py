@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import start_child, wait_until
+from network_link import NetworkLink, run_in_network_namespace
 from test_video_codec import CODEC, DECODE_PIPE, get_codec_error, run_codec
 from video_support import probe_video, run_ffmpeg
 
@@ -146,14 +147,17 @@ def test_silent_peer_is_an_error(video, pictures):
     assert all("cannot read the input: Connection timed out" in log for log in logs[-2:])
 
 
-def test_rtmp_output_has_silent_audio_and_a_bounded_bit_rate(tmp_path):
+@run_in_network_namespace
+def test_rtmp_output_has_silent_audio_and_a_bounded_bit_rate(request, tmp_path):
     noise = run_ffmpeg("-f", "lavfi", "-i", "color=gray:size=320x180:duration=6,noise=alls=80:allf=t",
                        "-f", "yuv4mpegpipe", "-")
     [port] = find_free_ports(1)
     url, path = f"rtmp://127.0.0.1:{port}/live/key", tmp_path / "out.flv"
     with start_child(["ffmpeg", "-nostdin", "-v", "quiet", "-timeout", 20, "-i", url, "-c", "copy", path]):
         wait_for_listener(port)
-        run_codec("encode", url, input=run_codec(*DECODE_PIPE, input=noise))
+        link = NetworkLink(round_trip=0.04, loss_ratio=0.01, uplink_bytes_per_second=500_000)
+        subprocess.run([*link.prefix, CODEC, "encode", url], input=run_codec(*DECODE_PIPE, input=noise),
+                       check=True)
     description = probe_video(path)
     assert sorted(stream["codec_name"] for stream in description["streams"]) == ["aac", "h264"]
     samples = run_ffmpeg("-i", path, "-ac", 1, "-ar", 8000, "-f", "s8", "-")
