@@ -31,9 +31,11 @@ demo-video: build $(VIDEO_DIRECTORY)
 	scripts/install-packages demo-video
 	bench/video/demo.py
 
+# The package also has a 68-point model, which is not used and whose license excludes commercial use.
 build/video:
 	micromamba create --yes --quiet --no-deps --prefix $(CURDIR)/$@ --channel conda-forge \
 	  face_recognition_models=0.3.0 mediamtx=1.17
+	rm $@/face_recognition_models/models/shape_predictor_68_face_landmarks.dat
 
 # It compares with the system's OpenSSL, and then with the one in OPENSSL_DIRECTORY/lib. Where micromamba is
 # installed, that defaults to conda-forge's OpenSSL 3.5 or later, whose AES-GCM uses the VAES instructions.

@@ -36,7 +36,7 @@ def start_stream(cluster: LocalCluster) -> tuple[Stream, int]:
 def main() -> None:
     INPUT_PATH.parent.mkdir(parents=True, exist_ok=True)
     write_clip(INPUT_PATH, SCENE, SECONDS * FRAME_RATES[0], FRAME_RATES[0])
-    print_step(f"Starting 3 store members, 3 controllers, a relay and {WORKER_COUNT} workers with dlib")
+    print_step(f"Starting 3 store members, 3 controllers, a relay and {WORKER_COUNT} workers")
     with start_cluster(min(5, max(2, CORE_COUNT // 3)), "creator_only", DETECTION_HEIGHT, 1) as cluster:
         if MODEL_DIRECTORY.exists():
             print_step("Registering a photograph of creator 42")

@@ -16,7 +16,9 @@ from clip import IMAGE_DIRECTORY
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("PRIVACY_RELAY_BINARY", SOURCE_DIRECTORY / "build/release/bin/privacy-relay"))
-MODEL_DIRECTORY = SOURCE_DIRECTORY / "build/video/face_recognition_models/models"
+MODEL_DIRECTORY = Path(os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY")
+                       or SOURCE_DIRECTORY / "build/video/face_recognition_models/models").resolve()
+DETECTOR = "yunet" if (MODEL_DIRECTORY / "yunet_n_dynamic.onnx").exists() else "dlib"
 WORKER_COUNT = 3  # Each is in a failure domain of its own.
 
 
@@ -73,6 +75,7 @@ def start_cluster(slot_count: int, policy: str = "creator_only", detection_heigh
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         model_directory = json.dumps(str(MODEL_DIRECTORY) if MODEL_DIRECTORY.exists() else "")
         (directory / "settings.toml").write_text(
+            f'transforms = ["{DETECTOR}"]\n'
             f'verifier = "regions"\nworker.slot_count = {slot_count}\n[video]\npolicy = "{policy}"\n'
             f"model_directory = {model_directory}\ndetection_height = {detection_height}\n")
         cluster = LocalCluster(directory, stack)

@@ -10,27 +10,24 @@
 namespace privacy_relay {
 namespace {
 
-Mask find_mask(Detector& detector, const Buffer& picture, const Embedding& reference) {
+Mask find_mask(Detector& detector, const Buffer& picture, const std::string& reference) {
   const PictureView input = view_picture(picture.view());
   const PictureSize size = limit_picture_size(input.get_size(), 360);
   const Buffer scene =
       create_picture({.size = size}, [&](const MutablePictureView& output) { scale_picture(input, output); });
-  const std::vector<Box> faces = detector.detect_faces(scene.view()).value();
-  for (const Box& face : std::span(faces).first(std::min(faces.size(), kMaxRecognizedFaceCount))) {
-    const FaceDescription description = detector.describe_face(scene.view(), face).value();
-    if (detector.get_model().is_same_person(description.embedding, reference)) {
-      return {.creator = scale_box(description.outline, size, input.get_size())};
-    }
+  Regions regions{.faces = detector.detect_faces(scene.view()).value()};
+  for (const Box& face : std::span(regions.faces).first(std::min(regions.faces.size(), kMaxCandidateCount))) {
+    regions.candidates.push_back(detector.describe_face(scene.view(), face).value());
   }
-  return {};
+  const auto creator = identify_creator(detector.get_model(), regions, reference, view_picture(scene.view()));
+  return creator ? Mask{.creator_outlines = {creator->outline}} : Mask{};
 }
 
 void process_video(const std::vector<std::string>& arguments) {
-  Detector detector(Detector::load_plugin("dlib"), arguments.at(2));
-  Embedding reference;
-  decode_video({"file:" + arguments.at(3), 1080, 1}, [&](const Buffer& photograph) {
-    reference = detector.get_model().decode_reference(detector.enroll_face(photograph.view())).value();
-  });
+  Detector detector(Detector::load_plugin("yunet"), arguments.at(2));
+  std::string reference;
+  decode_video({"file:" + arguments.at(3), 1080, 1},
+               [&](const Buffer& photograph) { reference = detector.enroll_face(photograph.view()); });
   std::optional<Encoder> encoder;
   decode_video({"file:" + arguments.at(0), 720, 30}, [&](const Buffer& picture) {
     if (!encoder) {

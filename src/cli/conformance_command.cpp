@@ -18,6 +18,7 @@ struct ConformanceFlags {
   std::filesystem::path config_path;
   std::string worker_address;
   std::filesystem::path model_directory;
+  std::string policy;
 };
 
 void print_results(const std::vector<CheckResult>& results) {
@@ -47,7 +48,7 @@ void run_detector_checks(const ConformanceFlags& flags) {
   Detector detector(Detector::load_plugin(flags.transform_name), flags.model_directory);
   fmt::print("detector {}, {} recognition\n", detector.get_model().version_name,
              detector.get_model().embedding_length > 0 ? "with" : "without");
-  print_results(check_detector(detector, flags.seed));
+  print_results(check_detector(detector, flags.seed, flags.policy == "strangers"));
 }
 
 void run_worker_checks(const ConformanceFlags& flags) {
@@ -73,9 +74,12 @@ void add_conformance_command(CLI::App& app) {
   plugin->callback([flags] { run_plugin_checks(*flags); });
 
   CLI::App* detector = command->add_subcommand("detector", "Test a face detector in this process");
-  detector->add_option("detector", flags->transform_name, "\"dlib\" or the path of a detector plugin")
+  detector
+      ->add_option("detector", flags->transform_name, R"("dlib", "yunet" or the path of a detector plugin)")
       ->required();
   detector->add_option("--model-directory", flags->model_directory, "As video.model_directory");
+  detector->add_option("--policy", flags->policy, "As video.policy")
+      ->check(CLI::IsMember({"creator_only", "strangers"}));
   detector->add_option("--seed", flags->seed, "Seed of the test pictures");
   detector->callback([flags] { run_detector_checks(*flags); });
 

@@ -103,7 +103,7 @@ void add_worker_command(CLI::App& app) {
       ->check(CLI::Range(0.001, 1000.0));
   command->add_option(
       "--transform", flags->transform_name,
-      "\"stand-in\", \"dlib\" or the path of a plugin (default: the first configured transform)");
+      "\"stand-in\", \"dlib\", \"yunet\" or the path of a plugin (default: the first configured transform)");
   command->callback([flags] { run_worker(*flags); });
 }
 

@@ -7,26 +7,9 @@
 namespace privacy_relay {
 namespace {
 
-constexpr std::uint64_t kSceneCount = 12;
-
-// The regions pass through their encoding, which has checks of its own.
-Regions find_valid_regions(Detector& detector, const Buffer& payload, const Embedding& reference) {
-  const std::optional<Regions> regions = find_regions(detector, payload.view(), reference);
-  require(regions.has_value(), "detect_faces() or compute_embedding() failed");
-  const std::optional<Regions> decoded =
-      decode_regions(to_bytes(encode_regions(*regions)), detector.get_model().embedding_length);
-  require(decoded.has_value(), "detect_faces() returned an empty box");
-  return *decoded;
-}
-
-void check_canaries(Detector& detector, std::uint64_t seed, const Embedding& reference) {
-  for (std::uint64_t index = 0; index < kSceneCount; ++index) {
-    const CanaryScene scene(index % 2 == 0 ? 180 : 360, seed * kSceneCount + index);
-    const Regions regions = find_valid_regions(detector, scene.draw_payload(), reference);
-    require(scene.is_correct(regions, !reference.empty()),
-            "canary {} got {} boxes and {} creator, which do not match its faces", index,
-            regions.faces.size(), regions.creator ? "a" : "no");
-  }
+void check_canaries(Detector& detector, std::uint64_t seed, bool tests_recall, std::string_view reference) {
+  const int failed_count = count_failed_canaries(detector, seed, tests_recall, reference);
+  require(failed_count == 0, "the results of {} canaries do not match their faces", failed_count);
 }
 
 void check_decoys(Detector& detector, std::uint64_t seed) {
@@ -34,7 +17,7 @@ void check_decoys(Detector& detector, std::uint64_t seed) {
     const DecoyPattern pattern = select_decoy_pattern(seed, SequenceNumber{} + size.width);
     const Buffer payload =
         create_payload(size, pattern, [](const MutablePictureView& scene) { fill_picture(scene, kBlack); });
-    Regions regions = find_valid_regions(detector, payload, {});
+    Regions regions = find_regions(detector, payload.view()).value_or(Regions{});
     require(remove_decoys(regions, size, pattern), "the boxes do not match the decoys below a {} x {} scene",
             size.width, size.height);
     require(regions.faces.empty(), "it found {} faces in a black {} x {} scene", regions.faces.size(),
@@ -44,15 +27,19 @@ void check_decoys(Detector& detector, std::uint64_t seed) {
 
 }  // namespace
 
-std::vector<CheckResult> check_detector(Detector& detector, std::uint64_t seed) {
+std::vector<CheckResult> check_detector(Detector& detector, std::uint64_t seed, bool tests_recall) {
   std::vector<CheckResult> results = {
-      run_check("finds faces at random positions and sizes", [&] { check_canaries(detector, seed, {}); }),
+      run_check("finds faces at random positions and sizes",
+                [&] { check_canaries(detector, seed, false, ""); }),
       run_check("finds the decoys and nothing else", [&] { check_decoys(detector, seed); })};
   if (detector.get_model().embedding_length > 0) {
     results.push_back(run_check("tells an enrolled person from a stranger", [&] {
-      check_canaries(detector, seed,
-                     detector.get_model().decode_reference(CanaryScene::enroll_creator(detector)).value());
+      check_canaries(detector, seed, false, CanaryScene::enroll_creator(detector));
     }));
+  }
+  if (tests_recall) {
+    results.push_back(run_check("finds small, tilted and profile faces",
+                                [&] { check_canaries(detector, seed, true, ""); }));
   }
   return results;
 }

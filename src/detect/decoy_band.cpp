@@ -39,6 +39,14 @@ DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber se
   return static_cast<DecoyPattern>(1 + position % kDecoyPeriod);
 }
 
+PictureSize get_canvas_size(PictureSize input_size, int detection_height) {
+  constexpr int kMaxAspectRatio = 3;
+  const auto [width, height] = input_size;
+  return limit_picture_size({std::min(width, kMaxAspectRatio * height) * detection_height,
+                             std::min(height, kMaxAspectRatio * width) * detection_height},
+                            detection_height);
+}
+
 Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
                       const std::function<void(const MutablePictureView&)>& draw_scene) {
   const PictureSize size{std::max(scene_size.width, kMinPayloadWidth),
@@ -63,14 +71,12 @@ bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern patter
     const std::optional<std::size_t> match =
         find_covering_face(regions, get_portrait_face(get_slot(scene_size, index)));
     if (match.has_value() != has_decoy(pattern, index) ||
-        (match && regions.creator && regions.creator->face_index == *match)) {
+        (match &&
+         std::ranges::count(regions.candidates, regions.faces[*match], &FaceDescription::face) > 0)) {
       return false;
     }
     if (match) {
       regions.faces.erase(regions.faces.begin() + static_cast<std::ptrdiff_t>(*match));
-      if (regions.creator && regions.creator->face_index > *match) {
-        --regions.creator->face_index;
-      }
     }
   }
   return true;

@@ -18,13 +18,17 @@ inline constexpr std::uint64_t kDecoyPeriod = 61;
 
 [[nodiscard]] DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber sequence);
 
+// Returns the size above the band for an input of `input_size`. Its area depends only on `detection_height`,
+// so a small input takes a worker as long as a large one.
+[[nodiscard]] PictureSize get_canvas_size(PictureSize input_size, int detection_height);
+
 // Returns a picture whose top left corner is the scene, of which `draw_scene` must write every sample.
 [[nodiscard]] Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
                                     const std::function<void(const MutablePictureView&)>& draw_scene);
 
 [[nodiscard]] bool is_in_decoy_band(const Box& face, PictureSize payload_size);
 
-// Removes the decoys from `regions`. Returns false if one is missing or is called the creator, or if an empty
+// Removes the decoys from `regions`. Returns false if one is missing or is a candidate, or if an empty
 // slot has a face.
 [[nodiscard]] bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern);
 

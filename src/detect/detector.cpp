@@ -6,7 +6,7 @@
 #include <bit>
 
 #include "base/component_path.h"
-#include "picture/picture_view.h"
+#include "detect/face_quality.h"
 
 namespace privacy_relay {
 namespace {
@@ -21,6 +21,18 @@ std::string_view get_dlib_file_name() {
   return "dlib_detector.so";
 }
 
+std::string get_plugin_path(const std::string& name) {
+  if (name == "dlib" || name == "yunet") {
+    return get_component_path(name == "dlib" ? get_dlib_file_name() : "yunet_detector.so").string();
+  }
+  // dlopen() would search the library path for a name without a slash.
+  if (name.find('/') == std::string::npos) {
+    throw std::runtime_error(fmt::format(
+        R"({:?} cannot process pictures: expected "dlib", "yunet" or the path of a detector plugin)", name));
+  }
+  return name;
+}
+
 PrivacyRelayPicture to_plugin_picture(ByteView picture) {
   const auto [y, u, v] = view_picture(picture).planes;
   return {y.data, u.data, v.data, y.width, y.height};
@@ -29,12 +41,7 @@ PrivacyRelayPicture to_plugin_picture(ByteView picture) {
 }  // namespace
 
 const PrivacyRelayDetector& Detector::load_plugin(const std::string& name) {
-  // dlopen() would search the library path for a name without a slash.
-  if (name != "dlib" && name.find('/') == std::string::npos) {
-    throw std::runtime_error(fmt::format(
-        "{:?} cannot process pictures: expected \"dlib\" or the path of a detector plugin", name));
-  }
-  const std::string path = name == "dlib" ? get_component_path(get_dlib_file_name()).string() : name;
+  const std::string path = get_plugin_path(name);
   void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   void* symbol = library != nullptr ? dlsym(library, "privacy_relay_get_detector") : nullptr;
   if (symbol == nullptr) {
@@ -95,7 +102,7 @@ std::optional<FaceDescription> Detector::describe_face(ByteView picture, const B
                                   std::bit_cast<PrivacyRelayBox>(face), embedding.data(), &outline)) {
     return std::nullopt;
   }
-  return FaceDescription{std::move(embedding), std::bit_cast<Box>(outline)};
+  return FaceDescription{face, std::bit_cast<Box>(outline), std::move(embedding)};
 }
 
 std::string Detector::enroll_face(ByteView picture) {
@@ -114,6 +121,14 @@ std::string Detector::enroll_face(ByteView picture) {
       faces ? describe_face(picture, faces->front()) : std::nullopt;
   if (!description) {
     throw std::runtime_error(fmt::format("the detector {} failed on the photograph", model_.version_name));
+  }
+  const FaceQuality quality = measure_face_quality(view_picture(picture), description->outline);
+  if (!quality.is_at_least(kMinEnrollmentQuality)) {
+    throw std::runtime_error(fmt::format(
+        "the face in the photograph is too small or blurred to tell from others: it has a width of {} pixels "
+        "and a "
+        "sharpness of {:.2f}, expected at least {} and {:.2f}",
+        quality.width, quality.sharpness, kMinEnrollmentQuality.width, kMinEnrollmentQuality.sharpness));
   }
   return model_.encode_reference(description->embedding);
 }

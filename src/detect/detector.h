@@ -13,15 +13,16 @@ namespace privacy_relay {
 inline constexpr std::size_t kMaxFaceCount = 128;
 
 struct FaceDescription {
-  Embedding embedding;
+  Box face;
   Box outline;
+  Embedding embedding;
 };
 
 // One instance of a detector plugin. One thread at a time may use it. Every `picture` must be valid.
 class Detector {
  public:
-  // `name` is "dlib" or the path of a shared library, which is never unloaded. Throws std::runtime_error that
-  // names the cause.
+  // `name` is "dlib", "yunet" or the path of a shared library, which is never unloaded. Throws
+  // std::runtime_error that names the cause.
   [[nodiscard]] static const PrivacyRelayDetector& load_plugin(const std::string& name);
 
   // Throws std::runtime_error if the plugin is invalid or cannot load its models.
@@ -35,7 +36,7 @@ class Detector {
   [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
 
   // Returns the reference face of the person in `picture`. Throws std::runtime_error unless it shows exactly
-  // one face and the model can recognize faces.
+  // one face, of at least kMinEnrollmentQuality, and the model can recognize faces.
   [[nodiscard]] std::string enroll_face(ByteView picture);
 
  private:

@@ -35,8 +35,8 @@ typedef struct {
 } PrivacyRelayBox;
 
 typedef struct {
-  /* Names the models, such as "dlib-hog-resnet/1". Embeddings of different versions are never compared. It
-   * must stay valid until the process exits. */
+  /* Names the models, such as "dlib-hog-resnet/1". Embeddings are compared only if the versions are equal
+   * up to their first "+". It must stay valid until the process exits. */
   const char* version;
   /* At most PRIVACY_RELAY_MAX_EMBEDDING_LENGTH, or 0 if the instance cannot recognize faces. */
   uint32_t embedding_length;
@@ -59,7 +59,8 @@ typedef struct {
                           int32_t capacity);
   /* Writes the embedding of the face in `box`, or returns false. `outline` gets the bounding box of an
    * ellipse that contains only that face: if it is the creator's, that ellipse stays visible. Never called if
-   * embedding_length is 0. */
+   * embedding_length is 0. It must take the same time for a box without a face, because capacity depends on
+   * it. */
   bool (*compute_embedding)(void* instance, PrivacyRelayPicture picture, PrivacyRelayBox box,
                             float* embedding, PrivacyRelayBox* outline);
 } PrivacyRelayDetector;

@@ -9,7 +9,7 @@
 namespace privacy_relay {
 
 TransformVersion FaceModel::get_version() const {
-  return TransformVersion{compute_hash(to_bytes(version_name)).low};
+  return TransformVersion{compute_hash(to_bytes(version_name + " regions/2")).low};
 }
 
 bool FaceModel::is_same_person(const Embedding& first, const Embedding& second) const {
@@ -20,7 +20,7 @@ bool FaceModel::is_same_person(const Embedding& first, const Embedding& second) 
 }
 
 std::string FaceModel::encode_reference(const Embedding& embedding) const {
-  const TransformVersion version = get_version();
+  const std::uint64_t version = compute_hash(to_bytes(version_name.substr(0, version_name.find('+')))).low;
   return std::string("EMB1")
       .append(reinterpret_cast<const char*>(&version), sizeof(version))
       .append(reinterpret_cast<const char*>(embedding.data()), embedding.size() * sizeof(float));

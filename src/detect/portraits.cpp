@@ -9,7 +9,7 @@ constexpr PictureSize kPortraitSize = {160, 160};
 constexpr std::size_t kPortraitBytes = get_picture_bytes(kPortraitSize) - kPictureHeaderBytes;
 
 // cmake/video.cmake generates the list from portraits/*.yuv.
-constexpr std::array<std::uint8_t, 2 * kPortraitBytes> kSamples = {
+constexpr std::array<std::uint8_t, 4 * kPortraitBytes> kSamples = {
 #include "detect/portrait_samples.inc"
 };
 

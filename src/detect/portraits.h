@@ -5,8 +5,8 @@
 
 namespace privacy_relay {
 
-// Two different people.
-enum class Portrait : std::uint8_t { kFirst, kSecond };
+// kFirst and kSecond are frontal, upright faces of different people.
+enum class Portrait : std::uint8_t { kFirst, kSecond, kTilted, kProfile };
 
 // Returns the box of the face in a portrait that fills the square `tile`.
 [[nodiscard]] inline Box get_portrait_face(const Box& tile) {

@@ -3,16 +3,20 @@
 #include <cstring>
 
 #include "detect/decoy_band.h"
+#include "detect/face_quality.h"
 
 namespace privacy_relay {
 namespace {
 
 // HOG's boxes overlap the true ones by 0.6 or more. The rest allows for other detectors' conventions.
 constexpr double kMinCoveringOverlap = 0.4;
+// These bound what two faulty workers can reveal.
+constexpr double kMaxOutlineShare = 0.5;  // Of the scene's area.
+constexpr int kMaxOutlineAspectRatio = 2;
 
 struct RegionsHeader {
   std::uint16_t face_count;
-  std::int16_t creator_index;
+  std::uint16_t candidate_count;
 };
 
 using EncodedBox = std::array<std::int16_t, 4>;
@@ -48,75 +52,94 @@ bool consume_box(ByteView& bytes, Box& box) {
   return is_complete && box.width > 0 && box.height > 0;
 }
 
+bool is_outline_on_face(const FaceDescription& candidate) {
+  return candidate.outline.get_area() > 0 && contains_box(get_head_box(candidate.face), candidate.outline);
+}
+
+bool is_outline_plausible(const Box& outline, PictureSize scene_size) {
+  const auto [short_side, long_side] = std::minmax(outline.width, outline.height);
+  return long_side <= kMaxOutlineAspectRatio * short_side &&
+         outline.get_area() <= kMaxOutlineShare * scene_size.width * scene_size.height;
+}
+
 }  // namespace
 
-std::optional<Regions> find_regions(Detector& detector, ByteView payload, const Embedding& reference) {
+std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
   std::optional<std::vector<Box>> faces = detector.detect_faces(payload);
   if (!faces) {
     return std::nullopt;
   }
-  Regions regions{.faces = std::move(*faces)};
+  Regions regions{.faces = *faces};
   const PictureSize size = parse_picture_header(payload).value().size;
-  std::size_t remaining_count = reference.empty() ? 0 : kMaxRecognizedFaceCount;
-  for (std::size_t index = 0; index < regions.faces.size() && remaining_count > 0 && !regions.creator;
+  std::erase_if(*faces, [&](const Box& face) { return is_in_decoy_band(face, size); });
+  for (std::size_t index = 0; index < kMaxCandidateCount && detector.get_model().embedding_length > 0;
        ++index) {
-    const Box& face = regions.faces[index];
-    if (is_in_decoy_band(face, size)) {
-      continue;
-    }
-    --remaining_count;
-    std::optional<FaceDescription> description = detector.describe_face(payload, face);
-    if (!description) {
+    // For lack of a face it computes an embedding that it discards, which takes the same time.
+    const bool has_face = index < faces->size();
+    std::optional<FaceDescription> candidate =
+        detector.describe_face(payload, has_face ? (*faces)[index] : Box{0, 0, 80, 80});
+    if (has_face && !candidate) {
       return std::nullopt;
     }
     // On a turned head the landmarks can be far from the face. That is a miss, not a wrong result.
-    if (detector.get_model().is_same_person(description->embedding, reference) &&
-        description->outline.get_area() > 0 && contains_box(get_head_box(face), description->outline)) {
-      regions.creator = {index, std::move(*description)};
+    if (has_face && is_outline_on_face(*candidate)) {
+      regions.candidates.push_back(std::move(*candidate));
     }
   }
   return regions;
 }
 
+std::optional<FaceDescription> identify_creator(const FaceModel& model, const Regions& regions,
+                                                std::string_view reference, const PictureView& scene) {
+  const Embedding expected = model.decode_reference(reference).value_or(Embedding());
+  const auto is_match = [&](const FaceDescription& face) {
+    return model.is_same_person(face.embedding, expected);
+  };
+  if (std::ranges::count_if(regions.candidates, is_match) != 1) {
+    return std::nullopt;
+  }
+  const FaceDescription& match = *std::ranges::find_if(regions.candidates, is_match);
+  const bool is_usable = is_outline_plausible(match.outline, scene.get_size()) &&
+                         measure_face_quality(scene, match.outline).is_at_least(kMinMatchingQuality);
+  return is_usable ? std::optional(match) : std::nullopt;
+}
+
 std::string encode_regions(const Regions& regions) {
-  const RegionsHeader header{
-      static_cast<std::uint16_t>(regions.faces.size()),
-      regions.creator ? static_cast<std::int16_t>(regions.creator->face_index) : std::int16_t{-1}};
+  const RegionsHeader header{static_cast<std::uint16_t>(regions.faces.size()),
+                             static_cast<std::uint16_t>(regions.candidates.size())};
   std::string bytes;
   append_values(bytes, &header);
   for (const Box& face : regions.faces) {
     append_box(bytes, face);
   }
-  if (regions.creator) {
-    const FaceDescription& description = regions.creator->description;
-    append_box(bytes, description.outline);
-    append_values(bytes, description.embedding.data(), description.embedding.size());
+  for (const FaceDescription& candidate : regions.candidates) {
+    append_box(bytes, candidate.face);
+    append_box(bytes, candidate.outline);
+    append_values(bytes, candidate.embedding.data(), candidate.embedding.size());
   }
   return bytes;
 }
 
 std::optional<Regions> decode_regions(ByteView bytes, std::size_t embedding_length) {
   RegionsHeader header{};
-  if (!consume_values(bytes, &header) || header.face_count > kMaxFaceCount || header.creator_index < -1 ||
-      header.creator_index >= header.face_count) {
+  if (!consume_values(bytes, &header) || header.face_count > kMaxFaceCount ||
+      header.candidate_count > (embedding_length > 0 ? kMaxCandidateCount : 0)) {
     return std::nullopt;
   }
   Regions regions{.faces = std::vector<Box>(header.face_count),
+                  .candidates = std::vector(header.candidate_count,
+                                            FaceDescription{.embedding = Embedding(embedding_length)}),
                   .is_truncated = header.face_count == kMaxFaceCount};
-  if (!std::ranges::all_of(regions.faces, [&](Box& face) { return consume_box(bytes, face); })) {
-    return std::nullopt;
-  }
-  if (header.creator_index >= 0) {
-    const auto face_index = static_cast<std::size_t>(header.creator_index);
-    FaceDescription description{.embedding = Embedding(embedding_length)};
-    if (embedding_length == 0 || !consume_box(bytes, description.outline) ||
-        !consume_values(bytes, description.embedding.data(), embedding_length) ||
-        !contains_box(get_head_box(regions.faces[face_index]), description.outline)) {
-      return std::nullopt;
-    }
-    regions.creator = {face_index, std::move(description)};
-  }
-  return bytes.empty() ? std::optional(std::move(regions)) : std::nullopt;
+  const auto consume_candidate = [&](FaceDescription& candidate) {
+    return consume_box(bytes, candidate.face) && consume_box(bytes, candidate.outline) &&
+           consume_values(bytes, candidate.embedding.data(), embedding_length) &&
+           std::ranges::count(regions.faces, candidate.face) > 0 && is_outline_on_face(candidate) &&
+           std::ranges::all_of(candidate.embedding, [](float value) { return std::isfinite(value); });
+  };
+  const bool is_valid =
+      std::ranges::all_of(regions.faces, [&](Box& face) { return consume_box(bytes, face); }) &&
+      std::ranges::all_of(regions.candidates, consume_candidate) && bytes.empty();
+  return is_valid ? std::optional(std::move(regions)) : std::nullopt;
 }
 
 std::optional<std::size_t> find_covering_face(const Regions& regions, const Box& face) {

@@ -1,38 +1,40 @@
 // A worker's result for one picture. Encoded, it is little-endian:
-//   u16 face_count | i16 creator_index, or -1 | face_count boxes | for a creator: its outline | f32 embedding
+//   u16 face_count | u16 candidate_count | face_count boxes | for each candidate: box, outline, f32 embedding
 // A box is i16 left, top, width and height, in the pixels of the picture that the worker received.
 #pragma once
 
 #include "detect/detector.h"
+#include "picture/picture_view.h"
 
 namespace privacy_relay {
 
-// Each recognition takes about as long as the detection, so only the largest faces can be the creator.
-inline constexpr std::size_t kMaxRecognizedFaceCount = 2;
+// Each embedding takes about as long as the detection, so only the largest faces can be the creator.
+inline constexpr std::size_t kMaxCandidateCount = 2;
 
 inline constexpr std::size_t kMaxRegionsBytes =
-    4 + 8 * (kMaxFaceCount + 1) + 4 * PRIVACY_RELAY_MAX_EMBEDDING_LENGTH;
-
-struct CreatorMatch {
-  std::size_t face_index = 0;
-  // The relay repeats the comparison with the reference face, so a worker cannot merely assert a match.
-  FaceDescription description;
-};
+    4 + 8 * kMaxFaceCount + kMaxCandidateCount * (16 + 4 * PRIVACY_RELAY_MAX_EMBEDDING_LENGTH);
 
 struct Regions {
-  std::vector<Box> faces;  // With decoys and the creator.
-  std::optional<CreatorMatch> creator;
+  std::vector<Box> faces;  // With decoys and candidates.
+  std::vector<FaceDescription> candidates;
   bool is_truncated = false;  // Set by decode_regions() for kMaxFaceCount faces, because there may be more.
 };
 
-// `payload` is a picture with a decoy band. `reference` is empty if the creator has no reference face.
-// Returns nullopt if the detector fails.
-[[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload,
-                                                  const Embedding& reference);
+// `payload` is a picture with a decoy band. Returns nullopt if the detector fails. Its time does not depend
+// on what the picture shows, so the capacity that admission measures holds when faces appear.
+[[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload);
+
+// Returns the only candidate that matches `reference`, unless its face in `scene` is too small or too blurred
+// to tell people apart, or its outline is implausible. Only a relay calls it, because workers have no
+// reference.
+[[nodiscard]] std::optional<FaceDescription> identify_creator(const FaceModel& model, const Regions& regions,
+                                                              std::string_view reference,
+                                                              const PictureView& scene);
 
 [[nodiscard]] std::string encode_regions(const Regions& regions);
 
-// Returns nullopt if `bytes` is malformed, a box is empty, or the creator's outline is not on its face.
+// Returns nullopt if `bytes` is malformed, a box is empty, or a candidate's outline is not on one of the
+// faces.
 [[nodiscard]] std::optional<Regions> decode_regions(ByteView bytes, std::size_t embedding_length);
 
 // The area that is hidden for a detected face. It includes the hair and allows for the detector's error.

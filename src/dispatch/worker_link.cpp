@@ -125,8 +125,12 @@ void WorkerLink::load_face(FaceHold& hold, const Face& face) {
       send_header(*connection_, MessageType::kUnloadFace, FaceKey{face.creator, hold.version_});
     }
   } else if (hold.get_state(face) == FaceHold::State::kAbsent) {
-    hold.state_ = FaceHold::State::kLoading;
     hold.version_ = face.version;
+    if (get_verifier().is_reference_secret()) {
+      hold.state_ = FaceHold::State::kLoaded;
+      return;
+    }
+    hold.state_ = FaceHold::State::kLoading;
     hold.load_start_time_ = context_.runtime.now();
     send_header(*connection_, MessageType::kLoadFace, FaceKey{face.creator, face.version},
                 Buffer::copy_from(to_bytes(face.reference)));
@@ -149,12 +153,12 @@ std::uint32_t WorkerLink::take_frame_count() {
 
 void WorkerLink::send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification,
                                Duration remaining, std::uint32_t flags) {
-  const DispatchHeader header{
-      .attempt_id = attempt_id,
-      .binding = verification.binding,
-      .creator = verification.face->creator,
-      .remaining_microseconds = to_wire_microseconds(remaining),
-      .flags = flags | (verification.face->reference.empty() ? kDispatchNoReference : 0)};
+  const bool has_reference = !verification.face->reference.empty() && !get_verifier().is_reference_secret();
+  const DispatchHeader header{.attempt_id = attempt_id,
+                              .binding = verification.binding,
+                              .creator = verification.face->creator,
+                              .remaining_microseconds = to_wire_microseconds(remaining),
+                              .flags = flags | (has_reference ? 0 : kDispatchNoReference)};
   last_attempt_time_ = context_.runtime.now();
   send_header(*connection_, MessageType::kDispatch, header, verification.payload);
 }

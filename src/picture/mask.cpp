@@ -31,19 +31,49 @@ void draw_obscured_scene(const PictureView& input, const MutablePictureView& out
   scale_picture(grid, output);
 }
 
-// It copies blocks of 2 x 2 pixels, which share a chroma sample, if their center is in the ellipse.
-void draw_creator(const PictureView& input, const MutablePictureView& output, const Box& ellipse,
-                  const std::vector<Box>& strangers) {
-  const Box bounds = intersect_boxes(ellipse, {0, 0, input.get_size().width, input.get_size().height});
+void fill_rounded_box(const MutablePictureView& output, const Box& box, Color color) {
+  const int radius = std::min(box.width, box.height) / 4;
+  const Box visible = intersect_boxes(box, {0, 0, output.get_size().width, output.get_size().height});
+  for (int y = visible.top / 2 * 2; y < visible.get_bottom(); y += 2) {
+    const int offset =
+        std::clamp(std::max(box.top + radius - y - 1, y + 1 + radius - box.get_bottom()), 0, radius);
+    const int inset = radius - static_cast<int>(std::sqrt(1.0 * radius * radius - 1.0 * offset * offset));
+    fill_picture(output.crop({box.left + inset, y, box.width - 2 * inset, 2}), color);
+  }
+}
+
+// A cover reads no pixel of the input, so unlike a blur it cannot be inverted. Covers that overlap share a
+// border.
+void draw_covers(const MutablePictureView& output, const std::vector<Box>& boxes) {
+  constexpr Color kBorderColor = {215, 130, 126};
+  constexpr Color kCoverColor = {84, 144, 118};
+  for (const Box& box : boxes) {
+    fill_rounded_box(output, {box.left - 2, box.top - 2, box.width + 4, box.height + 4}, kBorderColor);
+  }
+  for (const Box& box : boxes) {
+    fill_rounded_box(output, box, kCoverColor);
+  }
+}
+
+bool is_in_ellipse(const Box& ellipse, int x, int y) {
+  const double horizontal = 2.0 * (x - ellipse.left) / ellipse.width - 1;
+  const double vertical = 2.0 * (y - ellipse.top) / ellipse.height - 1;
+  return horizontal * horizontal + vertical * vertical <= 1;
+}
+
+// It copies blocks of 2 x 2 pixels, which share a chroma sample, if their center is in every ellipse.
+void draw_creator(const PictureView& input, const MutablePictureView& output,
+                  const std::vector<Box>& ellipses, const std::vector<Box>& strangers) {
+  const Box bounds =
+      intersect_boxes(ellipses.front(), {0, 0, input.get_size().width, input.get_size().height});
   std::vector<Box> excluded_boxes;
   std::ranges::copy_if(strangers, std::back_inserter(excluded_boxes),
                        [&](const Box& stranger) { return intersect_boxes(stranger, bounds).get_area() > 0; });
   for (int y = bounds.top / 2; y < bounds.get_bottom() / 2; ++y) {
-    const double vertical = (4.0 * y + 2 - 2 * ellipse.top) / ellipse.height - 1;
     for (int x = bounds.left / 2; x < bounds.get_right() / 2; ++x) {
-      const double horizontal = (4.0 * x + 2 - 2 * ellipse.left) / ellipse.width - 1;
       const Box block{2 * x, 2 * y, 2, 2};
-      if (horizontal * horizontal + vertical * vertical > 1 ||
+      if (!std::ranges::all_of(
+              ellipses, [&](const Box& box) { return is_in_ellipse(box, block.left + 1, block.top + 1); }) ||
           std::ranges::any_of(excluded_boxes,
                               [&](const Box& box) { return intersect_boxes(box, block).get_area() > 0; })) {
         continue;
@@ -70,11 +100,9 @@ Buffer apply_mask(ByteView input, const Mask& mask) {
     } else {
       draw_obscured_scene(source, output);
     }
-    for (const Box& box : mask.hidden_boxes) {
-      fill_picture(output.crop(box), kGray);
-    }
-    if (mask.creator) {
-      draw_creator(source, output, *mask.creator, mask.strangers);
+    draw_covers(output, mask.hidden_boxes);
+    if (!mask.creator_outlines.empty()) {
+      draw_creator(source, output, mask.creator_outlines, mask.strangers);
     }
   });
 }

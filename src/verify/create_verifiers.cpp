@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "detect/canary_scene.h"
 #include "verify/checker_verifier.h"
 #include "verify/region_verifier.h"
 #include "verify/witness_verifier.h"
@@ -16,6 +17,13 @@ std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(VerifierKind k
                                                                   const VideoConfig& video) {
   if (kind == VerifierKind::kRegions) {
     Detector detector(Detector::load_plugin(name), video.model_directory);
+    if (video.policy == MaskingPolicy::kStrangers && count_failed_canaries(detector, 1, true, "") > 0) {
+      throw std::runtime_error(
+          fmt::format("video.policy = \"strangers\" shows every face that the detector misses, and {:?} "
+                      "misses small, tilted or "
+                      "profile faces; set transforms = [\"yunet\"] or video.policy = \"creator_only\"",
+                      name));
+    }
     return {std::make_unique<RegionVerifier>(detector, video), detector.get_model().version_name};
   }
   const Transform transform = Transform::load(name);

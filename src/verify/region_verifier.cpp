@@ -11,20 +11,16 @@ constexpr std::uint32_t kQuorumSize = 2;
 // Outlines of one face differ only by rounding. With less overlap than this, they are of different faces.
 constexpr double kMinCreatorOverlap = 0.5;
 
-// Returns the part of the creator's outline that every result shares, or nullopt if one of them dissents.
-std::optional<Box> find_agreed_creator(const std::vector<Regions>& results) {
-  std::optional<Box> agreed;
-  for (const Regions& regions : results) {
-    if (!regions.creator) {
-      return std::nullopt;
+// Returns the creator's outline in each result, or no outline if one of them dissents.
+std::vector<Box> list_agreed_outlines(const std::vector<std::optional<FaceDescription>>& creators) {
+  std::vector<Box> outlines;
+  for (const std::optional<FaceDescription>& creator : creators) {
+    if (!creator || compute_overlap(creators.front()->outline, creator->outline) < kMinCreatorOverlap) {
+      return {};
     }
-    const Box& outline = regions.creator->description.outline;
-    if (agreed && compute_overlap(*agreed, outline) < kMinCreatorOverlap) {
-      return std::nullopt;
-    }
-    agreed = intersect_boxes(agreed.value_or(outline), outline);
+    outlines.push_back(creator->outline);
   }
-  return agreed;
+  return outlines;
 }
 
 ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
@@ -53,12 +49,15 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
                                            FacePointer face, std::uint64_t secret_seed) {
   decoy_secret_ = decoy_secret_.value_or(secret_seed);
   const std::uint64_t stream_secret = mix_bits(*decoy_secret_ ^ to_integer(stream));
-  Verification verification = bind_payload(
-      stream, sequence,
-      create_payload(
-          get_scene_size(input), select_decoy_pattern(stream_secret, sequence),
-          [&](const MutablePictureView& scene) { scale_picture(view_picture(input.view()), scene); }),
-      std::move(face));
+  const PictureView picture = view_picture(input.view());
+  const auto draw_scene = [&](const MutablePictureView& canvas) {
+    scale_picture(picture, canvas.crop(get_scene_box(picture.get_size())));
+  };
+  Verification verification =
+      bind_payload(stream, sequence,
+                   create_payload(get_canvas_size(picture.get_size(), detection_height_),
+                                  select_decoy_pattern(stream_secret, sequence), draw_scene),
+                   std::move(face));
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
   verification.secret_seed = stream_secret;
@@ -89,60 +88,60 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) {
   Verification canary = bind_payload(
-      stream, sequence, CanaryScene(detection_height_, secret_seed).draw_payload(), std::move(face));
+      stream, sequence,
+      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(),
+      std::move(face));
   canary.secret_seed = secret_seed;
   return canary;
 }
 
 bool RegionVerifier::is_canary_correct(const Verification& canary, const Binding& claimed,
                                        const Buffer& output) const {
-  const std::optional<Regions> regions = decode_result(output, *canary.face);
+  const std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
   return claimed == canary.binding && regions &&
-         CanaryScene(detection_height_, canary.secret_seed)
-             .is_correct(*regions, !canary.face->reference.empty());
+         CanaryScene(detection_height_, canary.secret_seed, policy_ == MaskingPolicy::kStrangers)
+             .is_correct(*regions, canary.payload.view(), model_, canary.face->reference);
 }
 
-PictureSize RegionVerifier::get_scene_size(const Buffer& input) const {
-  return limit_picture_size(parse_picture_header(input.view()).value().size, detection_height_);
-}
-
-std::optional<Regions> RegionVerifier::decode_result(const Buffer& output, const Face& face) const {
-  std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
-  if (regions && regions->creator &&
-      !model_.is_same_person(regions->creator->description.embedding,
-                             model_.decode_reference(face.reference).value_or(Embedding()))) {
-    return std::nullopt;
-  }
-  return regions;
+Box RegionVerifier::get_scene_box(PictureSize input_size) const {
+  const PictureSize canvas = get_canvas_size(input_size, detection_height_);
+  const double factor =
+      std::min({1.0, 1.0 * canvas.width / input_size.width, 1.0 * canvas.height / input_size.height});
+  const auto scale_side = [factor](int side) {
+    return 2 * std::max(1, static_cast<int>(std::lround(side * factor / 2)));
+  };
+  return {0, 0, scale_side(input_size.width), scale_side(input_size.height)};
 }
 
 std::optional<Regions> RegionVerifier::check_result(const Verification& verification,
                                                     const Buffer& output) const {
-  std::optional<Regions> regions = decode_result(output, *verification.face);
+  std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
   const DecoyPattern pattern = select_decoy_pattern(verification.secret_seed, verification.binding.sequence);
-  return regions && remove_decoys(*regions, get_scene_size(verification.input), pattern) ? regions
-                                                                                         : std::nullopt;
+  const PictureSize canvas =
+      get_canvas_size(view_picture(verification.input.view()).get_size(), detection_height_);
+  return regions && remove_decoys(*regions, canvas, pattern) ? regions : std::nullopt;
 }
 
 Mask RegionVerifier::compute_mask(const Verification& verification) {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
-  const auto scale_to_input = [&](const Box& box) {
-    return scale_box(box, get_scene_size(verification.input), size);
-  };
+  const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
+  const auto scale_to_input = [&](const Box& box) { return scale_box(box, scene.get_size(), size); };
   std::vector<Regions> results;
+  std::vector<std::optional<FaceDescription>> creators;
   for (const Vote& vote : verification.votes) {
     results.push_back(check_result(verification, vote.output).value());
+    creators.push_back(identify_creator(model_, results.back(), verification.face->reference, scene));
   }
   Mask mask{.shows_scene = policy_ == MaskingPolicy::kStrangers};
-  if (const std::optional<Box> creator = find_agreed_creator(results)) {
-    mask.creator = scale_to_input(*creator);
-  }
+  std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
+                         scale_to_input);
   std::vector<Box> heads;
-  for (const Regions& regions : results) {
-    mask.shows_scene = mask.shows_scene && !regions.is_truncated;
-    for (std::size_t index = 0; index < regions.faces.size(); ++index) {
-      if (!mask.creator || index != regions.creator->face_index) {
-        mask.strangers.push_back(scale_to_input(regions.faces[index]));
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    mask.shows_scene = mask.shows_scene && !results[index].is_truncated;
+    for (const Box& face : results[index].faces) {
+      const bool is_creator = !mask.creator_outlines.empty() && face == creators[index]->face;
+      if (!is_creator && std::ranges::count(mask.strangers, scale_to_input(face)) == 0) {
+        mask.strangers.push_back(scale_to_input(face));
         heads.push_back(get_head_box(mask.strangers.back()));
       }
     }

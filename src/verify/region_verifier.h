@@ -23,6 +23,9 @@ class RegionVerifier final : public Verifier {
   [[nodiscard]] Demand get_demand(const Verification& verification) const override;
   [[nodiscard]] Verdict verify_result(Verification& verification, const AttemptResult& result) override;
 
+  // A worker that knew the reference could return it as the embedding of any box.
+  [[nodiscard]] bool is_reference_secret() const override { return true; }
+
   [[nodiscard]] std::string create_canary_reference(std::uint64_t /*seed*/) override {
     return canary_reference_;
   }
@@ -32,9 +35,8 @@ class RegionVerifier final : public Verifier {
                                        const Buffer& output) const override;
 
  private:
-  [[nodiscard]] PictureSize get_scene_size(const Buffer& input) const;
-  // Returns nullopt if `output` is malformed, or if the embedding of its creator does not match `face`.
-  [[nodiscard]] std::optional<Regions> decode_result(const Buffer& output, const Face& face) const;
+  // The part of the payload that holds the reduced input.
+  [[nodiscard]] Box get_scene_box(PictureSize input_size) const;
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;

@@ -96,6 +96,8 @@ class Verifier {
 
   // True if a frame without a reference face would not reveal a worker that uses another one.
   [[nodiscard]] virtual bool needs_reference() const { return false; }
+  // True if workers must never receive a reference face.
+  [[nodiscard]] virtual bool is_reference_secret() const { return false; }
 
   // Returns a random reference face that the transform accepts.
   [[nodiscard]] virtual std::string create_canary_reference(std::uint64_t seed) = 0;

@@ -20,16 +20,14 @@ class RegionProcessor final : public FrameProcessor {
 
   [[nodiscard]] TransformVersion get_version() const override { return model_.get_version(); }
 
-  [[nodiscard]] LoadedFace load_face(std::string_view reference) const override {
-    std::optional<Embedding> embedding = model_.decode_reference(reference);
-    return embedding ? std::make_shared<Embedding>(std::move(*embedding)) : nullptr;
-  }
+  // Only relays have reference faces.
+  [[nodiscard]] LoadedFace load_face(std::string_view /*reference*/) const override { return nullptr; }
 
   [[nodiscard]] std::size_t get_max_output_bytes(std::size_t /*input_bytes*/) const override {
     return kMaxRegionsBytes;
   }
 
-  [[nodiscard]] std::optional<std::size_t> process_frame(const void* face, ByteView input,
+  [[nodiscard]] std::optional<std::size_t> process_frame(const void* /*face*/, ByteView input,
                                                          MutableByteView output) const override {
     if (!validate_picture(input)) {
       return std::nullopt;
@@ -38,8 +36,7 @@ class RegionProcessor final : public FrameProcessor {
     std::unique_lock lock(mutex_);
     borrowed.splice(borrowed.begin(), idle_detectors_, idle_detectors_.begin());
     lock.unlock();
-    const std::optional<Regions> regions = find_regions(
-        borrowed.front(), input, face != nullptr ? *static_cast<const Embedding*>(face) : Embedding());
+    const std::optional<Regions> regions = find_regions(borrowed.front(), input);
     lock.lock();
     idle_detectors_.splice(idle_detectors_.begin(), borrowed);
     if (!regions) {

@@ -28,8 +28,10 @@ void fuzz_regions(ByteView bytes, PictureSize size, std::uint64_t secret) {
       mask.strangers.push_back(scale_box(face, scene_size, size));
       mask.hidden_boxes.push_back(get_head_box(mask.strangers.back()));
     }
-    if (regions->creator) {
-      mask.creator = scale_box(regions->creator->description.outline, scene_size, size);
+    const FaceModel model{"fuzz/1", 1, 1};
+    (void)identify_creator(model, *regions, model.encode_reference({0}), view_picture(payload.view()));
+    for (const FaceDescription& candidate : regions->candidates) {
+      mask.creator_outlines.push_back(scale_box(candidate.outline, scene_size, size));
     }
   }
   if (!validate_picture(payload.view()) || !validate_picture(apply_mask(input.view(), mask).view())) {

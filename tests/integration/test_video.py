@@ -1,4 +1,4 @@
-"""Real pictures through a cluster with the dlib detector, judged by where the clip has its faces."""
+"""Real pictures through a cluster with each detector, judged by where the clip has its faces."""
 import json
 import time
 
@@ -6,8 +6,8 @@ import pytest
 
 from cluster import Cluster, wait_until
 from controller_support import get_worker_states
-from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, get_video_options, probe_video, record_stream,
-                           requires_model, run_ffmpeg)
+from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, get_video_options, probe_video,
+                           record_stream, requires_model, requires_yunet, run_ffmpeg)
 
 import clip
 from exposure import measure_exposure
@@ -42,7 +42,9 @@ def test_only_the_creator_is_visible_also_while_two_of_three_workers_fail(start_
     cluster = start_cluster(**get_video_options(model_directory=MODEL_DIRECTORY))
     run_ffmpeg("-i", clip_path, "-frames:v", 1, "-s", "1280x720", tmp_path / "crowd.png")
     (tmp_path / "text.jpg").write_text("not a photograph")
+    run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", "-vf", "scale=48:-1,scale=400:-1", tmp_path / "blur.png")
     for path, expected in [(tmp_path / "crowd.png", "shows 3 faces"),
+                           (tmp_path / "blur.png", "too small or blurred"),
                            (IMAGE_DIRECTORY / "profile.jpg", "shows 0 faces"),
                            (tmp_path / "text.jpg", "is not a photograph")]:
         assert expected in cluster.run_command("face", "register", "--creator", 42, path, check=False).stderr
@@ -62,18 +64,27 @@ def test_only_the_creator_is_visible_also_while_two_of_three_workers_fail(start_
         for worker, mode in zip(cluster.workers, ["stale", "skip_face"]):
             worker.set_fault(mode)
     assert measure_recording(cluster, clip_path, inject_faults).count_exposed_strangers() == 0
+    assert [worker.get_metric("worker_face_loads_total") for worker in cluster.workers] == [0, 0, 0]
 
 
-@requires_model
-def test_strangers_policy_hides_detected_faces_while_one_worker_skips_them(start_cluster, clip_path):
-    cluster = start_cluster(**get_video_options("strangers", MODEL_DIRECTORY))
+def test_strangers_policy_is_refused_with_a_detector_that_misses_faces(tmp_path):
+    (tmp_path / "settings.toml").write_text(get_video_options("strangers")["settings"])
+    result = Cluster(tmp_path).run_command("up", "--directory", tmp_path / "cluster", "--settings",
+                                           tmp_path / "settings.toml", check=False)
+    assert result.returncode == 1 and "misses small, tilted or profile faces" in result.stderr
+
+
+@requires_yunet
+def test_strangers_policy_hides_every_face_while_one_worker_skips_them(start_cluster, clip_path, tmp_path):
+    cluster = start_cluster(**get_video_options("strangers", YUNET_DIRECTORY, "yunet"))
+    run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", "-vf", "scale=120:-2", tmp_path / "small.png")
+    result = cluster.run_command("face", "register", "--creator", 42, tmp_path / "small.png", check=False)
+    assert "too small or blurred" in result.stderr
     cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
     exposure = measure_recording(cluster, clip_path, lambda: cluster.workers[0].set_fault("skip_face"))
     verified_count = FRAME_COUNT - exposure.black_count
-    assert exposure.faces["frontal 340"].exposed_count == 0
+    assert exposure.count_exposed_strangers() == 0
     assert exposure.faces["creator"].exposed_count == verified_count >= FRAME_COUNT / 2
-    # The scene is kept, and with it a face that the model misses.
-    assert exposure.faces["profile 150"].exposed_count == verified_count
 
 
 def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_path):
@@ -112,3 +123,18 @@ def test_stand_in_refuses_pictures(start_cluster, clip_path):
 def test_dlib_passes_conformance(tmp_path, arguments):
     result = Cluster(tmp_path).run_command("conformance", "detector", "dlib", *arguments)
     assert result.stdout.count("PASS") == (3 if arguments else 2)
+
+
+@requires_yunet
+def test_yunet_passes_conformance_for_the_strangers_policy(tmp_path):
+    result = Cluster(tmp_path).run_command("conformance", "detector", "yunet", "--policy", "strangers",
+                                           "--model-directory", YUNET_DIRECTORY)
+    assert result.stdout.count("PASS") == 4
+
+
+def test_yunet_refuses_missing_or_different_weights(tmp_path):
+    for expected in ["No such file", "expected 104ee26c"]:
+        result = Cluster(tmp_path).run_command("conformance", "detector", "yunet", "--model-directory",
+                                               tmp_path, check=False)
+        assert result.returncode == 1 and expected in result.stderr
+        (tmp_path / "yunet_n_dynamic.onnx").write_text("other weights")

@@ -1,5 +1,6 @@
 """Clusters that carry pictures, and the clips and measurements of bench/video."""
 import json
+import os
 import subprocess
 import sys
 
@@ -15,12 +16,16 @@ MEDIAMTX = SOURCE_DIRECTORY / "build/video/bin/mediamtx"
 IMAGE_DIRECTORY = SOURCE_DIRECTORY / "bench/video/images"
 
 requires_model = pytest.mark.skipif(not MODEL_DIRECTORY.exists(), reason="run `make build/video`")
+# A directory with YuNet's weights and the recognition model. docs/video.md has their sources.
+YUNET_DIRECTORY = os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY", "")
+requires_yunet = pytest.mark.skipif(not YUNET_DIRECTORY, reason="set PRIVACY_RELAY_MODEL_DIRECTORY")
 
 
-def get_video_options(policy="creator_only", model_directory=""):
+def get_video_options(policy="creator_only", model_directory="", detector="dlib"):
     """Return the options of a cluster with three workers and the smallest detection size."""
     settings = f"""
         verifier = "regions"
+        transforms = ["{detector}"]
         worker.slot_count = 2
         video = {{policy = "{policy}", model_directory = "{model_directory}", detection_height = 180}}
     """

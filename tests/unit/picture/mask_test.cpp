@@ -44,31 +44,47 @@ TEST(MaskTest, DefaultShowsNothing) {
 }
 
 TEST(MaskTest, OnlyTheCreatorsEllipseIsVisible) {
-  const Mask mask{.creator = Box{100, 40, 80, 100}};
+  const Mask mask{.creator_outlines = {{100, 40, 80, 100}}};
   EXPECT_EQ(measure_visible_share(mask, {116, 60, 48, 60}), 1);
-  EXPECT_NEAR(measure_visible_share(mask, *mask.creator), std::numbers::pi / 4, 0.01);
+  EXPECT_NEAR(measure_visible_share(mask, mask.creator_outlines[0]), std::numbers::pi / 4, 0.01);
   EXPECT_NEAR(measure_visible_share(mask, {0, 0, 320, 180}) * 320 * 180,
-              measure_visible_share(mask, *mask.creator) * 80 * 100, 0.01);
+              measure_visible_share(mask, mask.creator_outlines[0]) * 80 * 100, 0.01);
+}
+
+TEST(MaskTest, CoverDoesNotDependOnThePixelsBelowIt) {
+  const Mask mask{.shows_scene = true, .hidden_boxes = {{100, 40, 80, 100}}};
+  const Buffer first = create_noise();
+  const Buffer second =
+      create_picture(parse_picture_header(first.view()).value(), [&](const MutablePictureView& picture) {
+        scale_picture(view_picture(first.view()), picture);
+        for (const Box& box : {Box{100, 60, 80, 60}, {120, 40, 40, 100}, {106, 46, 68, 88}}) {
+          fill_picture(picture.crop(box), kGray);
+        }
+      });
+  EXPECT_EQ(to_string_view(apply_mask(first.view(), mask).view()),
+            to_string_view(apply_mask(second.view(), mask).view()));
 }
 
 TEST(MaskTest, StrangerInsideTheCreatorsEllipseStaysHidden) {
   const Box stranger{131, 81, 19, 19};
-  const Mask mask{.creator = Box{100, 40, 80, 100}, .strangers = {stranger}};
+  const Mask mask{.creator_outlines = {{100, 40, 80, 100}}, .strangers = {stranger}};
   EXPECT_EQ(measure_visible_share(mask, stranger), 0);
   EXPECT_EQ(measure_visible_share(mask, {120, 60, 40, 20}), 1);
 }
 
 TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
+  const Box first{-11, -11, 40, 40};
+  const Box second{301, 161, 90, 90};
   const Mask mask{.shows_scene = true,
-                  .hidden_boxes = {{-11, -11, 40, 40}, {301, 161, 900, 900}, {999, 0, 9, 9}}};
-  EXPECT_EQ(measure_visible_share(mask, mask.hidden_boxes[0]), 0);
-  EXPECT_EQ(measure_visible_share(mask, mask.hidden_boxes[1]), 0);
-  EXPECT_EQ(measure_visible_share(mask, {30, 0, 270, 180}), 1);
+                  .hidden_boxes = {add_margin(first, 0.1), add_margin(second, 0.1), {999, 0, 9, 9}}};
+  EXPECT_EQ(measure_visible_share(mask, first), 0);
+  EXPECT_EQ(measure_visible_share(mask, second), 0);
+  EXPECT_EQ(measure_visible_share(mask, {36, 0, 254, 180}), 1);
 }
 
 TEST(MaskTest, OutputHasTheHeaderOfTheInputAtAnySize) {
   for (const PictureSize size : {PictureSize{2, 2}, {4096, 2}, {2, 4096}, {6, 10}, {1080, 1920}}) {
-    const Buffer output = apply_mask(create_noise(size).view(), {.creator = Box{-5, -5, 50, 50}});
+    const Buffer output = apply_mask(create_noise(size).view(), {.creator_outlines = {{-5, -5, 50, 50}}});
     const PictureHeader header = validate_picture(output.view()).value();
     EXPECT_EQ(header.size, size);
     EXPECT_EQ(header.timestamp, 7s);

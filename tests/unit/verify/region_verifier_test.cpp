@@ -55,8 +55,9 @@ class RegionVerifierTest : public testing::Test {
 
   // The regions that a correct worker returns for the current payload.
   [[nodiscard]] Regions find_correct_regions() const {
-    Regions regions{.faces = {kStrangerFace, kCreatorFace},
-                    .creator = CreatorMatch{1, {{1.1F, 1}, kCreatorFace}}};
+    Regions regions{
+        .faces = {kStrangerFace, kCreatorFace},
+        .candidates = {{kStrangerFace, kStrangerFace, {3, 3}}, {kCreatorFace, kCreatorFace, {1.1F, 1}}}};
     for (int left = 0; left < 636; left += 106) {
       const Box slot{left, 360, 106, 106};
       if (compute_mean_color(view_picture(verification.payload.view()).crop(slot)) != kGray) {
@@ -71,15 +72,17 @@ class RegionVerifierTest : public testing::Test {
         verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
   }
 
+  [[nodiscard]] bool is_visible(int x, int y) const {
+    return view_picture(output.view()).planes[0].get_row(2 * y)[2 * x] == 0;
+  }
+
   // Completes the current frame, and returns whether the creator, the stranger and the scene are visible.
   std::array<bool, 3> complete_frame(const Regions& first, const Regions& second) {
     EXPECT_FALSE(submit_result(first, kFirstSource).frame);
     const VerifiedFrame frame = submit_result(second, kSecondSource).frame.value();
     EXPECT_EQ(frame.get_binding().input_hash, compute_hash(input.view()));
+    output = Buffer::copy_from(frame.get_payload().view());
     prepare_frame();
-    const auto is_visible = [&](int x, int y) {
-      return view_picture(frame.get_payload().view()).planes[0].get_row(2 * y)[2 * x] == 0;
-    };
     return {is_visible(150, 150), is_visible(450, 150), is_visible(300, 320)};
   }
 
@@ -92,13 +95,14 @@ class RegionVerifierTest : public testing::Test {
   Detector detector{kBlindDetector<1>, {}};
   FacePointer face = std::make_shared<Face>(
       Face{CreatorId{5}, FaceVersion{6}, detector.get_model().encode_reference({1, 1})});
-  // Its rows alternate between two extreme values, which masking never produces.
+  // Its even rows are 0, which masking never produces. The stripes of its odd rows make every face sharp.
   Buffer input = create_picture({.size = {1280, 720}}, [](const MutablePictureView& picture) {
-    fill_picture(picture, {255, 128, 128});
-    for (int y = 0; y < 720; y += 2) {
-      std::ranges::fill(picture.planes[0].get_row(y), 0);
+    fill_picture(picture, {0, 128, 128});
+    for (int y = 1; y < 720; y += 2) {
+      std::ranges::fill(picture.planes[0].get_row(y), y % 16 < 8 ? 255 : 99);
     }
   });
+  Buffer output;
   std::optional<RegionVerifier> verifier;
   Verification verification;
   std::uint64_t frame_count = 0;
@@ -128,10 +132,10 @@ TEST_F(RegionVerifierTest, CreatorIsHiddenUnlessBothWorkersNameTheSameFace) {
     use_policy(policy);
     const bool shows_scene = policy == MaskingPolicy::kStrangers;
     Regions dissent = find_correct_regions();
-    dissent.creator.reset();
+    dissent.candidates[1].embedding = {1.6F, 1};
     EXPECT_THAT(complete_frame(find_correct_regions(), dissent), ElementsAre(false, false, shows_scene));
     dissent = find_correct_regions();
-    dissent.creator = CreatorMatch{0, {{1, 1}, kStrangerFace}};
+    dissent.candidates = {{kStrangerFace, kStrangerFace, {1, 1}}};
     EXPECT_THAT(complete_frame(dissent, find_correct_regions()), ElementsAre(false, false, shows_scene));
   }
 }
@@ -141,7 +145,7 @@ TEST_F(RegionVerifierTest, StrangerThatOneWorkerFindsStaysHiddenForTenMoreFrames
   const auto skip_stranger = [this] {
     Regions regions = find_correct_regions();
     regions.faces.erase(regions.faces.begin());
-    regions.creator->face_index = 0;
+    regions.candidates.erase(regions.candidates.begin());
     return regions;
   };
   EXPECT_FALSE(complete_frame(skip_stranger(), find_correct_regions())[1]);
@@ -174,20 +178,18 @@ TEST_F(RegionVerifierTest, ImplausibleResultsAreWrong) {
         regions.faces.back() = {0, 0, 640, 466};
       },
       [](Regions& regions) { regions.faces[0].width = 0; },
-      [](Regions& regions) { regions.creator->face_index = regions.faces.size(); },
+      [](Regions& regions) { ++regions.candidates[1].face.left; },
+      [](Regions& regions) { regions.candidates.push_back(regions.candidates[0]); },
       [](Regions& regions) {
-        regions.creator = CreatorMatch{2, {{1, 1}, regions.faces[2]}};
+        regions.candidates[1] = {regions.faces[2], regions.faces[2], {1, 1}};
       },
       [](Regions& regions) {
-        regions.creator->description.outline = {0, 0, 640, 360};
+        regions.candidates[1].outline = {0, 0, 640, 360};
       },
       [](Regions& regions) {
-        regions.creator->description.embedding = {1.6F, 1};
+        regions.candidates[1].embedding = {NAN, 1};
       },
-      [](Regions& regions) {
-        regions.creator->description.embedding = {NAN, 1};
-      },
-      [](Regions& regions) { regions.creator->description.embedding = {1}; }};
+      [](Regions& regions) { regions.candidates[1].embedding = {1}; }};
   for (const auto& change : changes) {
     Regions regions = find_correct_regions();
     change(regions);
@@ -206,14 +208,87 @@ TEST_F(RegionVerifierTest, ImplausibleResultsAreWrong) {
 TEST_F(RegionVerifierTest, NobodyIsTheCreatorAfterADeletion) {
   face = std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{7}, ""});
   prepare_frame();
-  expect_wrong_result(find_correct_regions());
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+              ElementsAre(false, false, false));
+}
+
+TEST_F(RegionVerifierTest, OnlyPixelsInsideEveryWorkersEllipseAreVisible) {
+  Regions half = find_correct_regions();
+  half.candidates[1].outline.width = 50;
+  complete_frame(find_correct_regions(), half);
+  EXPECT_TRUE(is_visible(125, 150));
+  EXPECT_FALSE(is_visible(123, 103));
+  EXPECT_FALSE(is_visible(175, 150));
+}
+
+TEST_F(RegionVerifierTest, MatchWithAnOversizedElongatedOrSmallOutlineShowsNothing) {
+  for (const Box& box :
+       {Box{-1000, -1000, 2640, 2360}, {0, 0, 640, 360}, {0, 100, 640, 100}, {140, 140, 20, 24}}) {
+    Regions regions = find_correct_regions();
+    regions.faces[1] = box;
+    regions.candidates[1] = {box, box, {1, 1}};
+    EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false)) << box.height;
+  }
+}
+
+TEST_F(RegionVerifierTest, NobodyIsVisibleIfTwoFacesMatch) {
+  Regions regions = find_correct_regions();
+  regions.candidates[0].embedding = {1, 1};
+  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false));
+}
+
+TEST_F(RegionVerifierTest, FaceWithoutDetailIsNeitherEnrolledNorMatched) {
+  input = create_picture({.size = {1280, 720}}, [](const MutablePictureView& picture) {
+    fill_picture(picture, {0, 128, 128});
+    for (int y = 1; y < 720; y += 2) {
+      std::ranges::fill(picture.planes[0].get_row(y), 255);
+    }
+  });
+  prepare_frame();
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+              ElementsAre(false, false, false));
+  EXPECT_THAT([&] { (void)detector.enroll_face(verification.payload.view()); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("too small or blurred")));
+}
+
+TEST_F(RegionVerifierTest, PayloadHasAboutTheSameSizeForAnyInput) {
+  const auto expected_bytes = static_cast<double>(verification.payload.size());
+  for (const PictureSize size : {PictureSize{2, 2}, {320, 180}, {720, 1280}, {4096, 2}, {2, 4096}}) {
+    input = create_picture({.size = size},
+                           [](const MutablePictureView& picture) { fill_picture(picture, kGray); });
+    prepare_frame();
+    EXPECT_NEAR(static_cast<double>(verification.payload.size()) / expected_bytes, 1, 0.12) << size.width;
+  }
+}
+
+TEST_F(RegionVerifierTest, PictureWithoutFacesTakesAsManyEmbeddingsAsACrowd) {
+  static std::size_t embedding_count = 0;
+  for (PrivacyRelayDetector plugin : {kBlindDetector<0>, kBlindDetector<1>, kBlindDetector<9>}) {
+    embedding_count = 0;
+    plugin.compute_embedding = [](auto... arguments) {
+      ++embedding_count;
+      return kBlindDetector<0>.compute_embedding(arguments...);
+    };
+    Detector counting_detector(plugin, {});
+    EXPECT_TRUE(find_regions(counting_detector, verification.payload.view()));
+    EXPECT_EQ(embedding_count, kMaxCandidateCount);
+  }
+}
+
+TEST(FaceModelTest, ReferenceFaceStartsWithTheHashOfTheRecognitionModelsName) {
+  const std::uint64_t hash = compute_hash(to_bytes("first/1")).low;
+  const std::string reference =
+      "EMB1" + std::string(reinterpret_cast<const char*>(&hash), 8) + std::string(4, '\0');
+  EXPECT_TRUE((FaceModel{"first/1", 1}).decode_reference(reference));
+  EXPECT_TRUE((FaceModel{"first/1+other/1", 1}).decode_reference(reference));
+  EXPECT_FALSE((FaceModel{"first/2", 1}).decode_reference(reference));
 }
 
 TEST(DetectorConformanceTest, DetectorThatIgnoresThePictureFailsEveryCheck) {
   for (const PrivacyRelayDetector* plugin : {&kBlindDetector<0>, &kBlindDetector<1>}) {
     Detector detector(*plugin, {});
-    const std::vector<CheckResult> results = check_detector(detector, 1);
-    ASSERT_EQ(results.size(), 3U);
+    const std::vector<CheckResult> results = check_detector(detector, 1, true);
+    ASSERT_EQ(results.size(), 4U);
     for (const CheckResult& result : results) {
       EXPECT_NE(result.failure, "") << result.name;
     }
