@@ -15,7 +15,7 @@ FaceQuality measure_face_quality(const PictureView& picture, const Box& outline)
   const MutablePictureView reduced = view_samples(MutableByteView(samples), kSize);
   scale_picture(face, reduced);
   const auto get_luma = [&](int x, int y) { return reduced.planes[0].get_row(y)[x]; };
-  int first_difference_sum = 1;
+  int first_difference_sum = 0;
   int second_difference_sum = 0;
   for (int y = 1; y + 1 < kSize.height; ++y) {
     for (int x = 1; x + 1 < kSize.width; ++x) {
@@ -26,7 +26,9 @@ FaceQuality measure_face_quality(const PictureView& picture, const Box& outline)
       }
     }
   }
-  return {width, static_cast<double>(second_difference_sum) / first_difference_sum};
+  // The differences of a uniform area are rounding errors.
+  const bool is_uniform = first_difference_sum < kSize.width * kSize.height;
+  return {width, is_uniform ? 0 : static_cast<double>(second_difference_sum) / first_difference_sum};
 }
 
 }  // namespace privacy_relay
