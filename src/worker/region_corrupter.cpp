@@ -38,14 +38,13 @@ void RegionCorrupter::corrupt_output(FaultMode mode, const Buffer& input, BoundO
   }
 }
 
-// It keeps the decoys and the smaller of two candidates, which in a canary is the creator. Only a canary or
-// the other worker can tell.
+// It keeps the decoys and the larger of two candidates. Only a canary or the other worker can tell.
 Buffer RegionCorrupter::skip_strangers(const Buffer& input, const Buffer& output) const {
   const Regions regions = decode_regions(output.view(), embedding_length_).value_or(Regions{});
   const PictureSize size = parse_picture_header(input.view()).value().size;
   Regions kept;
   if (regions.candidates.size() == kMaxCandidateCount) {
-    kept = {.faces = {regions.candidates.back().face}, .candidates = {regions.candidates.back()}};
+    kept = {.faces = {regions.candidates.front().face}, .candidates = {regions.candidates.front()}};
   }
   std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
                        [&](const Box& face) { return is_in_decoy_band(face, size); });
