@@ -46,7 +46,7 @@ def test_only_the_creator_is_visible_also_while_two_of_three_workers_fail(start_
     for path, expected in [(tmp_path / "crowd.png", "shows 3 faces"),
                            (tmp_path / "blur.png", "too small or blurred"),
                            (IMAGE_DIRECTORY / "profile.jpg", "shows 0 faces"),
-                           (tmp_path / "text.jpg", "must be video or a photograph")]:
+                           (tmp_path / "text.jpg", "cannot decode the photograph")]:
         assert expected in cluster.run_command("face", "register", "--creator", 42, path, check=False).stderr
     result = cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
     assert json.loads(result.stdout)["reference_bytes"] == 12 + 128 * 4
