@@ -65,6 +65,13 @@ void ChangeRecord::sync() {
   database_.execute("PRAGMA wal_checkpoint");
 }
 
+bool ChangeRecord::requires_marker() {
+  std::uint64_t version = 0;
+  database_.execute("PRAGMA user_version", {},
+                    [&version](const Database::Row& row) { version = row.get_integer(0); });
+  return version > 0;
+}
+
 RecordedProgress ChangeRecord::read_progress() {
   RecordedProgress progress;
   database_.execute("SELECT revision, term FROM progress", {}, [&progress](const Database::Row& row) {

@@ -46,6 +46,10 @@ class ChangeRecord {
   void append_writes(const std::vector<RecordedWrite>& writes, RecordedProgress progress);
   void sync();
 
+  // True if a RevisionMarker belongs to this record. Release 0.3.0 wrote none.
+  [[nodiscard]] bool requires_marker();
+  void set_requires_marker() { database_.execute("PRAGMA user_version = 1"); }
+
   [[nodiscard]] RecordedProgress read_progress();
   void merge_into(RecordedChanges& changes);
 

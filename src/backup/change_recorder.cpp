@@ -61,6 +61,9 @@ void ChangeRecorder::run_writer(const std::stop_token& stop_token) {
       spdlog::error("cannot update the revision marker: {}", error.what());
     }
     const bool is_written = record_.try_operation([&](ChangeRecord& record) {
+      if (marker_.get_revision() > 0 && !record.requires_marker()) {
+        record.set_requires_marker();
+      }
       record.append_writes(writes, progress);
       writes.clear();
       if (needs_sync) {

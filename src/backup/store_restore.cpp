@@ -88,22 +88,27 @@ class Restore {
   // all.
   void read_records() {
     std::size_t controller_count = 0;
+    std::string marker_error;
     for (const std::vector<std::filesystem::path>& paths : options_.record_paths) {
       bool is_current = false;
       for (const std::filesystem::path& path : paths) {
         ChangeRecord record(path);
         record.merge_into(changes_);
-        const std::uint64_t revision =
-            std::max(record.read_progress().revision, RevisionMarker(path).get_revision());
+        const std::uint64_t marked_revision = RevisionMarker(path).get_revision();
+        if (marked_revision == 0 && record.requires_marker()) {
+          marker_error += fmt::format(" (the file {}-revision-* is missing)", path.string());
+          continue;
+        }
+        const std::uint64_t revision = std::max(record.read_progress().revision, marked_revision);
         changes_.progress.revision = std::max(changes_.progress.revision, revision);
         is_current = is_current || revision >= summary_.restored_revision;
       }
       controller_count += is_current ? 1 : 0;
     }
     if (controller_count <= options_.record_paths.size() / 2) {
-      summary_.incompleteness =
-          fmt::format("only {} of {} controllers have a change record that reaches revision {}",
-                      controller_count, options_.record_paths.size(), summary_.restored_revision);
+      summary_.incompleteness = fmt::format(
+          "only {} of {} controllers have a change record that reaches revision {}{}", controller_count,
+          options_.record_paths.size(), summary_.restored_revision, marker_error);
     } else if (const auto revision = find_missing_revision(changes_, summary_.restored_revision)) {
       summary_.incompleteness = fmt::format("no change record has revision {}", *revision);
     }

@@ -121,6 +121,10 @@ def test_restore_refuses_a_record_that_lacks_its_newest_writes(start_cluster, tm
     result = cluster.run_command("restore", "--input", tmp_path / "backup", check=False)
     assert result.returncode == 1 and "no change record has revision" in result.stderr
 
+    next(cluster.directory.glob("data/changes-*-revision-*")).unlink()
+    result = cluster.run_command("restore", "--input", tmp_path / "backup", check=False)
+    assert result.returncode == 1 and "-revision-* is missing" in result.stderr
+
 
 def test_controller_starts_with_a_damaged_record_and_keeps_it(start_cluster):
     cluster = start_cluster(**STORE_ONLY)
