@@ -1,6 +1,7 @@
 """Every node is replaced as in docs/deployment.md, under streams and writes from clients of both builds.
 
-PRIVACY_RELAY_PREVIOUS_BINARY is the executable of release 0.2.0. Without it, nodes are only restarted.
+PRIVACY_RELAY_0_2_BINARY and PRIVACY_RELAY_0_3_BINARY are the executables of those releases. Without them,
+nodes are only restarted.
 """
 import base64
 import contextlib
@@ -19,7 +20,8 @@ from cluster import BINARY, wait_until
 from controller_support import get_worker_states, list_admin_records
 from test_streams import read_records
 
-PREVIOUS_BINARY = Path(os.environ.get("PRIVACY_RELAY_PREVIOUS_BINARY", BINARY))
+BINARY_0_2 = Path(os.environ.get("PRIVACY_RELAY_0_2_BINARY", BINARY))
+BINARY_0_3 = Path(os.environ.get("PRIVACY_RELAY_0_3_BINARY", BINARY))
 STREAM_COUNT = int(os.environ.get("PRIVACY_RELAY_UPGRADE_STREAM_COUNT", 6))
 IMPORTED_FACES = {creator: b"face of creator %d" % creator for creator in range(1, 301)}
 FORCED_CREATOR, SHORT_STREAM_CREATOR, WRITTEN_CREATOR = 1001, 1002, 1003
@@ -96,12 +98,13 @@ def test_up_writes_no_key_that_released_clients_refuse(start_cluster):
     config = tomllib.loads(cluster.config_path.read_text())
     assert config.keys() <= {"key_directory", "transforms", "controllers", "stores", "worker"}
     assert config["worker"] == {"slot_count": 7}
-    cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 5, binary=PREVIOUS_BINARY)
+    for binary in {BINARY_0_2, BINARY_0_3}:
+        cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 5, binary=binary)
 
 
 @pytest.mark.parametrize("is_upgrade", [False, True], ids=["rolling_restart", "upgrade"])
 def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster, is_upgrade):
-    client_binaries = [PREVIOUS_BINARY if is_upgrade else BINARY, BINARY]
+    client_binaries = [BINARY_0_2 if is_upgrade else BINARY_0_3, BINARY]
     cluster = start_cluster(binary=client_binaries[0], relays=3, failure_domains=3)
     # The changelog's step for the configuration.
     cluster.config_path.write_text(re.sub(r"use_openssl_cipher = .*\n", "", cluster.config_path.read_text()))
