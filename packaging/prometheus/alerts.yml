@@ -27,6 +27,10 @@ groups:
             or privacy_relay_audit_file_failed == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write its audit log, or copy it to another relay"}
+      - alert: RelayStateFileFailing
+        expr: privacy_relay_state_file_failing == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its state file, so force-black needs the controllers"}
 
   - name: privacy-relay-control
     rules:

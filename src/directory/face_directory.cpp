@@ -28,7 +28,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         links_(links),
         endpoint_(options.endpoint),
         disk_id_(options.state_file->get_initial_state().disk_id()),
-        previous_identity_(options.state_file->get_initial_state().previous_identity()),
+        previous_identities_(options.state_file->get_initial_state().previous_identities()),
         quorum_gauge_(metrics.add_gauge("face_quorum_lease", "1 while the relay has a majority of leases.")),
         group_gauge_(metrics.add_gauge("face_group_lease",
                                        "1 while the relay's lease would outlast the controllers.")),
@@ -90,7 +90,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
-    request.set_previous_identity(previous_identity_);
+    *request.mutable_previous_identities() = previous_identities_;
     return request;
   }
 
@@ -212,7 +212,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   ControllerLinks& links_;
   wire::RelayEndpoint endpoint_;
   std::uint64_t disk_id_;
-  std::string previous_identity_;
+  google::protobuf::RepeatedPtrField<std::string> previous_identities_;
   prometheus::Gauge& quorum_gauge_;
   prometheus::Gauge& group_gauge_;
   prometheus::Gauge& storage_gauge_;

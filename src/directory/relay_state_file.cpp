@@ -20,6 +20,8 @@ namespace {
 using Status = wire::DirectOverrideStatus;
 
 constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20U;
+// A controller treats an older identity like a relay that has crashed.
+constexpr int kMaxPreviousIdentityCount = 8;
 constexpr const char* kDirectoryName = "direct-overrides";
 
 wire::StoredRelayState read_state(const std::filesystem::path& path) {
@@ -53,13 +55,19 @@ class LockedStateFile : public RelayStateFile {
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());
     }
-    load_state();
+    load_state(new_disk_id);
     // The lock proves that the previous process has exited, unless the directory is a copy.
     const bool has_previous_process_exited = lock_ && !state_.relay_address().empty() &&
                                              (state_.lock_inode() == lock_inode_ || state_.lock_inode() == 0);
+    auto& previous_identities = *state_.mutable_previous_identities();
+    if (!has_previous_process_exited) {
+      previous_identities.Clear();
+    } else if (state_.relay_address() != relay_address) {
+      previous_identities.Add(format_relay_identity(state_.disk_id(), state_.relay_address()));
+      previous_identities.DeleteSubrange(0,
+                                         std::max(previous_identities.size() - kMaxPreviousIdentityCount, 0));
+    }
     if (!has_previous_process_exited || state_.relay_address() != relay_address) {
-      state_.set_previous_identity(
-          has_previous_process_exited ? format_relay_identity(state_.disk_id(), state_.relay_address()) : "");
       state_.set_relay_address(relay_address);
       state_.set_disk_id(new_disk_id);
     }
@@ -67,7 +75,7 @@ class LockedStateFile : public RelayStateFile {
     start_write(state_.list());
     finish_write();
     if (has_write_failed_) {
-      state_.clear_previous_identity();  // The next process could still use it.
+      previous_identities.Clear();  // The next process could still use the last one.
     }
   }
 
@@ -99,22 +107,30 @@ class LockedStateFile : public RelayStateFile {
     lock_inode_ = status.st_ino;
   }
 
-  void load_state() {
+  void load_state(std::uint64_t new_disk_id) {
+    std::error_code ignored_error;
     try {
-      if (std::filesystem::exists(path_)) {
+      if (std::filesystem::exists(path_, ignored_error)) {
         state_ = read_state(path_);
       }
+    } catch (const std::system_error& error) {
+      spdlog::error("{}; joining as a new relay", error.what());
+      read_error_ = std::current_exception();
     } catch (const std::runtime_error& error) {
-      const std::string damaged_path = path_.string() + ".damaged";
-      spdlog::error("{}; renaming it to {}, and joining as a new relay", error.what(), damaged_path);
-      std::error_code ignored_error;
-      std::filesystem::rename(path_, damaged_path, ignored_error);
+      spdlog::error("{}; joining as a new relay", error.what());
+      if (lock_) {
+        std::filesystem::rename(path_, fmt::format("{}.damaged-{:016x}", path_.string(), new_disk_id),
+                                ignored_error);
+      }
     }
   }
 
   void start_write(const wire::DirectOverrideList& list) {
     written_list_ = list.SerializeAsString();
     write_ = std::async(std::launch::async, [this, list] {
+      if (read_error_) {
+        std::rethrow_exception(read_error_);
+      }
       if (!lock_) {
         acquire_lock();
       }
@@ -138,6 +154,7 @@ class LockedStateFile : public RelayStateFile {
 
   std::filesystem::path path_;
   wire::StoredRelayState state_;
+  std::exception_ptr read_error_;  // The file may be intact and hold an override, so no write replaces it.
   // After the constructor, only the running write accesses these two.
   FileDescriptor lock_;
   std::uint64_t lock_inode_ = 0;
@@ -154,9 +171,8 @@ std::shared_ptr<RelayStateFile> open_relay_state_file(const std::filesystem::pat
                                                       std::uint64_t new_disk_id) {
   std::filesystem::path path = state_directory / kDirectoryName / name;
   // A relay that was renamed keeps its file.
-  const auto paths = list_paths_by_address(state_directory);
-  if (std::error_code error; !std::filesystem::exists(path, error) && paths.contains(relay_address)) {
-    path = paths.at(relay_address);
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    path = list_paths_by_address(state_directory).emplace(relay_address, path).first->second;
   }
   return std::make_shared<LockedStateFile>(path, relay_address, new_disk_id);
 }

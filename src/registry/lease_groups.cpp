@@ -78,9 +78,10 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
     sent_fences_.erase(identity);
     is_roster_plan_due_ = true;
   }
-  if (const std::string& previous = request.previous_identity();
-      history_.is_member(previous) || roster_.is_admitted(previous)) {
-    remove_relay(previous);
+  for (const std::string& identity : request.previous_identities()) {
+    if (history_.is_member(identity) || (roster_.is_admitted(identity) && !roster_.has_departed(identity))) {
+      remove_relay(identity);
+    }
   }
   if (relays_.find_relay(connection) == nullptr) {
     return false;

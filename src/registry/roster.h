@@ -33,6 +33,7 @@ class Roster {
   void set_departed(const std::string& relay, bool has_departed);
 
   [[nodiscard]] bool is_admitted(const std::string& relay) const { return admitted_relays_.contains(relay); }
+  [[nodiscard]] bool has_departed(const std::string& relay) const { return departed_relays_.contains(relay); }
   [[nodiscard]] const wire::StoredRoster& get_stored_roster() const { return stored_roster_; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
 

@@ -85,6 +85,7 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
      ["-3000x40", "3600x40"], ["-4300x40", "3600x40"]),
     ("ChangeRecordIncomplete", ["change_record_dropped_writes_total"], ["2x40"], ["2+1x40"]),
     ("ChangeRecordIncomplete", ["change_record_file_failed"], ["0x40"], ["1x40"]),
+    ("RelayStateFileFailing", ["state_file_failing"], ["0x40"], ["1x40"]),
     ("AuditLogIncomplete", ["audit_file_failed"], ["0x40"], ["1x40"]),
     ("AuditLogIncomplete", ["audit_uncopied_blocks_total"], ["2x40"], ["2+1x40"]),
     ("CertificateExpiresSoon", ["certificate_expiry_timestamp_seconds"], ["9000000x40"], ["900000x40"]),

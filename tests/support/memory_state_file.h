@@ -9,7 +9,9 @@ class MemoryStateFile : public directory::RelayStateFile {
  public:
   MemoryStateFile(const std::string& relay_address, std::uint64_t disk_id,
                   const std::string& previous_identity = "") {
-    state_.set_previous_identity(previous_identity);
+    if (!previous_identity.empty()) {
+      state_.add_previous_identities(previous_identity);
+    }
     state_.set_relay_address(relay_address);
     state_.set_disk_id(disk_id);
   }

@@ -59,7 +59,7 @@ TEST_F(RelayStateFileTest, IdIsNewWhileThePreviousProcessMayRun) {
   state_directory_ = directory_.get_path() / "copy";
   const wire::StoredRelayState copy = open_file(3)->get_initial_state();
   EXPECT_EQ(copy.disk_id(), 3);
-  EXPECT_EQ(copy.previous_identity(), "");
+  EXPECT_THAT(copy.previous_identities(), testing::IsEmpty());
 }
 
 TEST_F(RelayStateFileTest, NewNameKeepsTheIdentityAndNewAddressReplacesIt) {
@@ -67,7 +67,9 @@ TEST_F(RelayStateFileTest, NewNameKeepsTheIdentityAndNewAddressReplacesIt) {
   EXPECT_EQ(open_relay_state_file(state_directory_, "renamed.0", "r:1", 2)->get_initial_state().disk_id(), 1);
   const wire::StoredRelayState state = open_file(3, "other:1")->get_initial_state();
   EXPECT_EQ(state.disk_id(), 3);
-  EXPECT_EQ(state.previous_identity(), "0000000000000001@r:1");
+  EXPECT_THAT(state.previous_identities(), testing::ElementsAre("0000000000000001@r:1"));
+  EXPECT_THAT(open_file(4, "third:1")->get_initial_state().previous_identities(),
+              testing::ElementsAre("0000000000000001@r:1", "0000000000000003@other:1"));
 }
 
 TEST_F(RelayStateFileTest, FileOfRelease030KeepsItsAddressAsTheIdentity) {
@@ -82,10 +84,27 @@ TEST_F(RelayStateFileTest, FileOfRelease030KeepsItsAddressAsTheIdentity) {
 
 TEST_F(RelayStateFileTest, DamagedFileIsKeptAndTheRelayIsNew) {
   write_content("damaged");
-  const auto file = open_file(1);
+  auto file = open_file(1);
   EXPECT_EQ(file->get_initial_state().disk_id(), 1);
   EXPECT_EQ(store_list(*file), Status::STORAGE_DURABLE);
-  EXPECT_EQ(read_file(path_.string() + ".damaged", 100), "damaged");
+
+  write_content("damaged again");
+  open_file(2);
+  EXPECT_EQ(read_file(path_, 100), "damaged again") << "another process holds the lock";
+  file.reset();
+  open_file(3);
+  EXPECT_EQ(read_file(path_.string() + ".damaged-0000000000000001", 100), "damaged");
+  EXPECT_EQ(read_file(path_.string() + ".damaged-0000000000000003", 100), "damaged again");
+}
+
+TEST_F(RelayStateFileTest, UnreadableFileIsNeitherRenamedNorReplaced) {
+  // Reading through a link to a directory fails even for root.
+  std::filesystem::create_directories(path_.parent_path());
+  std::filesystem::create_directory_symlink(state_directory_, path_);
+  const auto file = open_file(1);
+  EXPECT_EQ(file->get_initial_state().disk_id(), 1);
+  EXPECT_EQ(store_list(*file), Status::STORAGE_FAILED);
+  EXPECT_TRUE(std::filesystem::is_symlink(path_));
 }
 
 TEST_F(RelayStateFileTest, FailedWriteIsRepeated) {
