@@ -23,6 +23,7 @@ class ScheduleGenerator {
     // Each seed uses a random subset of the kinds of fault, so that rare combinations are not diluted.
     std::vector<std::function<void(Duration)>> generators = {
         [this](Duration start) { add_host_stalls(start); },
+        [this](Duration start) { add_site_partition(start); },
         [this](Duration start) { add_controller_outage(start, kMaxNodeFaultDuration * 2, 1); }};
     for (std::size_t index = 0; index < kFaultActionCount; ++index) {
       generators.emplace_back(
@@ -109,6 +110,36 @@ class ScheduleGenerator {
     }
   }
 
+  // Splits the relays and the controllers into two sides, both of which reach the workers.
+  void add_site_partition(Duration start) {
+    ScheduledFault fault{.start = start,
+                         .duration = draw_log_uniform(random_, 4s, 2 * kMaxNodeFaultDuration),
+                         .action = FaultAction::kSplit};
+    std::array<std::vector<SimulatedRuntime*>, 2> sides;
+    for (const auto& [kind, probability] :
+         {std::pair(NodeKind::kRelay, 0.6), std::pair(NodeKind::kController, 0.25)}) {
+      for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
+        sides.at(random_.generate_fraction() < probability ? 1 : 0).push_back(node.runtime);
+      }
+    }
+    for (SimulatedRuntime* first : sides[0]) {
+      for (SimulatedRuntime* second : sides[1]) {
+        fault.cut_links.insert(fault.cut_links.end(), {{first, second}, {second, first}});
+      }
+    }
+    add_fault(fault);
+  }
+
+  NodeKind select_target_kind(FaultAction action) {
+    if (action == FaultAction::kReplace) {
+      return select_element(std::array{NodeKind::kWorker, NodeKind::kRelay, NodeKind::kRelay});
+    }
+    if (action >= FaultAction::kReuseAddress && action <= FaultAction::kResetClients) {
+      return NodeKind::kRelay;
+    }
+    return action == FaultAction::kWorkerFault ? NodeKind::kWorker : select_kind();
+  }
+
   worker::Fault draw_worker_fault() {
     worker::Fault fault{.mode = static_cast<worker::FaultMode>(
                             1 + random_.generate_below(to_integer(worker::FaultMode::kWrongReference)))};
@@ -150,7 +181,7 @@ class ScheduleGenerator {
       add_fault(fault);
       return;
     }
-    fault.node.kind = action == FaultAction::kWorkerFault ? NodeKind::kWorker : select_kind();
+    fault.node.kind = select_target_kind(action);
     if (action == FaultAction::kWorkerFault) {
       fault.worker_fault = draw_worker_fault();
       fault.duration = draw_log_uniform(random_, 1s, kMaxNodeFaultDuration);
@@ -228,11 +259,12 @@ ScheduledFault draw_maskable_fault(bench::Random& random, SimulatedCluster& clus
        {NodeKind::kController, FaultAction::kResetConnections},
        {NodeKind::kController, FaultAction::kStoreOutage},
        {NodeKind::kRelay, FaultAction::kDrain},
+       {NodeKind::kWorker, FaultAction::kReplace},
        {NodeKind::kWorker, FaultAction::kDrain}});
   const auto [kind, action] = kMaskableFaults.at(random.generate_below(kMaskableFaults.size()));
   const NodeId node{kind, random.generate_below(cluster.get_nodes(kind).size())};
   // The restart at the end of a drain must not interrupt the drain.
-  const Duration min_duration = action == FaultAction::kDrain ? 6s : 100ms;
+  const Duration min_duration = action == FaultAction::kDrain || action == FaultAction::kReplace ? 6s : 100ms;
   return {.duration = draw_log_uniform(random, min_duration, 8s),
           .action = action,
           .node = node,

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "protocol/client.pb.h"
+#include "protocol/codec.h"
 #include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
+#include "support/recording_peer.h"
 #include "support/transform_names.h"
 
 namespace privacy_relay::simulation {
@@ -101,6 +104,7 @@ void RandomizedRun::run_all_phases() {
   check_recovery();
   check_fault_masking();
   check_controller_outage();
+  check_relay_replacement();
   check_shutdown();
 }
 
@@ -134,8 +138,10 @@ void RandomizedRun::inject_faults() {
     clients.push_back(&creator.get_environment().subscriber_host);
   }
   SimulatedRuntime& driver = cluster_.get_driver();
-  for (const ScheduledFault& fault :
-       generate_fault_schedule(random_, cluster_, clients, kFaultPhaseDuration)) {
+  std::vector<ScheduledFault> faults =
+      generate_fault_schedule(random_, cluster_, clients, kFaultPhaseDuration);
+  schedule_partitioned_override(faults);
+  for (const ScheduledFault& fault : faults) {
     // Chained, so that timer jitter cannot reorder the two.
     driver.post_task(fault.start, [this, &driver, fault] {
       set_fault_active(fault, true);
@@ -151,10 +157,34 @@ void RandomizedRun::inject_faults() {
     creators_.at(random_.generate_below(creators_.size()))->write_face();
   });
   const PeriodicTimer override_timer(driver, draw_log_uniform(random_, 500ms, 10s), [this] {
-    administrator_.is_idle() ? administrator_.force_black(select_steady_creator())
-                             : administrator_.undo_override();
+    if (!administrator_.is_idle()) {
+      administrator_.undo_override();
+    } else if (CreatorEnvironment& creator = select_steady_creator();
+               &creator != &creators_[0]->get_environment()) {
+      administrator_.force_black(creator);
+    }
   });
   network_.run_for(kFaultPhaseDuration + kPollInterval);
+}
+
+void RandomizedRun::schedule_partitioned_override(std::vector<ScheduledFault>& faults) {
+  const auto split = std::ranges::max_element(faults, {}, [](const ScheduledFault& fault) {
+    return fault.cut_links.empty() ? Duration{} : fault.duration;
+  });
+  if (split == faults.end() || split->cut_links.empty()) {
+    return;
+  }
+  SimulatedRuntime* const host = &partitioned_administrator_.get_host();
+  const SimulatedRuntime* const neighbor =
+      split->cut_links[random_.generate_below(split->cut_links.size())].first;
+  for (const auto& [sender, receiver] : std::vector(split->cut_links)) {
+    if (sender == neighbor) {
+      split->cut_links.emplace_back(host, receiver);
+    }
+  }
+  cluster_.get_driver().post_task(
+      split->start + from_seconds(random_.generate_fraction() * to_seconds(split->duration)),
+      [this] { partitioned_administrator_.force_black_at_relays(creators_[0]->get_environment()); });
 }
 
 CreatorEnvironment& RandomizedRun::select_steady_creator() {
@@ -165,7 +195,8 @@ void RandomizedRun::remove_override() {
   wait_until(
       [this] {
         administrator_.undo_override();
-        return administrator_.is_idle();
+        partitioned_administrator_.undo_override();
+        return administrator_.is_idle() && partitioned_administrator_.is_idle();
       },
       kClientTimeout, [] { return "an override is not acknowledged"; });
   network_.run_for(kSettlingTime);
@@ -220,16 +251,81 @@ bool RandomizedRun::wait_until_idle() {
 void RandomizedRun::check_recovery() {
   spdlog::info("liveness phase");
   context_.is_steady = true;
-  if (!wait_until([this] { return cluster_.is_ready(); }, kRecoveryTimeout,
-                  [this] { return "the cluster is not ready: " + cluster_.format_state(); }) ||
-      !wait_until_live()) {
+  if (!wait_until_ready() || !wait_until_live()) {
     return;
   }
+  // A relay that vanished with its disk may be running behind a partition, so it counts for max_outage.
+  network_.run_until(
+      std::max(network_.now(), cluster_.get_disk_loss_time() + cluster_.get_config().registry.max_outage) +
+      kSettlingTime);
   remove_override();
   spdlog::info("liveness window");
   const FrameCounts earlier_counts = context_.frame_counts;
   network_.run_for(kLivenessWindow);
   expect_intact_streams(earlier_counts, "after recovery");
+  check_write_latency();
+  check_standbys();
+}
+
+void RandomizedRun::check_standbys() {
+  const controller::Controller* const leader = cluster_.find_leader();
+  if (leader == nullptr) {
+    violations_.record_violation(Property::kLiveness, "no controller leads");
+    return;
+  }
+  RecordingPeer client(cluster_.get_driver());
+  for (const controller::StreamSummary& stream : leader->list_streams({}, SIZE_MAX)) {
+    const wire::Placement& placement = stream.assignment.placement();
+    RecordingConnection& standby = client.connect(placement.standby().address(), Role::kRelay);
+    wire::Ping ping;
+    ping.set_stream_id(placement.stream_id());
+    send_proto(*standby.connection, MessageType::kPing, ping);
+    const bool has_stream =
+        network_.run_until([&] { return !standby.messages.empty(); }, 1s) &&
+        parse_proto<wire::Pong>(standby.messages.front()).value_or(wire::Pong{}).has_stream();
+    const auto is_unchanged = [&](const controller::StreamSummary& current) {
+      return current.assignment.placement().generation() == placement.generation();
+    };
+    if (!has_stream && std::ranges::any_of(leader->list_streams({}, SIZE_MAX), is_unchanged)) {
+      violations_.record_violation(Property::kStandby,
+                                   fmt::format("the standby \"{}\" does not hold stream {:x}",
+                                               placement.standby().address(), placement.stream_id()));
+    }
+  }
+}
+
+void RandomizedRun::check_write_latency() {
+  SimulatedCreator& creator = steady_creators_.front();
+  creator.write_face();
+  if (!network_.run_until([&] { return !creator.has_registry_call(); },
+                          cluster_.get_config().registry.lease)) {
+    violations_.record_violation(Property::kWriteLatency,
+                                 "a write without faults took longer than one lease");
+  }
+}
+
+void RandomizedRun::check_relay_replacement() {
+  const FrameCounts earlier_counts = context_.frame_counts;
+  for (std::uint32_t count = draw_integer(random_, 1, scenario_.relay_count); count > 0; --count) {
+    const NodeId node{NodeKind::kRelay, count - 1};
+    const ScheduledFault fault{
+        .action = FaultAction::kReplace, .node = node, .host = cluster_.get_node(node).runtime};
+    set_fault_active(fault, true);
+    wait_until([&] { return !cluster_.get_node(node).relay; }, kClientTimeout,
+               [] { return "a relay is still draining"; });
+    set_fault_active(fault, false);
+    wait_until_ready();
+  }
+  expect_intact_streams(earlier_counts, "during the replacement of relays");
+  cluster_.restart_node({NodeKind::kController, random_.generate_below(bench::kControllerCount)});
+  network_.run_for(2 * kSettlingTime);
+  check_write_latency();
+  check_standbys();
+}
+
+bool RandomizedRun::wait_until_ready() {
+  return wait_until([this] { return cluster_.is_ready(); }, kRecoveryTimeout,
+                    [this] { return "the cluster is not ready: " + cluster_.format_state(); });
 }
 
 void RandomizedRun::check_fault_masking() {

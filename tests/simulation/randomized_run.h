@@ -27,7 +27,12 @@ class RandomizedRun {
   void check_recovery();
   void check_fault_masking();
   void check_controller_outage();
+  void check_relay_replacement();
   void check_shutdown();
+  // Asks the standby of every stream in the leader's table whether it holds that stream.
+  void check_standbys();
+  // Checks that a face write is acknowledged within one lease.
+  void check_write_latency();
 
   // Makes the creators beyond the steady load go live at once, or end their streams.
   void set_surge(bool is_active);
@@ -48,6 +53,8 @@ class RandomizedRun {
   void create_creators(std::list<SimulatedCreator>& creators, double total_frames_per_second,
                        double rate_factor);
   void set_fault_active(const ScheduledFault& fault, bool is_active);
+  // Issues force-black at the relays during the longest split of `faults`, from one side of it.
+  void schedule_partitioned_override(std::vector<ScheduledFault>& faults);
   void check_admission(TimePoint request_time);
   // Records a liveness violation with `describe_state()` unless `condition` becomes true within `timeout`.
   bool wait_until(const std::function<bool()>& condition, Duration timeout,
@@ -57,6 +64,7 @@ class RandomizedRun {
   [[nodiscard]] CreatorEnvironment& select_steady_creator();
   // Afterwards a forced frame counts as blank.
   void remove_override();
+  bool wait_until_ready();
   bool wait_until_idle();
   bool wait_until_live();
 
@@ -74,6 +82,7 @@ class RandomizedRun {
   std::list<SimulatedCreator> surge_creators_;
   std::vector<SimulatedCreator*> creators_;
   SimulatedAdministrator administrator_{cluster_};
+  SimulatedAdministrator partitioned_administrator_{cluster_};  // Forces only the first creator.
 };
 
 }  // namespace privacy_relay::simulation

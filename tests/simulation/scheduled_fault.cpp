@@ -6,8 +6,9 @@ namespace privacy_relay::simulation {
 namespace {
 
 constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "lose_host", "drain", "fault", "slow_cpu", "pause", "partition", "one_way_partition",
-     "reset_connections", "latency", "isolate", "store_outage", "store_unreliable", "split"});
+    {"kill", "lose_host", "drain", "replace", "reuse_address", "full_disk", "reset_clients", "fault",
+     "slow_cpu", "pause", "partition", "one_way_partition", "reset_connections", "latency", "isolate",
+     "store_outage", "store_unreliable", "split"});
 static_assert(kActionNames.size() == kFaultActionCount);
 
 void set_store_unreliable(MemoryStoreFaults& faults, bool is_unreliable) {
@@ -27,7 +28,10 @@ void begin_host_fault(const ScheduledFault& fault, SimulatedNetwork& network, Si
       return cluster.kill_node(fault.node);
     case FaultAction::kLoseHost:
       return cluster.lose_host(fault.node);
+    case FaultAction::kResetClients:
+      return fault.host->reset_client_connections(fault.duration);
     case FaultAction::kDrain:
+    case FaultAction::kReplace:
       return cluster.drain_node(fault.node);
     case FaultAction::kPause:
       return fault.host->pause();
@@ -43,6 +47,8 @@ void begin_host_fault(const ScheduledFault& fault, SimulatedNetwork& network, Si
 void end_host_fault(const ScheduledFault& fault, SimulatedNetwork& network, SimulatedCluster& cluster) {
   if (fault.action <= FaultAction::kDrain) {
     cluster.restart_node(fault.node);
+  } else if (fault.action == FaultAction::kReplace) {
+    cluster.replace_node(fault.node);
   } else if (fault.action == FaultAction::kPause) {
     fault.host->resume();
   } else if (fault.peer != nullptr) {
@@ -81,6 +87,11 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
       if (worker::Worker* worker = cluster.get_node(fault.node).worker.get()) {
         worker->set_fault(is_active ? fault.worker_fault : worker::Fault{});
       }
+      return;
+    case FaultAction::kReuseAddress:
+      return is_active ? cluster.reuse_address(fault.node) : cluster.end_address_reuse(fault.node);
+    case FaultAction::kFullDisk:
+      cluster.get_node(fault.node).state_file->is_full = is_active;
       return;
     case FaultAction::kSlowCpu:
       return fault.host->get_processor().set_slowdown(is_active ? fault.cpu_slowdown : 1);

@@ -12,6 +12,13 @@ enum class FaultAction : std::uint8_t {
   kKill,
   kLoseHost,
   kDrain,
+  // A drain, after which a node with a new address and an empty disk starts.
+  kReplace,
+  // These three apply only to relays. See SimulatedCluster::reuse_address().
+  kReuseAddress,
+  kFullDisk,
+  // The relay learns of the resets when the fault ends.
+  kResetClients,
   kWorkerFault,
   kSlowCpu,
   // These also apply to clients.

@@ -26,8 +26,13 @@ void SimulatedAdministrator::force_black_at_relays(CreatorEnvironment& creator) 
   request.set_id(host_.generate_random());
   request.set_creator_id(to_integer(creator.creator));
   const std::vector<SimulatedNode>& relays = cluster_.get_nodes(NodeKind::kRelay);
-  direct_sender_ = std::make_unique<DirectOverrideSender>(
-      host_, std::vector{get_address(*relays[host_.generate_random() % relays.size()].runtime)}, request);
+  // The administrator's configuration may name only some of the relays.
+  std::vector<std::string> addresses(1 + host_.generate_random() % relays.size());
+  for (std::string& address : addresses) {
+    address = relays[host_.generate_random() % relays.size()].address;
+  }
+  spdlog::info("sending force-black of creator {} to the relays", to_integer(creator.creator));
+  direct_sender_ = std::make_unique<DirectOverrideSender>(host_, addresses, request);
 }
 
 void SimulatedAdministrator::undo_override() {

@@ -14,11 +14,12 @@ class SimulatedAdministrator {
 
   // Repeats the request on the controllers until one acknowledges it. Requires is_idle().
   void force_black(CreatorEnvironment& creator);
-  // Sends it to the relays instead. Simulated relays have no disk, so none may restart until the undo.
+  // Sends it to the relays instead.
   void force_black_at_relays(CreatorEnvironment& creator);
   // Does nothing unless is_forced().
   void undo_override();
 
+  [[nodiscard]] SimulatedRuntime& get_host() { return host_; }
   [[nodiscard]] bool is_idle() const { return creator_ == nullptr; }
   [[nodiscard]] bool is_forced() const { return creator_ != nullptr && creator_->forced_time.has_value(); }
 

@@ -114,15 +114,14 @@ bool SimulatedCluster::has_reservation(CreatorId creator) const {
   });
 }
 
-void SimulatedCluster::start_process(NodeId id) {
-  SimulatedNode& node = get_node(id);
+void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
   SimulatedRuntime& runtime = *node.runtime;
   const std::string failure_domain = fmt::format("domain-{}", scenario_.get_failure_domain(id.index));
   if (id.kind == NodeKind::kWorker) {
     node.worker = std::make_unique<worker::Worker>(
         runtime,
         worker::WorkerOptions{.name = runtime.get_name(),
-                              .listen_address = get_address(runtime),
+                              .listen_address = node.address,
                               .failure_domain = failure_domain,
                               .controller_addresses = config_.get_controller_addresses(),
                               .config = config_.worker,
@@ -130,15 +129,15 @@ void SimulatedCluster::start_process(NodeId id) {
                               .transform = transform_},
         metrics_);
   } else if (id.kind == NodeKind::kRelay) {
-    relay::RelayOptions options{.listen_address = get_address(runtime),
+    relay::RelayOptions options{.listen_address = node.address,
                                 .controller_addresses = config_.get_controller_addresses(),
                                 .verifier = config_.verifier,
                                 .config = config_.relay};
-    options.endpoint.set_address(get_address(runtime));
+    options.endpoint.set_address(node.address);
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);
     if (!node.state_file) {
-      node.state_file = std::make_shared<MemoryStateFile>(get_address(runtime), id.index + 1);
+      node.state_file = std::make_shared<MemoryStateFile>(node.address, ++last_disk_id_);
     }
     options.state_file = node.state_file;
     node.relay = std::make_unique<relay::Relay>(
@@ -166,6 +165,35 @@ void SimulatedCluster::restart_node(NodeId id) {
   kill_node(id);
   node.runtime->restart();
   start_process(id);
+}
+
+void SimulatedCluster::replace_node(NodeId id) {
+  SimulatedNode& node = get_node(id);
+  node.address = fmt::format("{}:{}", node.runtime->get_name(), ++last_port_);
+  if (id.kind == NodeKind::kRelay) {
+    node.state_file.reset();
+    disk_loss_time_ = network_.now();
+  }
+  restart_node(id);
+}
+
+void SimulatedCluster::reuse_address(NodeId id) {
+  end_address_reuse(id);  // With timer jitter, two adjacent faults can overlap.
+  const SimulatedNode& node = get_node(id);
+  network_.set_isolated(*node.runtime, true);
+  network_.release_address(node.address);
+  SimulatedNode successor{&add_host(node.runtime->get_name(), Role::kRelay), node.address};
+  start_process(id, successors_.emplace(id.index, std::move(successor)).first->second);
+}
+
+void SimulatedCluster::end_address_reuse(NodeId id) {
+  if (const auto successor = successors_.extract(id.index)) {
+    successor.mapped().runtime->kill();
+    get_node(id).state_file = successor.mapped().state_file;
+    disk_loss_time_ = network_.now();
+    restart_node(id);
+    network_.set_isolated(*get_node(id).runtime, false);
+  }
 }
 
 void SimulatedCluster::kill_node(NodeId id) {

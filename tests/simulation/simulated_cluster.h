@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct NodeId {
 // A host and its process. At most one of the state machines is set, and none while the process is down.
 struct SimulatedNode {
   SimulatedRuntime* runtime = nullptr;
+  std::string address = get_address(*runtime);
   std::unique_ptr<worker::Worker> worker;
   std::shared_ptr<MemoryStateFile> state_file;  // A relay's; it outlasts the process.
   std::unique_ptr<relay::Relay> relay;
@@ -65,6 +67,14 @@ class SimulatedCluster {
   void lose_host(NodeId id);
   // SIGTERM: the process exits when it has drained.
   void drain_node(NodeId id);
+  // As restart_node(), but the new process has a new address and an empty disk.
+  void replace_node(NodeId id);
+  // Isolates the relay, which keeps running, and starts one with an empty disk at its address.
+  void reuse_address(NodeId id);
+  // Removes the isolated relay with its disk. Its successor restarts on the node's host.
+  void end_address_reuse(NodeId id);
+  // The time at which a relay's disk was last discarded.
+  [[nodiscard]] TimePoint get_disk_loss_time() const { return disk_loss_time_; }
 
   // Requires id.kind != NodeKind::kStore.
   [[nodiscard]] SimulatedNode& get_node(NodeId id) { return nodes_.at(to_integer(id.kind)).at(id.index); }
@@ -86,7 +96,8 @@ class SimulatedCluster {
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
 
  private:
-  void start_process(NodeId id);
+  void start_process(NodeId id) { start_process(id, get_node(id)); }
+  void start_process(NodeId id, SimulatedNode& node);
   static void destroy_process(SimulatedNode& node);
 
   SimulatedNetwork& network_;
@@ -97,7 +108,11 @@ class SimulatedCluster {
   MemoryStoreBackend store_;
   PermissiveAuthorizer authorizer_;
   Metrics metrics_;
-  std::array<std::vector<SimulatedNode>, 3> nodes_;  // By NodeKind.
+  std::array<std::vector<SimulatedNode>, 3> nodes_;    // By NodeKind.
+  std::map<std::uint32_t, SimulatedNode> successors_;  // Of reuse_address(), by relay index.
+  std::uint32_t last_port_ = 1;
+  std::uint64_t last_disk_id_ = 0;
+  TimePoint disk_loss_time_ = TimePoint::min();
 };
 
 }  // namespace privacy_relay::simulation

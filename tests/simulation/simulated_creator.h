@@ -24,6 +24,7 @@ class SimulatedCreator {
   [[nodiscard]] bool is_live() const { return !streams_.empty() && streams_.back().is_live(); }
   // True if no write or read is in progress, and no stream except those whose publisher crashed.
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] bool has_registry_call() const { return has_registry_call_; }
   [[nodiscard]] bool has_streams() const { return !streams_.empty(); }
   [[nodiscard]] std::string format_state() const;
   [[nodiscard]] CreatorEnvironment& get_environment() { return environment_; }

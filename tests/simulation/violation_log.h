@@ -18,12 +18,14 @@ enum class Property : std::uint8_t {
   kRegistration,
   kAdmission,
   kOverride,
+  kStandby,
+  kWriteLatency,
   kLiveness
 };
 
 inline constexpr auto kPropertyNames =
     std::to_array<std::string_view>({"P1 no leak", "P2 order", "P3 quarantine", "P4 registration",
-                                     "P5 admission", "force-black", "liveness"});
+                                     "P5 admission", "force-black", "standby", "write latency", "liveness"});
 
 // Keeps the first violation of each property; later ones usually have the same cause.
 class ViolationLog {

@@ -61,6 +61,8 @@ class SimulatedNetwork {
   void set_isolated(SimulatedRuntime& node, bool is_isolated);
   // Ends every partition and isolation.
   void heal_all();
+  // Lets another node listen on `address`. Its present listener gets no more connections.
+  void release_address(const std::string& address) { addresses_.erase(address); }
 
   // `observer` sees every message immediately before its receiver does.
   void set_message_observer(MessageObserver observer) { message_observer_ = std::move(observer); }

@@ -206,6 +206,14 @@ void SimulatedRuntime::resume() {
   }
 }
 
+void SimulatedRuntime::reset_client_connections(Duration own_delay) {
+  for (const auto& [id, socket] : sockets_) {
+    if (socket->get_peer_role() == Role::kClient) {
+      socket->reset_both_ends(own_delay);
+    }
+  }
+}
+
 void SimulatedRuntime::reset_connections() {
   for (const auto& [id, socket] : sockets_) {
     socket->reset_both_ends();

@@ -45,6 +45,8 @@ class SimulatedRuntime : public Runtime {
   void resume();
   // Resets every current connection at both ends. The process keeps running.
   void reset_connections();
+  // Like a NAT that has lost its state: clients see the reset at once, and this node after `own_delay`.
+  void reset_client_connections(Duration own_delay);
   // Adds `latency` to each message to or from this node.
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
 

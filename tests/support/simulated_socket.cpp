@@ -214,14 +214,15 @@ void SimulatedSocket::abort(bool is_silent) {
   close_socket();
 }
 
-void SimulatedSocket::reset_both_ends() {
+void SimulatedSocket::reset_both_ends(Duration own_delay) {
   if (state_ != State::kOpen || peer_ == nullptr) {
     return;
   }
   for (SimulatedSocket* socket : {this, peer_}) {
     socket->discard_blocked_output();
     socket->drop_random_suffix();
-    socket->enqueue_packet(PacketKind::kReset, {}, network_.options_.latency);
+    socket->enqueue_packet(PacketKind::kReset, {},
+                           network_.options_.latency + (socket == this ? own_delay : Duration{}));
   }
 }
 

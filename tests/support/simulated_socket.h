@@ -26,7 +26,8 @@ class SimulatedSocket : public EventTarget {
 
   // Closes this end because its process has died.
   void abort(bool is_silent);
-  void reset_both_ends();
+  // This end learns of the reset `own_delay` after the other.
+  void reset_both_ends(Duration own_delay = {});
   void retry_delivery();
   void handle_event() override;
   [[nodiscard]] Role get_peer_role() const { return peer_role_; }

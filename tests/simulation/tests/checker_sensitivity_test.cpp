@@ -89,6 +89,21 @@ TEST_F(CheckerSensitivityTest, DetectsOverAdmission) {
   expect_violation(Property::kAdmission);
 }
 
+TEST_F(CheckerSensitivityTest, DetectsStandbyWithoutTheStream) {
+  intercept_messages(MessageType::kPong, [](Message& message) {
+    message.body = {};
+    return true;
+  });
+  run.check_standbys();
+  EXPECT_TRUE(run.get_violations().has_violation(Property::kStandby));
+}
+
+TEST_F(CheckerSensitivityTest, DetectsSlowWrite) {
+  run.get_cluster().get_store().faults.is_unavailable = true;
+  run.check_write_latency();
+  EXPECT_TRUE(run.get_violations().has_violation(Property::kWriteLatency));
+}
+
 TEST_F(CheckerSensitivityTest, DetectsFailureToRecover) {
   run.get_cluster().kill_node({NodeKind::kRelay, 0});
   run.check_recovery();
