@@ -19,7 +19,7 @@ I then went through every field that a client sends.
 | `first_sequence` of a subscription | Replay the retained output 2,000 times a second | Charged to the token's quota, by bytes |
 | Watches | Fill the relay; closing them was quadratic, 1.3 s for 100,000 | A limit for each token; a stream takes no more than it leaves free; removal is O(1), 10,000 in each 100 ms; status updates go out in the fan-out's slices |
 | Pings with a publish token | Keep any number of connections open | The newest four |
-| A request ID | I thought nothing. One of 120 random seeds then had a slow follower pass on its copy of a granted request, which replaced the creator's next stream. | The leader remembers granted IDs for a minute. Its successor does not. |
+| A request ID | I thought nothing. One of 120 random seeds then had a slow follower pass on its copy of a granted request, which replaced the creator's next stream. | The leader remembers granted IDs for a minute, and refused ones since another seed replaced a stream with the copy of a request that had got `NO_CAPACITY`. Its successor does not. |
 | Rates, `failed_generation`, `age_microseconds` | Nothing new: rates are counted and enforced, the generation is unused, and an age only shortens a deadline | |
 
 Quotas are for one token *and* creator. An egress uses one token for every stream, and thousands of viewers may share one for a single

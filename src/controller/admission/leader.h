@@ -3,9 +3,9 @@
 #include <functional>
 #include <optional>
 
+#include "controller/admission/answered_requests.h"
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
-#include "controller/admission/granted_requests.h"
 #include "controller/admission/overload_migrator.h"
 #include "controller/admission/placement_reconciler.h"
 #include "controller/admission/quorum_load.h"
@@ -69,6 +69,9 @@ class Leader {
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
   // True if the stream, which is not admitted, would be admitted again for its ticket.
+  // Returns the final refusal of `request`, and records it.
+  [[nodiscard]] wire::Error refuse_for_capacity(const wire::AdmitRequest& request,
+                                                const std::string& description);
   [[nodiscard]] bool may_resume(StreamId id) const;
   // The load of the previous leader that no inventory has listed yet.
   [[nodiscard]] double get_unreported_frames_per_second() const;
@@ -111,7 +114,7 @@ class Leader {
   GrantPacer pacer_;
   LoadShedder shedder_;
   QuorumLoad quorum_load_;
-  GrantedRequests granted_requests_;
+  AnsweredRequests answered_requests_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;

@@ -67,6 +67,12 @@ bool is_duplicate_grant(const StreamRecord& stream, const wire::TicketContent& t
 
 }  // namespace
 
+wire::Error Leader::refuse_for_capacity(const wire::AdmitRequest& request, const std::string& description) {
+  const StreamRecord* stream = table_.find_creator_stream(CreatorId{request.creator_id()});
+  answered_requests_.add_request(runtime_.now(), request, stream == nullptr ? StreamId{} : stream->get_id());
+  return make_retry_error(wire::NO_CAPACITY, description);
+}
+
 std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request) {
   if (!rebuilt_at_) {
     return make_rebuilding_error();
@@ -85,8 +91,8 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   if (!is_capacity_known() || get_admitted_frames_per_second() + added <= limit) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
-  return make_retry_error(
-      wire::NO_CAPACITY,
+  return refuse_for_capacity(
+      request,
       fmt::format(
           "the worker pool is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
           "healthy workers allow {:.0f}",
@@ -100,7 +106,7 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
     reply_when_installed(*previous, reply);
     return;
   }
-  if (previous != nullptr && granted_requests_.contains(request)) {
+  if (previous != nullptr && answered_requests_.is_outdated(request, previous->get_id())) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
     return;
   }
@@ -133,14 +139,14 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
     send_refusal(reply,
                  make_retry_error(wire::UNAVAILABLE, "the relays are short of CPU time at the moment"));
   } else if (!has_capacity && !is_within_previous_load) {
-    send_refusal(reply, make_retry_error(wire::NO_CAPACITY,
-                                         fmt::format("no primary and standby relay have capacity for {:g} "
-                                                     "frames/s and {:.0f} bytes/s",
-                                                     load.frames_per_second, load.bytes_per_second)));
+    send_refusal(
+        reply, refuse_for_capacity(request, fmt::format("no primary and standby relay have capacity for {:g} "
+                                                        "frames/s and {:.0f} bytes/s",
+                                                        load.frames_per_second, load.bytes_per_second)));
   } else {
     quota.consume_tokens(1, 0);
-    granted_requests_.add_request(runtime_.now(), request);
     wire::Assignment assignment = create_assignment(++last_stream_id_, request);
+    answered_requests_.add_request(runtime_.now(), request, StreamId{last_stream_id_});
     const GrantPacer::Pool pool{.capacity = get_frame_capacity(),
                                 .admitted_load = get_admitted_frames_per_second(),
                                 .face_loads_per_second = capacity_.get_face_loads_per_second()};

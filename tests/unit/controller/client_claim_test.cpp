@@ -138,6 +138,21 @@ TEST_F(ClientClaimTest, LateCopyOfAnEarlierRequestDoesNotReplaceTheNewerStream) 
   EXPECT_TRUE(plane.get_relay(newer.primary()).streams.contains(newer.stream_id()));
 }
 
+TEST_F(ClientClaimTest, LateCopyOfARefusedRequestDoesNotReplaceTheNewerStream) {
+  const std::vector<wire::PlacementResponse> grants = plane.admit_streams(1000);
+  const wire::AdmitRequest refused_request = plane.create_admit_request(1);
+  ASSERT_EQ(plane.send_admit_request(refused_request).error().code(), wire::NO_CAPACITY);
+  for (std::size_t index = 0; index < 5; ++index) {
+    const wire::Placement& placement = grants.at(index).placement();
+    plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
+  }
+  plane.network.run_for(1s);
+  const wire::PlacementResponse newer = plane.send_admit_request(plane.create_admit_request(1));
+  ASSERT_TRUE(newer.has_placement()) << newer.error().description();
+  EXPECT_EQ(plane.send_admit_request(refused_request).error().code(), wire::STREAM_REPLACED);
+  EXPECT_TRUE(plane.get_relay(newer.placement().primary()).streams.contains(newer.placement().stream_id()));
+}
+
 TEST_F(ClientClaimTest, CreatorCannotReplaceItsStreamWithoutLimit) {
   std::size_t grant_count = 0;
   for (int index = 0; index < 100; ++index) {
