@@ -55,7 +55,9 @@ void AdmissionChecker::check_admission(double frames_per_second, TimePoint reque
       capacity += get_worker_capacity(scenario_, index);
     }
   }
-  const double relay_capacity = scenario_.relay_count * cluster_.get_config().relay.max_frames_per_second;
+  const double relay_capacity =
+      static_cast<double>(scenario_.relay_count + cluster_.count_running_added_relays()) *
+      cluster_.get_config().relay.max_frames_per_second;
   if (frames_per_second > std::min(kMaxUtilization * capacity, relay_capacity)) {
     violations_.record_violation(
         Property::kAdmission,

@@ -214,6 +214,9 @@ void CheckedStream::on_moved(const wire::RelayEndpoint& relay, Epoch epoch) {
 
 void CheckedStream::on_finished(const std::optional<wire::Error>& error) {
   spdlog::debug("{}: the publisher finished with {}", format_state(), format_error(error));
+  if (error && error->code() == wire::UNAVAILABLE && context_.is_join_blocked) {
+    is_complete_output_required_ = false;
+  }
   if (error && is_complete_output_required_ && !is_finish_requested_ && !publish_times_.empty()) {
     record_violation(Property::kOrder, "the cluster dropped the stream with " + format_error(error));
   }

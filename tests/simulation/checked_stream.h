@@ -30,6 +30,8 @@ struct ClientContext {
   std::function<void(TimePoint)> on_admitted;
   // In the liveness phase, clients neither stall, crash nor end their streams.
   bool is_steady = false;
+  // Set while no relay may join, which lasts longer than a publisher's timeout.
+  bool is_join_blocked = false;
   FrameCounts frame_counts;
 };
 

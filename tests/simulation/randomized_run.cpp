@@ -23,6 +23,7 @@ constexpr Duration kSettlingTime = 5s;
 constexpr Duration kLivenessWindow = 2s;
 constexpr Duration kMaxForceBlackTime = 2s;
 constexpr Duration kPollInterval = 100ms;
+constexpr std::uint32_t kControllerMinorityCount = bench::kControllerCount / 2;
 
 std::uint32_t draw_integer(bench::Random& random, std::uint32_t minimum, std::uint32_t maximum) {
   return minimum + random.generate_below(maximum - minimum + 1);
@@ -104,7 +105,7 @@ void RandomizedRun::run_all_phases() {
   check_recovery();
   check_fault_masking();
   check_controller_outage();
-  check_relay_replacement();
+  check_scaling();
   check_shutdown();
 }
 
@@ -251,13 +252,14 @@ bool RandomizedRun::wait_until_idle() {
 void RandomizedRun::check_recovery() {
   spdlog::info("liveness phase");
   context_.is_steady = true;
+  context_.is_join_blocked = true;
+  wait_for_lost_relays(&MandatoryWaits::join_count, kControllerMinorityCount);
+  context_.is_join_blocked = false;
   if (!wait_until_ready() || !wait_until_live()) {
     return;
   }
-  // A relay that vanished with its disk may be running behind a partition, so it counts for max_outage.
-  network_.run_until(
-      std::max(network_.now(), cluster_.get_disk_loss_time() + cluster_.get_config().registry.max_outage) +
-      kSettlingTime);
+  wait_for_lost_relays(&MandatoryWaits::fence_count, kControllerMinorityCount);
+  network_.run_for(kSettlingTime);
   remove_override();
   spdlog::info("liveness window");
   const FrameCounts earlier_counts = context_.frame_counts;
@@ -265,6 +267,19 @@ void RandomizedRun::check_recovery() {
   expect_intact_streams(earlier_counts, "after recovery");
   check_write_latency();
   check_standbys();
+  // The later phases stop controllers, so they need all of them.
+  wait_for_lost_relays(&MandatoryWaits::join_count, 0);
+  wait_for_lost_relays(&MandatoryWaits::fence_count, 0);
+}
+
+void RandomizedRun::wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count) {
+  const auto has_ended = [&] { return count_mandatory_waits(cluster_).*count <= max_count; };
+  if (!has_ended()) {
+    spdlog::info("more than {} controllers must wait for lost relays", max_count);
+    wait_until(has_ended, cluster_.get_config().registry.max_outage + 2 * kSettlingTime,
+               [] { return "controllers still wait for lost relays"; });
+    network_.run_for(kSettlingTime);
+  }
 }
 
 void RandomizedRun::check_standbys() {
@@ -304,23 +319,40 @@ void RandomizedRun::check_write_latency() {
   }
 }
 
-void RandomizedRun::check_relay_replacement() {
+void RandomizedRun::drain_relay(std::uint32_t index) {
+  spdlog::info("draining relay-{}", index);
+  cluster_.drain_node({NodeKind::kRelay, index});
+  wait_until(
+      [&] {
+        return !cluster_.get_node({NodeKind::kRelay, index}).relay;
+      },
+      kClientTimeout, [] { return "a relay is still draining"; });
+}
+
+void RandomizedRun::check_scaling() {
   const FrameCounts earlier_counts = context_.frame_counts;
   for (std::uint32_t count = draw_integer(random_, 1, scenario_.relay_count); count > 0; --count) {
-    const NodeId node{NodeKind::kRelay, count - 1};
-    const ScheduledFault fault{
-        .action = FaultAction::kReplace, .node = node, .host = cluster_.get_node(node).runtime};
-    set_fault_active(fault, true);
-    wait_until([&] { return !cluster_.get_node(node).relay; }, kClientTimeout,
-               [] { return "a relay is still draining"; });
-    set_fault_active(fault, false);
+    drain_relay(count - 1);
+    cluster_.replace_node({NodeKind::kRelay, count - 1});
     wait_until_ready();
   }
-  expect_intact_streams(earlier_counts, "during the replacement of relays");
-  cluster_.restart_node({NodeKind::kController, random_.generate_below(bench::kControllerCount)});
-  network_.run_for(2 * kSettlingTime);
+  const std::uint32_t removed_count = draw_integer(random_, 0, scenario_.relay_count - 2);
+  for (std::uint32_t index = 0; index < removed_count; ++index) {
+    drain_relay(index);
+  }
+  for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+    spdlog::info("restarting controller-{}", index);
+    cluster_.restart_node({NodeKind::kController, index});
+    network_.run_for(kSettlingTime);
+  }
+  network_.run_for(kSettlingTime);
   check_write_latency();
   check_standbys();
+  for (std::uint32_t index = 0; index < removed_count; ++index) {
+    cluster_.replace_node({NodeKind::kRelay, index});
+  }
+  wait_until_ready();
+  expect_intact_streams(earlier_counts, "while relays were replaced, removed and added");
 }
 
 bool RandomizedRun::wait_until_ready() {

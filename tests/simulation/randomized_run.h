@@ -6,6 +6,7 @@
 
 #include "simulation/admission_checker.h"
 #include "simulation/fault_schedule.h"
+#include "simulation/mandatory_waits.h"
 #include "simulation/quarantine_checker.h"
 #include "simulation/simulated_administrator.h"
 #include "simulation/simulated_creator.h"
@@ -27,7 +28,7 @@ class RandomizedRun {
   void check_recovery();
   void check_fault_masking();
   void check_controller_outage();
-  void check_relay_replacement();
+  void check_scaling();
   void check_shutdown();
   // Asks the standby of every stream in the leader's table whether it holds that stream.
   void check_standbys();
@@ -64,6 +65,9 @@ class RandomizedRun {
   [[nodiscard]] CreatorEnvironment& select_steady_creator();
   // Afterwards a forced frame counts as blank.
   void remove_override();
+  // Waits while more than `max_count` controllers are in the state that `count` counts.
+  void wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count);
+  void drain_relay(std::uint32_t index);
   bool wait_until_ready();
   bool wait_until_idle();
   bool wait_until_live();

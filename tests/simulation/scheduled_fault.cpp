@@ -6,9 +6,9 @@ namespace privacy_relay::simulation {
 namespace {
 
 constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "lose_host", "drain", "replace", "reuse_address", "full_disk", "reset_clients", "fault",
-     "slow_cpu", "pause", "partition", "one_way_partition", "reset_connections", "latency", "isolate",
-     "store_outage", "store_unreliable", "split"});
+    {"kill", "lose_host", "drain", "replace", "reuse_address", "add_relay", "full_disk", "reset_clients",
+     "fault", "slow_cpu", "pause", "partition", "one_way_partition", "reset_connections", "latency",
+     "isolate", "store_outage", "store_unreliable", "split"});
 static_assert(kActionNames.size() == kFaultActionCount);
 
 void set_store_unreliable(MemoryStoreFaults& faults, bool is_unreliable) {
@@ -90,6 +90,8 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
       return;
     case FaultAction::kReuseAddress:
       return is_active ? cluster.reuse_address(fault.node) : cluster.end_address_reuse(fault.node);
+    case FaultAction::kAddRelay:
+      return is_active ? cluster.add_relay(fault.node) : cluster.remove_added_relay(fault.node);
     case FaultAction::kFullDisk:
       cluster.get_node(fault.node).state_file->is_full = is_active;
       return;

@@ -14,8 +14,9 @@ enum class FaultAction : std::uint8_t {
   kDrain,
   // A drain, after which a node with a new address and an empty disk starts.
   kReplace,
-  // These three apply only to relays. See SimulatedCluster::reuse_address().
+  // These four apply only to relays. See SimulatedCluster::reuse_address() and add_relay().
   kReuseAddress,
+  kAddRelay,
   kFullDisk,
   // The relay learns of the resets when the fault ends.
   kResetClients,

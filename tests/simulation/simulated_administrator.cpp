@@ -6,6 +6,8 @@ namespace privacy_relay::simulation {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+// The default of `admin force-black --timeout`.
+constexpr Duration kCommandTimeout = 15s;
 
 }  // namespace
 
@@ -22,16 +24,21 @@ void SimulatedAdministrator::force_black(CreatorEnvironment& creator) {
 
 void SimulatedAdministrator::force_black_at_relays(CreatorEnvironment& creator) {
   force_black(creator);
+  send_direct_override();
+}
+
+void SimulatedAdministrator::send_direct_override() {
   wire::DirectOverride request;
   request.set_id(host_.generate_random());
-  request.set_creator_id(to_integer(creator.creator));
+  request.set_creator_id(to_integer(creator_->creator));
   const std::vector<SimulatedNode>& relays = cluster_.get_nodes(NodeKind::kRelay);
   // The administrator's configuration may name only some of the relays.
   std::vector<std::string> addresses(1 + host_.generate_random() % relays.size());
   for (std::string& address : addresses) {
     address = relays[host_.generate_random() % relays.size()].address;
   }
-  spdlog::info("sending force-black of creator {} to the relays", to_integer(creator.creator));
+  spdlog::info("sending force-black of creator {} to the relays", to_integer(creator_->creator));
+  direct_deadline_ = host_.now() + kCommandTimeout;
   direct_sender_ = std::make_unique<DirectOverrideSender>(host_, addresses, request);
 }
 
@@ -52,6 +59,8 @@ void SimulatedAdministrator::poll_request() {
   } else if (direct_sender_->is_complete()) {
     direct_sender_.reset();
     finish_change();
+  } else if (host_.now() > direct_deadline_) {
+    send_direct_override();
   }
 }
 

@@ -14,7 +14,7 @@ class SimulatedAdministrator {
 
   // Repeats the request on the controllers until one acknowledges it. Requires is_idle().
   void force_black(CreatorEnvironment& creator);
-  // Sends it to the relays instead.
+  // Sends it to the relays instead, and repeats the command after each timeout.
   void force_black_at_relays(CreatorEnvironment& creator);
   // Does nothing unless is_forced().
   void undo_override();
@@ -25,6 +25,7 @@ class SimulatedAdministrator {
 
  private:
   void poll_request();
+  void send_direct_override();
   void send_change();
   void finish_change();
 
@@ -34,6 +35,7 @@ class SimulatedAdministrator {
   bool is_undoing_ = false;
   std::uint64_t change_index_ = 0;  // Identifies the change that an attempt belongs to.
   std::unique_ptr<DirectOverrideSender> direct_sender_;
+  TimePoint direct_deadline_;
   PeriodicTimer poll_timer_;
 };
 

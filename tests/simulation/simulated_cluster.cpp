@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/relay_identity.h"
 #include "verify/create_verifiers.h"
 
 namespace privacy_relay::simulation {
@@ -78,7 +79,7 @@ bool SimulatedCluster::is_ready() const {
   }
   const controller::ControllerStatus status = leader->get_status();
   return status.is_admitting && status.healthy_worker_count == scenario_.worker_count &&
-         status.ready_relay_count == scenario_.relay_count &&
+         status.ready_relay_count == scenario_.relay_count && count_running_added_relays() == 0 &&
          std::ranges::all_of(get_nodes(NodeKind::kRelay),
                              [](const SimulatedNode& node) { return node.relay && node.relay->is_ready(); });
 }
@@ -169,12 +170,35 @@ void SimulatedCluster::restart_node(NodeId id) {
 
 void SimulatedCluster::replace_node(NodeId id) {
   SimulatedNode& node = get_node(id);
+  discard_disk(node);
   node.address = fmt::format("{}:{}", node.runtime->get_name(), ++last_port_);
-  if (id.kind == NodeKind::kRelay) {
-    node.state_file.reset();
-    disk_loss_time_ = network_.now();
-  }
   restart_node(id);
+}
+
+void SimulatedCluster::discard_disk(SimulatedNode& node) {
+  if (const auto state_file = std::exchange(node.state_file, nullptr)) {
+    discarded_identities_.insert(
+        format_relay_identity(state_file->get_initial_state().disk_id(), node.address));
+  }
+}
+
+void SimulatedCluster::add_relay(NodeId id) {
+  const std::string name = fmt::format("relay-{}", scenario_.relay_count + added_relays_.size());
+  start_process(id, added_relays_.emplace(id.index, SimulatedNode{&add_host(name, Role::kRelay)})->second);
+}
+
+void SimulatedCluster::remove_added_relay(NodeId id) {
+  for (auto& [index, node] : added_relays_) {
+    if (index == id.index && node.state_file) {
+      discard_disk(node);
+      drain_process(node);
+    }
+  }
+}
+
+std::size_t SimulatedCluster::count_running_added_relays() const {
+  return std::ranges::count_if(added_relays_,
+                               [](const auto& entry) { return entry.second.relay != nullptr; });
 }
 
 void SimulatedCluster::reuse_address(NodeId id) {
@@ -189,8 +213,8 @@ void SimulatedCluster::reuse_address(NodeId id) {
 void SimulatedCluster::end_address_reuse(NodeId id) {
   if (const auto successor = successors_.extract(id.index)) {
     successor.mapped().runtime->kill();
+    discard_disk(get_node(id));
     get_node(id).state_file = successor.mapped().state_file;
-    disk_loss_time_ = network_.now();
     restart_node(id);
     network_.set_isolated(*get_node(id).runtime, false);
   }
@@ -207,7 +231,10 @@ void SimulatedCluster::lose_host(NodeId id) {
 }
 
 void SimulatedCluster::drain_node(NodeId id) {
-  SimulatedNode& node = get_node(id);
+  drain_process(get_node(id));
+}
+
+void SimulatedCluster::drain_process(SimulatedNode& node) {
   const auto exit_process = [&node] { node.runtime->post_task({}, [&node] { destroy_process(node); }); };
   if (node.worker) {
     node.worker->start_drain(exit_process);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "bench/frame_generator.h"
@@ -73,8 +74,15 @@ class SimulatedCluster {
   void reuse_address(NodeId id);
   // Removes the isolated relay with its disk. Its successor restarts on the node's host.
   void end_address_reuse(NodeId id);
-  // The time at which a relay's disk was last discarded.
-  [[nodiscard]] TimePoint get_disk_loss_time() const { return disk_loss_time_; }
+  // Starts an additional relay in the failure domain of relay `id`. get_nodes() does not list it.
+  void add_relay(NodeId id);
+  // Drains that relay, which never returns.
+  void remove_added_relay(NodeId id);
+  [[nodiscard]] std::size_t count_running_added_relays() const;
+  // Of the relays whose disks no longer exist.
+  [[nodiscard]] const std::set<std::string>& get_discarded_identities() const {
+    return discarded_identities_;
+  }
 
   // Requires id.kind != NodeKind::kStore.
   [[nodiscard]] SimulatedNode& get_node(NodeId id) { return nodes_.at(to_integer(id.kind)).at(id.index); }
@@ -99,6 +107,8 @@ class SimulatedCluster {
   void start_process(NodeId id) { start_process(id, get_node(id)); }
   void start_process(NodeId id, SimulatedNode& node);
   static void destroy_process(SimulatedNode& node);
+  static void drain_process(SimulatedNode& node);
+  void discard_disk(SimulatedNode& node);
 
   SimulatedNetwork& network_;
   const bench::Scenario& scenario_;
@@ -108,11 +118,12 @@ class SimulatedCluster {
   MemoryStoreBackend store_;
   PermissiveAuthorizer authorizer_;
   Metrics metrics_;
-  std::array<std::vector<SimulatedNode>, 3> nodes_;    // By NodeKind.
-  std::map<std::uint32_t, SimulatedNode> successors_;  // Of reuse_address(), by relay index.
+  std::array<std::vector<SimulatedNode>, 3> nodes_;           // By NodeKind.
+  std::map<std::uint32_t, SimulatedNode> successors_;         // Of reuse_address(), by relay index.
+  std::multimap<std::uint32_t, SimulatedNode> added_relays_;  // Of add_relay(), by relay index.
   std::uint32_t last_port_ = 1;
   std::uint64_t last_disk_id_ = 0;
-  TimePoint disk_loss_time_ = TimePoint::min();
+  std::set<std::string> discarded_identities_;
 };
 
 }  // namespace privacy_relay::simulation
