@@ -10,6 +10,7 @@ import pytest
 from cluster import SOURCE_DIRECTORY
 from python_client_support import (CLIENT_DIRECTORY, Stream, client, create_client, expect_error, open_client,
                                    run_stream, run_test)
+from test_leases import wait_for_lease_groups
 from test_streams import create_frame, stand_in
 
 
@@ -164,6 +165,30 @@ def test_stream_survives_the_loss_of_both_relays(start_cluster, is_leader_killed
             for node in relays + [leader] * is_leader_killed:
                 node.kill()
     run_test(kill_relays())
+
+
+def test_stream_returns_to_its_first_relay_without_controllers(start_cluster):
+    cluster = start_cluster(relays=5, failure_domains=5)
+
+    async def move_twice():
+        async with run_stream(cluster, 1) as stream:
+            first_relay = stream.get_relay()
+            await asyncio.to_thread(wait_for_lease_groups, cluster)
+            for controller in cluster.controllers:
+                controller.kill()
+            first_relay.pause()
+            while stream.get_relay() is first_relay:
+                await asyncio.sleep(0.02)
+            first_relay.resume()
+            await stream.wait_for_verified_frames()
+            # Longer than a relay waits for an absent publisher and then retains an ended stream.
+            await asyncio.sleep(20)
+            stream.get_relay().kill()
+            await asyncio.wait_for(stream.wait_for_verified_frames(), 10)
+            assert stream.get_relay() is first_relay
+            for controller in cluster.controllers:  # They store the stream's end.
+                controller.start()
+    run_test(move_twice())
 
 
 def test_requests_succeed_with_a_dead_leader(cluster):

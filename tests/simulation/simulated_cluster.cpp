@@ -149,8 +149,8 @@ void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
     const controller::ControllerOptions options{.index = id.index,
                                                 .ticket_key = std::string(kKeyBytes, 't'),
                                                 .face_key = std::string(kKeyBytes, 'f')};
-    node.controller = std::make_unique<controller::Controller>(runtime, *node.store, authorizer_, config_,
-                                                               options, metrics_);
+    node.controller = std::make_unique<controller::Controller>(
+        runtime, *node.store, authorizer_, config_, options, metrics_.with_label("node", runtime.get_name()));
   }
 }
 

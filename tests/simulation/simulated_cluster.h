@@ -99,8 +99,8 @@ class SimulatedCluster {
   [[nodiscard]] bench::KnownTransform get_known_transform() const {
     return transform_.is_built_in() ? bench::KnownTransform::kStandIn : bench::KnownTransform::kOpaque;
   }
-  // All nodes share one registry, so a counter is the sum over restarts. The series of a relay have the
-  // label "node"; the others are summed over nodes.
+  // All nodes share one registry, so a counter is the sum over restarts. The series of a relay or a
+  // controller have the label "node"; those of workers are summed.
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
 
  private:

@@ -3,8 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
+#include "bench/metric_samples.h"
 #include "bench/report.h"
+#include "protocol/client_messages.h"
+#include "protocol/codec.h"
 #include "simulation/scenario_run.h"
 #include "support/transform_names.h"
 
@@ -67,6 +71,39 @@ TEST(AdmissionScenario, RaisedQuorumRefusesNewStreams) {
   const nlohmann::json report = bench::create_report(scenario, ScenarioRun(scenario, options).run_scenario());
   EXPECT_EQ(report.at("admitted_streams"), scenario.stream_groups.at(0).count)
       << bench::format_summary(report);
+}
+
+TEST(AdmissionScenario, GaugeCountsTheStreamsThatAreShedForARaisedQuorum) {
+  spdlog::set_level(spdlog::level::off);
+  bench::Scenario scenario =
+      bench::load_scenario(SOURCE_DIRECTORY "/tests/simulation/tests/raised_quorum.toml");
+  scenario.stream_groups.at(0).count = 100;
+  ScenarioOptions options;
+  options.config.transforms = {kOpaqueV1Path};
+  ScenarioRun run(scenario, options);
+  // Each sample compares the gauge with the streams that had a shed frame since the previous one.
+  std::set<StreamId> shed_streams;
+  run.get_network().set_send_interceptor(
+      [&](const SimulatedRuntime& /*sender*/, const SimulatedRuntime& /*receiver*/, Message& message) {
+        const auto header = parse_header<OutputFrameHeader>(message);
+        if (message.type == MessageType::kOutputFrame && header && header->is_black != 0 &&
+            header->black_reason == BlackReason::kShed) {
+          shed_streams.insert(header->stream);
+        }
+        return true;
+      });
+  double observed_sum = 0;
+  double gauge_sum = 0;
+  const PeriodicTimer sample_timer(run.get_network().add_node("monitor", Role::kClient), 100ms, [&] {
+    observed_sum += static_cast<double>(std::exchange(shed_streams, {}).size());
+    for (const bench::MetricSample& sample : bench::parse_metric_samples(run.get_metrics().serialize())) {
+      gauge_sum += sample.name == "shed_streams" ? sample.value : 0;
+    }
+  });
+  std::ignore = run.run_scenario();
+  run.get_network().set_send_interceptor({});
+  EXPECT_GT(observed_sum, 100);
+  EXPECT_NEAR(gauge_sum, observed_sum, 0.2 * observed_sum);
 }
 
 }  // namespace
