@@ -1,6 +1,7 @@
 """`privacy-relay audit` for a whole cluster."""
 import contextlib
 import json
+import os
 import shutil
 import sqlite3
 import time
@@ -165,8 +166,14 @@ def test_relay_starts_with_a_damaged_or_unwritable_file(cluster):
 
 def test_write_ahead_log_is_synced_and_a_failure_is_logged(cluster):
     primary = start_stream(cluster)
-    get_archive_path(cluster, primary.name).with_suffix(".sqlite-wal").unlink()
-    wait_until(lambda: ".sqlite-wal" in primary.log_path.read_text(), timeout=5)
+    # SQLite keeps its descriptor. Opening the FIFO succeeds, so only the fdatasync itself can fail.
+    path = get_archive_path(cluster, primary.name).with_suffix(".sqlite-wal")
+    fifo_path = path.with_suffix(".fifo")
+    os.mkfifo(fifo_path)
+    with open(fifo_path, "r+b", buffering=0):
+        fifo_path.rename(path)
+        wait_until(lambda: "fdatasync of the write-ahead log" in primary.log_path.read_text(), timeout=5)
+        primary.kill()
 
 
 def test_only_the_expected_certificates_reach_the_log(shared_cluster):
