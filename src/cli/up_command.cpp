@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cluster/cluster.h"
 #include "net/event_loop.h"
+#include "process/core_count.h"
 #include "process/directory_lock.h"
 #include "security/keys.h"
 
@@ -80,6 +81,15 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
   loop.run();
 }
 
+// Admission counts one core for each slot of a detector. These workers share the cores with each other, and
+// leave a quarter to the relays and codecs. See journal/media.md.
+void limit_detector_slots(ClusterOptions& cluster) {
+  if (cluster.config.verifier == VerifierKind::kRegions && cluster.worker_count > 0) {
+    const auto core_count = static_cast<std::uint32_t>(3 * count_usable_cores() / (4 * cluster.worker_count));
+    cluster.config.worker.slot_count = std::clamp(core_count, 1U, cluster.config.worker.slot_count);
+  }
+}
+
 void run_up(UpFlags flags) {
   const FileDescriptor lock = lock_directory(flags.cluster.directory, 0s);
   const std::filesystem::path node_list_path =
@@ -89,6 +99,7 @@ void run_up(UpFlags flags) {
     flags.cluster.config = load_settings(flags.settings_path);
     flags.cluster.config.key_directory.clear();
   }
+  limit_detector_slots(flags.cluster);
   Cluster cluster(plan_cluster(flags.cluster));
   const ClusterPlan& plan = cluster.get_plan();
   // Until here a signal has its default action, and the kernel ends the nodes with this process.

@@ -1,4 +1,3 @@
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +8,7 @@
 #include "conformance/conformance.h"
 #include "node/node.h"
 #include "node/node_flags.h"
+#include "process/core_count.h"
 #include "worker/debug_json.h"
 #include "worker/region_processor.h"
 #include "worker/thread_pool.h"
@@ -25,11 +25,6 @@ struct WorkerFlags {
   double slowdown = 1;
   std::string transform_name;
 };
-
-std::uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 void add_debug_routes(Node& node, worker::Worker& worker) {
   node.add_debug_route("POST", "/debug/fault", [&worker](const HttpRequest& request) {
