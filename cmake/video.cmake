@@ -1,6 +1,8 @@
 # Pictures: the modules that nodes link, and the two components that load libav and dlib, in lib/privacy-relay.
 find_library(yuv_library libyuv.a REQUIRED)
 add_module(picture frame ${yuv_library})
+# At -O2, GCC 12 does not vectorize compute_mean_color(), which then takes a quarter of a relay's time.
+target_compile_options(picture PRIVATE -O3)
 add_module(detect picture ${CMAKE_DL_LIBS})
 add_module(video picture process client)
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
+// Six streams of 720p at 30 frames/s, which take about two thirds of a core. See journal/media.md.
+constexpr double kPictureIngressBytesPerSecond = 250e6;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
@@ -106,6 +108,9 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   if (config.verifier == VerifierKind::kRegions && !root.has_key("transforms")) {
     config.transforms = {"dlib"};
   }
+  if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_ingress_bytes_per_second")) {
+    config.relay.max_ingress_bytes_per_second = kPictureIngressBytesPerSecond;
+  }
   for (std::string& transform : config.transforms) {
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
       transform = directory / transform;
@@ -169,8 +174,11 @@ std::string format_config_without_defaults(const Config& config, const std::file
   const Config default_config = read_settings({}, path);
   ConfigWriter defaults;
   visit_config(defaults, default_config);
-  // The default of `transforms` depends on the verifier and on the release.
+  // These defaults depend on the verifier and on the release.
   defaults.table.erase("transforms");
+  if (config.verifier == VerifierKind::kRegions) {
+    defaults.table["relay"].as_table()->erase("max_ingress_bytes_per_second");
+  }
   erase_equal_values(root.table, defaults.table);
   std::ostringstream text;
   text << root.table << '\n';

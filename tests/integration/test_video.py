@@ -1,5 +1,7 @@
 """Real pictures through a cluster with each detector, judged by where the clip has its faces."""
 import json
+import os
+import subprocess
 import time
 
 import pytest
@@ -107,6 +109,29 @@ def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_pa
         wait_until(lambda: get_worker_states(cluster.controllers[0])[worker.name] == "quarantined")
         assert time.monotonic() - start_time < 2, mode
         worker.set_fault("none")
+
+
+def test_workers_of_a_local_cluster_have_a_core_for_each_slot(start_cluster):
+    """With more slots than cores, the time of a canary predicts a capacity that the pool does not have."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:2])
+    try:
+        cluster = start_cluster(**{**get_video_options(), "workers": 2})
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert [worker.get_metric("worker_slots") for worker in cluster.workers] == [1, 1]
+
+
+def test_two_default_relays_admit_six_streams_of_720p30(start_cluster, tmp_path):
+    """The streams declare the byte rate of 720p30, and send few pictures so that the pool is no limit."""
+    cluster = start_cluster(**{**get_video_options(), "relays": 2})
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc=size=64x48:rate=1:duration=60", tmp_path / "in.mp4")
+    lines = [cluster.start_command("publish", "--creator", creator, "--input", tmp_path / "in.mp4",
+                                   "--bytes-per-second", 30 * (24 + 1280 * 720 * 3 // 2),
+                                   stderr=subprocess.PIPE, text=True).stderr.readline()
+             for creator in range(7)]
+    assert all(line.startswith("publishing stream") for line in lines[:6]), lines
+    assert "no primary and standby relay have capacity" in lines[6]
 
 
 def test_stand_in_refuses_pictures(start_cluster, clip_path):
