@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from cluster import SOURCE_DIRECTORY
+from cluster import SOURCE_DIRECTORY, wait_until
 
 sys.path.append(str(SOURCE_DIRECTORY / "bench/video"))
 
@@ -46,13 +46,17 @@ def probe_video(path):
 
 
 def record_stream(cluster, creator, input_path, output_path, on_first_frame=None):
-    """Publish `input_path` and record all of it."""
+    """Publish `input_path` and record all of it. The pool is full while other tests take its cores."""
+    def start_publisher():
+        process = cluster.start_command("publish", "--creator", creator, "--input", input_path,
+                                        "--max-height", 360, stderr=subprocess.PIPE, text=True)
+        line = process.stderr.readline()
+        assert line.startswith("publishing stream") or "the worker pool is full" in line, line
+        return line.startswith("publishing stream") and process
+
     subscriber = cluster.start_command("subscribe", "--creator", creator, "--from", 0, "--wait", 60,
                                        "--output", output_path)
-    publisher = cluster.start_command("publish", "--creator", creator, "--input", input_path,
-                                      "--max-height", 360, stderr=subprocess.PIPE, text=True)
-    line = publisher.stderr.readline()
-    assert line.startswith("publishing stream"), line
+    publisher = wait_until(start_publisher, description="admission")
     if on_first_frame:
         on_first_frame()
     assert publisher.wait(60) == 0, publisher.stderr.read()
