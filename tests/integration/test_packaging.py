@@ -4,11 +4,16 @@ import json
 import os
 import re
 import shlex
+import shutil
 import subprocess
 
 import pytest
 
 from cluster import BINARY, SOURCE_DIRECTORY, start_child
+from video_support import IMAGE_DIRECTORY, MEDIAMTX, YUNET_DIRECTORY, requires_model
+
+import clip
+import exposure
 
 
 @pytest.fixture(scope="module")
@@ -101,6 +106,36 @@ def test_installed_program_finds_the_detector_and_its_header(root):
     subprocess.run([root / "usr/bin/privacy-relay", "conformance", "detector", "dlib"], check=True)
     subprocess.run(["cc", "-fsyntax-only", root / "usr/include/privacy-relay/detect/detector_plugin.h"],
                    check=True)
+
+
+@requires_model
+def test_video_pilot_of_the_manual_shows_only_the_creator(root, tmp_path):
+    """It runs the manual's commands on a copy of the packages' files, with YuNet if its weights exist."""
+    prefix = shutil.copytree(root, tmp_path / "root")
+    for directory in "usr/local/bin", "var/lib/privacy-relay", "tmp":
+        (prefix / directory).mkdir(parents=True)
+    manual = (prefix / "usr/share/doc/privacy-relay/deployment.md").read_text()
+    blocks = re.findall(r"```sh\n(.*?)```", manual[manual.index("## One host"):manual.index("## Several")],
+                        re.DOTALL)
+    commands = "".join(block for block in blocks if YUNET_DIRECTORY or "yunet" not in block)
+    commands = re.sub(r'(?<=[ ="])/(?=(etc|opt|tmp|usr|var)/)', f"{prefix}/", commands)
+    (tmp_path / "manual.sh").write_text(commands)
+    shutil.copy(IMAGE_DIRECTORY / "collins.jpg", tmp_path / "photograph.jpg")
+    # Without motion, every frame of the viewer can be compared with the first one of the clip.
+    source = clip.render_frame(clip.SCENES["close"], 0, clip.SCENE_HEIGHT)
+    source.save(tmp_path / "scene.png")
+    source = source.convert("L")
+    environment = {**os.environ, "ROOT": prefix, "VIDEO_DIRECTORY": MEDIAMTX.parents[1],
+                   "YUNET_DIRECTORY": YUNET_DIRECTORY}
+    subprocess.run(["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child", "bash",
+                    SOURCE_DIRECTORY / "tests/integration/video_pilot.sh"],
+                   cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL, timeout=180, check=True)
+    shutil.rmtree(prefix)
+
+    frames = list(exposure.read_luma_frames(tmp_path / "viewer.flv"))
+    for actor in clip.SCENES["close"]:
+        quarters = [exposure.find_exposed_quarters(source, frame, actor, [], 0) for frame in frames]
+        assert sum(map(all, quarters)) >= 5 if actor.is_creator else not any(map(any, quarters)), actor
 
 
 def test_demo_shows_a_quarantine_and_every_frame():

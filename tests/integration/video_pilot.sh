@@ -1,0 +1,48 @@
+#!/bin/bash
+# Runs manual.sh, pushes scene.png and records viewer.flv. test_packaging.py starts it in its own network and
+# PID namespaces, with the packages unpacked in ROOT. The functions replace systemd, sudo and the downloads.
+set -e
+shopt -s expand_aliases
+PATH=$ROOT/usr/bin:$ROOT/usr/local/bin:$PATH
+export STATE_DIRECTORY=$ROOT/var/lib/privacy-relay
+declare -A unit_pids
+
+sudo() {
+  while [[ $1 == -* ]]; do
+    [[ $1 != -u ]] || shift
+    shift
+  done
+  "$@"
+}
+
+systemctl() {
+  [[ $1 == restart || $2 == --now ]] || return 0
+  for unit in "$@"; do
+    [[ $unit == *@* ]] || continue
+    if [[ ${unit_pids[$unit]} ]]; then
+      kill "${unit_pids[$unit]}"
+      wait "${unit_pids[$unit]}"
+    fi
+    sed --quiet -e "s|%i|${unit#*@}|g; s|%H|host|; s|\([ =]-\?\)/|\1$ROOT/|g" \
+      -e 's|^EnvironmentFile=-\?|. |p; s|^ExecStart=|exec |p' "$ROOT/lib/systemd/system/${unit%@*}@.service" >"$unit"
+    bash "$unit" 2>>"$unit.log" &
+    unit_pids[$unit]=$!
+  done
+}
+
+micromamba() { ln --symbolic "$VIDEO_DIRECTORY" video; }
+curl() { cp "$YUNET_DIRECTORY/yunet_n_dynamic.onnx" .; }
+chown() { :; }
+
+ip link set lo up
+# A lower detection size and frame rate let two cores carry the stream.
+sed --in-place 's/^detection_height = .*/detection_height = 180/' "$ROOT/etc/privacy-relay/privacy-relay.toml"
+sed --in-place 's/privacy-relay publish/& --fps 5/' "$ROOT/usr/share/privacy-relay/mediamtx/ingest.yml"
+# shellcheck source=/dev/null
+source manual.sh
+
+# Like a phone and a player, these reconnect until the servers listen and the stream is live.
+until ffmpeg -nostdin -v error -re -loop 1 -framerate 5 -i scene.png -pix_fmt yuv420p -c:v libx264 -preset ultrafast \
+  -tune zerolatency -g 5 -f flv 'rtmp://127.0.0.1:1935/in/42?user=creator-42&pass=PHONE_PASSWORD'; do sleep 1; done &
+until ffmpeg -nostdin -v error -y -analyzeduration 500000 -i rtmp://127.0.0.1:1936/live/42 -c copy -frames:v 10 \
+  viewer.flv; do sleep 1; done
