@@ -51,9 +51,9 @@ def start_ffmpeg(cluster, *arguments, prefix=(), **options):
     return process
 
 
-def start_viewer(cluster, url, name):
+def start_viewer(cluster, url, name, prefix=()):
     return start_ffmpeg(cluster, "-analyzeduration", 500_000, "-i", url, "-c", "copy",
-                        "-frames:v", FRAME_RATE, cluster.directory / name)
+                        "-frames:v", FRAME_RATE, cluster.directory / name, prefix=prefix)
 
 
 @pytest.mark.parametrize("protocol, encoder", [("rtmp", "copy"), ("srt", "copy"), ("srt", "libx265")])
@@ -95,11 +95,11 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
 
 
 @contextlib.contextmanager
-def run_phone_setup(cluster, protocol):
+def run_phone_setup(cluster, protocol, encoder="libx264"):
     """Yield the ingest server, a phone's link and a function that starts the phone. It needs a namespace."""
     clip_path = cluster.directory / "clip.mp4"
     run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=rate={FRAME_RATE}:duration=120", "-tune", "zerolatency",
-               "-preset", "ultrafast", "-g", FRAME_RATE, "-b:v", "400k", clip_path)
+               "-c:v", encoder, "-preset", "ultrafast", "-g", FRAME_RATE, "-b:v", "400k", clip_path)
     link = NetworkLink(round_trip=0.08, loss_ratio=0.01, uplink_bytes_per_second=250_000)
     destination = {"rtmp": ["flv", "rtmp://127.0.0.1:1935/in/42?user=creator-42&pass=phone"],
                    "srt": ["mpegts", "srt://127.0.0.1:8890?latency=400000&pkt_size=1316"
@@ -163,6 +163,21 @@ def test_viewer_outlasts_a_stall_a_reconnection_and_a_killed_publisher(request, 
 
         os.kill(find_descendant(server.pid, "privacy-relay"), signal.SIGKILL)
         wait_for_stream(3)
+
+
+@run_in_network_namespace
+def test_h265_reaches_viewers_over_a_lossy_link_with_one_encoder(request, start_cluster):
+    cluster = start_cluster(**get_video_options())
+    with (run_phone_setup(cluster, "srt", "libx265") as (_, link, start_phone),
+          run_mediamtx(cluster, "viewers", {1936: 1936, 8888: 8888}, ["second"])):
+        start_phone()
+        wait_until(lambda: "publishing stream" in (cluster.directory / "ingest.log").read_text())
+        viewers = [start_viewer(cluster, f"rtmp://127.0.0.1:1936/live/{name}", f"{index}.flv", link.prefix)
+                   for index, name in enumerate(["42", "42", "042"])]
+        assert [viewer.wait(30) == 0 for viewer in viewers] == [True, True, False]
+    assert (cluster.directory / "viewers.log").read_text().count("runOnDemand command started") == 1
+    frames = exposure.read_luma_frames(cluster.directory / "0.flv")
+    assert any(frame.getextrema()[1] > exposure.MAX_BLACK_LUMA for frame in frames)
 
 
 @pytest.mark.parametrize("protocol", ["rtmp", "srt"])

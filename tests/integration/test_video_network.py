@@ -4,13 +4,14 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from cluster import start_child, wait_until
 from network_link import NetworkLink, run_in_network_namespace
-from test_video_codec import CODEC, DECODE_PIPE, get_codec_error, run_codec
+from test_video_codec import CODEC, DECODE_PIPE, get_codec_error, parse_pictures, run_codec
 from video_support import probe_video, run_ffmpeg
 
 
@@ -147,17 +148,75 @@ def test_silent_peer_is_an_error(video, pictures):
     assert all("cannot read the input: Connection timed out" in log for log in logs[-2:])
 
 
+def decode_over_link(link, url):
+    return subprocess.run([*link.prefix, CODEC, "decode", url, "720", "30"], capture_output=True, timeout=60)
+
+
 @run_in_network_namespace
-def test_rtmp_output_has_silent_audio_and_a_bounded_bit_rate(request, tmp_path):
-    noise = run_ffmpeg("-f", "lavfi", "-i", "color=gray:size=320x180:duration=6,noise=alls=80:allf=t",
-                       "-f", "yuv4mpegpipe", "-")
+def test_input_over_a_lossy_link_has_the_pictures_of_a_local_input(request, tmp_path):
+    """test_video_codec.py checks the pictures of these formats."""
+    source = "-f lavfi -i testsrc2=size=128x96:rate=10:duration=1"
+    wide_color = "-pix_fmt yuv420p10 -c:v libx265 -color_primaries bt2020 -colorspace bt2020nc -color_trc"
+    link = NetworkLink(round_trip=0.08, loss_ratio=0.02, uplink_bytes_per_second=250_000)
+    for name, arguments in {
+        "hlg.mkv": f"{source} {wide_color} arib-std-b67", "pq.mkv": f"{source} {wide_color} smpte2084",
+        "full_range.webm": f"{source} -color_range pc", "wide.mkv": f"{source} -aspect 16:9",
+        "interlaced.ts": f"{source} -c:v libx264 -flags +ildct+ilme",
+        "audio_first.flv": f"-f lavfi -i sine=duration=3 -itsoffset 2 {source} -c:a aac",
+    }.items():
+        run_ffmpeg(*arguments.split(), tmp_path / name)
+        content = (tmp_path / name).read_bytes()
+        with serve_response(create_response(content)) as (port, _):
+            pictures = decode_over_link(link, f"http://127.0.0.1:{port}/").stdout
+        assert len(parse_pictures(pictures)) == 10, name
+        assert pictures == run_codec(*DECODE_PIPE, input=content), name
+
+
+@run_in_network_namespace
+def test_truncation_and_silence_on_a_lossy_link_are_errors(request, video):
+    link = NetworkLink(round_trip=0.08, loss_ratio=0.02, uplink_bytes_per_second=250_000)
+    with serve_response(create_response(video)[:len(video) // 2]) as (port, _):
+        result = decode_over_link(link, f"http://127.0.0.1:{port}/")
+    assert result.returncode == 1 and b"cannot read the input" in result.stderr
+
+    with start_child([CODEC, "decode", "udp://127.0.0.1:5000?localaddr=127.0.0.1", 720, 30],
+                     stdout=subprocess.PIPE, stderr=subprocess.PIPE) as codec:
+        wait_for_listener(5000)
+        with start_child([*link.prefix, *"ffmpeg -nostdin -v error -re -f lavfi -i testsrc2=size=128x96 "
+                          "-f mpegts udp://127.0.0.1:5000?pkt_size=1316".split()]) as sender:
+            try:
+                assert codec.stdout.read(4) == b"PIC1"
+                link.stall_end_time = time.monotonic() + 60
+                assert b"cannot read the input: Connection timed out" in codec.communicate(timeout=30)[1]
+            finally:
+                sender.kill()
+    assert codec.returncode == 1
+
+
+def push_over_link(source, path):
+    """Record at `path` what an RTMP server receives. `source` is an ffmpeg filter graph."""
+    content = run_ffmpeg("-f", "lavfi", "-i", source, "-f", "yuv4mpegpipe", "-")
     [port] = find_free_ports(1)
-    url, path = f"rtmp://127.0.0.1:{port}/live/key", tmp_path / "out.flv"
+    url = f"rtmp://127.0.0.1:{port}/live/key"
     with start_child(["ffmpeg", "-nostdin", "-v", "quiet", "-timeout", 20, "-i", url, "-c", "copy", path]):
         wait_for_listener(port)
         link = NetworkLink(round_trip=0.04, loss_ratio=0.01, uplink_bytes_per_second=500_000)
-        subprocess.run([*link.prefix, CODEC, "encode", url], input=run_codec(*DECODE_PIPE, input=noise),
+        subprocess.run([*link.prefix, CODEC, "encode", url], input=run_codec(*DECODE_PIPE, input=content),
                        check=True)
+
+
+@run_in_network_namespace
+def test_rtmp_output_has_a_key_frame_each_second(request, tmp_path):
+    push_over_link("testsrc=size=64x48:rate=5:duration=6", tmp_path / "out.flv")
+    times = [float(packet["pts_time"]) for packet in probe_video(tmp_path / "out.flv")["packets"]
+             if packet["codec_type"] == "video" and "K" in packet["flags"]]
+    assert times == pytest.approx(list(range(6)), abs=0.05)
+
+
+@run_in_network_namespace
+def test_rtmp_output_has_silent_audio_and_a_bounded_bit_rate(request, tmp_path):
+    path = tmp_path / "out.flv"
+    push_over_link("color=gray:size=320x180:duration=6,noise=alls=80:allf=t", path)
     description = probe_video(path)
     assert sorted(stream["codec_name"] for stream in description["streams"]) == ["aac", "h264"]
     samples = run_ffmpeg("-i", path, "-ac", 1, "-ar", 8000, "-f", "s8", "-")
