@@ -207,7 +207,7 @@ def push_over_link(source, path):
 
 @run_in_network_namespace
 def test_rtmp_output_has_a_key_frame_each_second(request, tmp_path):
-    push_over_link("testsrc=size=64x48:rate=5:duration=6", tmp_path / "out.flv")
+    push_over_link("testsrc2=size=64x48:rate=5:duration=6", tmp_path / "out.flv")
     times = [float(packet["pts_time"]) for packet in probe_video(tmp_path / "out.flv")["packets"]
              if packet["codec_type"] == "video" and "K" in packet["flags"]]
     assert times == pytest.approx(list(range(6)), abs=0.05)
