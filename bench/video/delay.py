@@ -115,7 +115,7 @@ def main() -> None:
     parser.add_argument("--policy", default="creator_only")
     parser.add_argument("--stages", action="store_true", help="also measure at the inputs of both commands")
     arguments = parser.parse_args()
-    with start_cluster(slot_count=8, policy=arguments.policy) as cluster:
+    with start_cluster(arguments.policy) as cluster:
         measure_delays(cluster, arguments.stages)
 
 

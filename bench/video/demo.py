@@ -37,7 +37,7 @@ def main() -> None:
     INPUT_PATH.parent.mkdir(parents=True, exist_ok=True)
     write_clip(INPUT_PATH, SCENE, SECONDS * FRAME_RATES[0], FRAME_RATES[0])
     print_step(f"Starting 3 store members, 3 controllers, a relay and {WORKER_COUNT} workers")
-    with start_cluster(min(5, max(2, CORE_COUNT // 3)), "creator_only", DETECTION_HEIGHT, 1) as cluster:
+    with start_cluster("creator_only", DETECTION_HEIGHT, 1) as cluster:
         if MODEL_DIRECTORY.exists():
             print_step("Registering a photograph of creator 42")
             cluster.register_creator(42)
@@ -56,6 +56,8 @@ def main() -> None:
     print(f"It has {exposure.frame_count} frames, {exposure.black_count} black. It shows the creator's face "
           f"{exposure.faces['creator'].exposed_count} times, and a stranger's "
           f"{exposure.count_exposed_strangers()} times.")
+    if exposure.count_exposed_strangers() > 0:
+        raise SystemExit("A stranger's face reached the output.")
 
 
 if __name__ == "__main__":

@@ -68,7 +68,7 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_cluster(slot_count: int, policy: str = "creator_only", detection_height: int = 360,
+def start_cluster(policy: str = "creator_only", detection_height: int = 360,
                   relay_count: int = 2) -> Iterator[LocalCluster]:
     """It has the recognition model if `make build/video` has installed that."""
     with contextlib.ExitStack() as stack:
@@ -76,7 +76,7 @@ def start_cluster(slot_count: int, policy: str = "creator_only", detection_heigh
         model_directory = json.dumps(str(MODEL_DIRECTORY) if MODEL_DIRECTORY.exists() else "")
         (directory / "settings.toml").write_text(
             f'transforms = ["{DETECTOR}"]\n'
-            f'verifier = "regions"\nworker.slot_count = {slot_count}\n[video]\npolicy = "{policy}"\n'
+            f'verifier = "regions"\n[video]\npolicy = "{policy}"\n'
             f"model_directory = {model_directory}\ndetection_height = {detection_height}\n")
         cluster = LocalCluster(directory, stack)
         process = cluster.start_command(

@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""The measurements of docs/video.md, on 720p at 30 frames/s. They need 16 cores and `make build/video`."""
+"""The measurements of docs/video.md, on 720p at 30 frames/s. They need 8 cores and `make build/video`.
+
+The detector is YuNet if PRIVACY_RELAY_MODEL_DIRECTORY has its weights, and otherwise dlib.
+"""
 import argparse
 import collections
 import re
@@ -12,15 +15,14 @@ from typing import Any
 
 from clip import IMAGE_DIRECTORY, SCENES, write_clip
 from exposure import measure_exposure
-from local_cluster import (BINARY, MODEL_DIRECTORY, SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster, Stream,
-                           start_cluster)
+from local_cluster import (BINARY, DETECTOR, MODEL_DIRECTORY, SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster,
+                           Stream, start_cluster)
 
 sys.path.append(str(SOURCE_DIRECTORY / "bench"))
 from processes import find_children, read_cpu_seconds  # noqa: E402
 
 DIRECTORY = SOURCE_DIRECTORY / "build/video-clips"
 FRAME_RATE = 30
-SLOT_COUNT = 8  # The default. One stream keeps about five slots of the pool busy.
 # A subscriber that waits for the stream gets the first frames late.
 STARTUP_FRAME_COUNT = 15
 
@@ -62,13 +64,13 @@ def stream_scene(cluster: LocalCluster, scene: str, seconds: int, faults: list[s
 
 def measure_faults(arguments: argparse.Namespace) -> None:
     for faults in arguments.faults:
-        with start_cluster(SLOT_COUNT, arguments.policy, arguments.detection_height) as cluster:
+        with start_cluster(arguments.policy, arguments.detection_height) as cluster:
             cluster.register_creator(42)
             stream_scene(cluster, "street", 6, [] if faults == "none" else faults.split("+"))
 
 
 def measure_recall(arguments: argparse.Namespace) -> None:
-    with start_cluster(SLOT_COUNT, "strangers", arguments.detection_height) as cluster:
+    with start_cluster("strangers", arguments.detection_height) as cluster:
         for scene in (name for name, actors in SCENES.items() if len(actors) == 1):
             stream_scene(cluster, scene, 3, [])
 
@@ -76,7 +78,7 @@ def measure_recall(arguments: argparse.Namespace) -> None:
 def measure_capacity(arguments: argparse.Namespace) -> None:
     """Offer more streams than the pool can process, 1 s apart."""
     clip_path = get_clip("street", 20)
-    with start_cluster(arguments.slots) as cluster:
+    with start_cluster(arguments.policy) as cluster:
         for creator in range(6):
             cluster.register_creator(creator)
         streams = []
@@ -107,7 +109,7 @@ def print_usage(title: str, roles: dict[str, list[int]], seconds: float) -> None
 
 def measure_cost(arguments: argparse.Namespace) -> None:
     clip_path = get_clip("street", 20)
-    with start_cluster(SLOT_COUNT, arguments.policy) as cluster:
+    with start_cluster(arguments.policy) as cluster:
         cluster.register_creator(42)
         roles = {
             role: [node["pid"] for node in cluster.list_nodes(role)]
@@ -128,7 +130,7 @@ def measure_cost(arguments: argparse.Namespace) -> None:
     start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     subprocess.run([
         BINARY.parent / "video_single_process", clip_path, DIRECTORY / "single.mp4", MODEL_DIRECTORY,
-        IMAGE_DIRECTORY / "collins.jpg"], check=True)
+        IMAGE_DIRECTORY / "collins.jpg", DETECTOR], check=True)
     cpu_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds
     print(f"single process: {cpu_seconds / 20:.3f} cores")
 
@@ -142,8 +144,6 @@ def main() -> None:
                         help="One run for each; such as none, echo, or stale+no_model for two workers")
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
     parser.add_argument("--detection-height", type=int, default=360)
-    parser.add_argument("--slots", type=int, default=4,
-                        help="Of each of the three workers, for capacity")
     arguments = parser.parse_args()
     DIRECTORY.mkdir(parents=True, exist_ok=True)
     measurements[arguments.measurement](arguments)

@@ -1,6 +1,6 @@
 // The cost of the same work without a cluster: one process decodes, detects once, masks and encodes, as an
 // ffmpeg filter would. It has no decoys, no second worker and no deadline. Usage: video_single_process INPUT
-// OUTPUT MODEL_DIRECTORY PHOTOGRAPH
+// OUTPUT MODEL_DIRECTORY PHOTOGRAPH DETECTOR
 #include "codec/decoder.h"
 #include "codec/encoder.h"
 #include "detect/regions.h"
@@ -24,7 +24,7 @@ Mask find_mask(Detector& detector, const Buffer& picture, const std::string& ref
 }
 
 void process_video(const std::vector<std::string>& arguments) {
-  Detector detector(Detector::load_plugin("yunet"), arguments.at(2));
+  Detector detector(Detector::load_plugin(arguments.at(4)), arguments.at(2));
   std::string reference;
   decode_video({"file:" + arguments.at(3), 1080, 1},
                [&](const Buffer& photograph) { reference = detector.enroll_face(photograph.view()); });
