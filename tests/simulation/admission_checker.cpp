@@ -61,8 +61,8 @@ void AdmissionChecker::check_admission(double frames_per_second, TimePoint reque
   if (frames_per_second > std::min(kMaxUtilization * capacity, relay_capacity)) {
     violations_.record_violation(
         Property::kAdmission,
-        fmt::format("{:.0f} frames/s are admitted; the pool carries {:.0f} and the relays {:.0f}",
-                    frames_per_second, capacity, relay_capacity));
+        fmt::format("{:.0f} frames/s are admitted; the pool carries {:.0f} and the relays {:.0f}; {}",
+                    frames_per_second, capacity, relay_capacity, cluster_.format_state()));
   }
 }
 

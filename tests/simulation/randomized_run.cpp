@@ -381,7 +381,8 @@ void RandomizedRun::check_controller_outage() {
   network_.run_for(faults.back().duration / 2);
   administrator_.force_black_at_relays(select_steady_creator());
   if (!network_.run_until([this] { return administrator_.is_forced(); }, kMaxForceBlackTime)) {
-    violations_.record_violation(Property::kOverride, situation + ", the command did not succeed in time");
+    violations_.record_violation(Property::kOverride, situation + ", the command did not succeed in time:" +
+                                                          administrator_.describe_failures());
   }
   network_.run_until(end_time);
   for (const ScheduledFault& fault : faults) {

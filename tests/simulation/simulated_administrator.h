@@ -20,6 +20,10 @@ class SimulatedAdministrator {
   void undo_override();
 
   [[nodiscard]] SimulatedRuntime& get_host() { return host_; }
+  // Names what the direct override waits for.
+  [[nodiscard]] std::string describe_failures() const {
+    return direct_sender_ ? direct_sender_->describe_failures() : "";
+  }
   [[nodiscard]] bool is_idle() const { return creator_ == nullptr; }
   [[nodiscard]] bool is_forced() const { return creator_ != nullptr && creator_->forced_time.has_value(); }
 

@@ -90,9 +90,12 @@ std::string SimulatedCluster::format_state() const {
     return "no controller leads";
   }
   const controller::ControllerStatus status = leader->get_status();
-  return fmt::format("term {}, is_admitting {}, {} of {} workers healthy, {} of {} relays ready, {} streams",
-                     status.term, status.is_admitting, status.healthy_worker_count, scenario_.worker_count,
-                     status.ready_relay_count, scenario_.relay_count, status.stream_count);
+  return fmt::format(
+      "term {}, is_admitting {}, {} of {} workers healthy, {} of {} relays ready, {} streams, load {:.0f} of "
+      "{:.0f}, {}",
+      status.term, status.is_admitting, status.healthy_worker_count, scenario_.worker_count,
+      status.ready_relay_count, scenario_.relay_count, status.stream_count, status.admitted_load,
+      status.capacity, status.binding_limit);
 }
 
 const controller::Controller* SimulatedCluster::find_leader() const {
