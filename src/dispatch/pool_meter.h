@@ -34,8 +34,12 @@ class PoolMeter {
     sums_.worker_share += 1 / (header.busy_slot_count + 1.0);
   }
 
-  // Sets the interval and the sums since the previous call.
+  // Sets the interval and the sums since the previous report. An early call leaves `report` unchanged: the
+  // leader applies a report's rates until the next one, so a burst in 1 ms would count 200 times.
   void fill_report(TimePoint now, wire::PoolReport& report) {
+    if (now < report_time_ + kMinInterval) {
+      return;
+    }
     const Sums sums = std::exchange(sums_, {});
     report.set_interval_seconds(to_seconds(now - std::exchange(report_time_, now)));
     report.set_result_count(sums.result_count);
@@ -48,6 +52,7 @@ class PoolMeter {
   }
 
  private:
+  static constexpr Duration kMinInterval = 100ms;
   static constexpr Duration kBacklogWait = kFrameDeadline / 4;
   // One result counts as at most this multiple of the recent mean, so that a stall of a host is not taken
   // for a loss of capacity. A lasting slowdown raises the mean within a few results.

@@ -53,6 +53,20 @@ class PoolCapacityTest : public testing::Test {
   PoolCapacity capacity;
 };
 
+TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) {
+  run_traffic({}, 2s);
+  const double expected_capacity = capacity.get_total();
+  // A relay reads these after a stall, and reports at once because its readiness changes.
+  for (int index = 0; index < 50; ++index) {
+    meter.record_result({.busy_slot_count = 4}, 10ms, false);
+  }
+  now += 1ms;
+  meter.fill_report(now, *membership.relays["relay"].load.mutable_pool());
+  now += 100ms;
+  capacity.update(now, membership);
+  EXPECT_NEAR(capacity.get_total(), expected_capacity, 0.02 * expected_capacity);
+}
+
 TEST_F(PoolCapacityTest, IdlePoolIsMeasuredByTheRoundTrip) {
   run_traffic({.results_per_second = 20, .busy_slot_count = 1}, 2s);
   EXPECT_NEAR(capacity.get_total(), 8000, 1);
