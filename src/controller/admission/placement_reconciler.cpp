@@ -107,6 +107,7 @@ void PlacementReconciler::handle_connection(const RelayMember& node) {
 void PlacementReconciler::handle_disconnection(RelayAllocation& relay) {
   relay.node = nullptr;
   relay.has_inventory = false;
+  get_orphaned_load(relay).expiry = runtime_.now() + kOrphanReservationDuration;
   repair_queue_.insert(relay.streams.begin(), relay.streams.end());
 }
 
@@ -130,14 +131,17 @@ void PlacementReconciler::expire_orphans() {
     }
     if (is_orphan) {
       orphan_counter_.Increment();
-      OrphanedLoad& load = orphaned_loads_[stream->relays.primary->endpoint.address()];
-      load = {load.frames_per_second + stream->assignment.frames_per_second(),
-              runtime_.now() + kOrphanReservationDuration};
+      get_orphaned_load(*stream->relays.primary).frames_per_second += stream->assignment.frames_per_second();
       // A new leader has no epoch for a stream that only its standby has listed.
       remove_stream(*stream, get_timeout_cause(stream->is_disclosed));
     }
     entry = orphaned_since_.erase(entry);
   }
+}
+
+PlacementReconciler::OrphanedLoad& PlacementReconciler::get_orphaned_load(const RelayAllocation& relay) {
+  const OrphanedLoad initial_load{.expiry = runtime_.now() + kOrphanReservationDuration};
+  return orphaned_loads_.try_emplace(relay.endpoint.address(), initial_load).first->second;
 }
 
 double PlacementReconciler::get_orphaned_frames_per_second() const {

@@ -40,6 +40,7 @@ class PlacementReconciler {
     TimePoint expiry;
   };
 
+  OrphanedLoad& get_orphaned_load(const RelayAllocation& relay);
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
   StreamRecord* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);

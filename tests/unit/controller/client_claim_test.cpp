@@ -109,6 +109,18 @@ TEST_F(ClientClaimTest, StreamOfARelayThatIsCutOffStaysCountedUntilItReports) {
   EXPECT_EQ(plane.get_leader_status().admitted_load, 0);
 }
 
+TEST_F(ClientClaimTest, ResumeRequestsDoNotExtendTheReservationForALostRelay) {
+  primary.runtime.kill();
+  for (int count = 0; count < 12; ++count) {
+    plane.network.run_for(5s);
+    ASSERT_TRUE(plane.send_resume_request(grant).has_placement());
+  }
+  plane.network.run_for(115s);
+  EXPECT_EQ(plane.get_leader_status().admitted_load, 30);
+  plane.network.run_for(10s);
+  EXPECT_EQ(plane.get_leader_status().admitted_load, 0);
+}
+
 TEST_F(ClientClaimTest, StreamTokenPermitsOnlyItsOwnActionOnItsOwnStream) {
   const std::string subscribe_token = primary.streams.at(stream_id).assignment().subscribe_token();
   wire::ResumeRequest resume;
