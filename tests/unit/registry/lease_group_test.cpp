@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "protocol/relay_identity.h"
 #include "registry/group_selection.h"
 #include "unit/registry/registry_fixture.h"
 
@@ -419,6 +420,21 @@ std::multiset<char> select_domains(int domain_count) {
     endpoints.emplace(relay.address(), &relay);
   }
   const GroupMembers members = select_group_members(endpoints);
+  // The identities determine the order of the candidates, which must not affect the selected processes.
+  std::deque<std::string> identities;
+  EndpointsByIdentity reversed_endpoints;
+  for (const auto& [address, endpoint] : endpoints) {
+    identities.push_back(format_relay_identity(endpoints.size() - identities.size(), endpoint->address()));
+    reversed_endpoints.emplace(identities.back(), endpoint);
+  }
+  const auto list_processes = [](const EndpointsByIdentity& candidates) {
+    std::set<std::string> names;
+    for (const std::string& member : select_group_members(candidates)) {
+      names.insert(candidates.at(member)->node_name());
+    }
+    return names;
+  };
+  EXPECT_EQ(list_processes(reversed_endpoints), list_processes(endpoints));
   std::set<std::string> processes;
   std::multiset<char> domains;
   for (const std::string& member : members) {
