@@ -31,9 +31,12 @@ Duration get_group_lease(Duration lease) {
 }  // namespace
 
 LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options,
+                         const DirectOverrides& direct_overrides, OverrideCallback on_overrides_loaded,
                          const Metrics& metrics)
     : runtime_(runtime),
       options_(options),
+      direct_overrides_(direct_overrides),
+      on_overrides_loaded_(std::move(on_overrides_loaded)),
       period_(std::min(options.lease / kMinPeriodsPerLease, kMaxPeriod)),
       fence_counter_(metrics.add_counter("registry_fences_total", "Revocations of group leases.")),
       member_gauge_(metrics.add_gauge("registry_group_members", "Relays in the current lease group.")),
@@ -45,6 +48,7 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       serial_timer_(runtime, period_, [this] { advance_serial(); }) {}
 
 void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
+  on_overrides_loaded_(record.direct_overrides());
   first_serial_ = (record.start_count() + 1) << kPeriodBitCount;
   serial_ = first_serial_;
   last_grant_serial_ = first_serial_;
@@ -166,11 +170,15 @@ void LeaseGroups::update(const Conditions& conditions) {
   if (serial_ - first_serial_ > count_periods(earlier_delegation_)) {
     min_unexpired_serial = std::max(first_serial_, serial_ - count_periods(options_.max_outage));
   }
+  // Otherwise the next grant would name the lost members again, and its fence would wait for them.
+  if (have_delegations_expired() && !get_members().empty()) {
+    selected_members_.clear();
+    history_.start_group({}, serial_);
+    min_unexpired_serial = serial_;
+  }
   history_.update(runtime_.now(), min_unexpired_serial);
   send_fences();
-  // After a restart, this controller would lack such an override, and so would the relays that it had
-  // admitted.
-  if (!conditions.has_direct_overrides && std::exchange(is_roster_plan_due_, false)) {
+  if (std::exchange(is_roster_plan_due_, false)) {
     plan_roster(conditions.has_earlier_grants);
   }
   if (stored_groups_.is_stored()) {
@@ -181,10 +189,9 @@ void LeaseGroups::update(const Conditions& conditions) {
 }
 
 void LeaseGroups::plan_roster(bool has_earlier_grants) {
-  Roster::Observation observation{
-      .has_earlier_leases = has_earlier_grants || !is_restart_complete(),
-      .has_responsive_relay = !list_member_candidates().empty(),
-      .have_delegations_expired = get_remaining_delegation(last_grant_serial_) <= Duration()};
+  Roster::Observation observation{.has_earlier_leases = has_earlier_grants || !is_restart_complete(),
+                                  .has_responsive_relay = !list_member_candidates().empty(),
+                                  .have_delegations_expired = have_delegations_expired()};
   for (const auto& [identity, relay] : relays_.get_relays()) {
     if (!has_lease_ended(relay)) {
       observation.active_relays.insert(identity);
@@ -308,6 +315,7 @@ void LeaseGroups::store_groups() {
       std::max(options_.max_outage, has_earlier_leases ? earlier_delegation_ : Duration())));
   record.set_deployment_id(options_.deployment_id);
   *record.mutable_roster() = planned_roster_;
+  *record.mutable_direct_overrides() = direct_overrides_.make_list();
   // The next process continues with the last group. Equal groups are stored once, so that a controller that
   // restarts repeatedly does not grow the record.
   std::set<GroupMembers> earlier_groups;

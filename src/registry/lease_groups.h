@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
 #include "base/metrics.h"
+#include "protocol/direct_overrides.h"
 #include "registry/group_history.h"
 #include "registry/registry.h"
 #include "registry/relay_list.h"
@@ -19,13 +21,18 @@ namespace privacy_relay::registry {
 // time keeps a controller that resumes after a pause from fencing relays whose requests it has not read yet.
 class LeaseGroups {
  public:
-  LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options, const Metrics& metrics);
+  using OverrideCallback = std::function<void(const wire::DirectOverrideList&)>;
+
+  // `direct_overrides` are stored with the roster. `on_overrides_loaded` gets those of the previous process,
+  // before any relay is admitted.
+  LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options,
+              const DirectOverrides& direct_overrides, OverrideCallback on_overrides_loaded,
+              const Metrics& metrics);
 
   // What the rest of the controller knows.
   struct Conditions {
     bool is_fencing_paused = false;
-    bool has_earlier_grants = true;     // Those of this controller's earlier processes may be unexpired.
-    bool has_direct_overrides = false;  // Some are not in the store yet.
+    bool has_earlier_grants = true;  // Those of this controller's earlier processes may be unexpired.
   };
 
   // Returns false if the connection has not named its relay, or that relay has a later connection.
@@ -70,11 +77,16 @@ class LeaseGroups {
   void send_fence(const std::string& member);
   [[nodiscard]] Duration get_longest_group_lease() const;
   [[nodiscard]] Duration get_remaining_delegation(std::uint64_t serial) const;
+  [[nodiscard]] bool have_delegations_expired() const {
+    return get_remaining_delegation(last_grant_serial_) <= Duration();
+  }
   [[nodiscard]] std::uint64_t count_periods(Duration duration) const;
   [[nodiscard]] const GroupMembers& get_members() const { return history_.get_groups().back().members; }
 
   Runtime& runtime_;
   RegistryOptions options_;
+  const DirectOverrides& direct_overrides_;
+  OverrideCallback on_overrides_loaded_;
   Duration period_;
   prometheus::Counter& fence_counter_;
   prometheus::Gauge& member_gauge_;

@@ -44,7 +44,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
         step_timer_(runtime.create_timer([this] { run_step(); })),
         cache_(options.max_idle_cache_bytes,
                [this](const wire::FaceRecord& record) { publish_record(record); }),
-        groups_(runtime, store, options, metrics),
+        groups_(
+            runtime, store, options, direct_overrides_,
+            [this](const auto& list) { add_direct_overrides(list); }, metrics),
         leases_(runtime, cache_, groups_, options.lease, metrics),
         peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
                make_hello(options.controller_index)),
@@ -144,14 +146,17 @@ class Registry::Implementation : public ControllerLinks::Observer {
         remove_waiting_request(connection);
         return true;
       case MessageType::kDirectOverrideList:
-        return handle_proto<wire::DirectOverrideList>(message, [&](const auto& list) {
-          if (direct_overrides_.add_entries(list)) {
-            leases_.broadcast_message(MessageType::kDirectOverrideList, direct_overrides_.make_list());
-            have_overrides_changed_ = true;
-          }
-        });
+        return handle_proto<wire::DirectOverrideList>(message,
+                                                      [&](const auto& list) { add_direct_overrides(list); });
       default:
         return false;
+    }
+  }
+
+  void add_direct_overrides(const wire::DirectOverrideList& list) {
+    if (direct_overrides_.add_entries(list)) {
+      leases_.broadcast_message(MessageType::kDirectOverrideList, direct_overrides_.make_list());
+      have_overrides_changed_ = true;
     }
   }
 
@@ -348,8 +353,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     // After a restart, relays depend on their earlier delegations until their faces are loaded again.
     groups_.update({.is_fencing_paused = !groups_.is_restart_complete() &&
                                          cache_.count_missing_records() > kMaxRecordsPerRequest,
-                    .has_earlier_grants = !restart_guard_.can_confirm(),
-                    .has_direct_overrides = !direct_overrides_.get_creators_by_id().empty()});
+                    .has_earlier_grants = !restart_guard_.can_confirm()});
     for (const auto& [connection, request] : std::vector(waiting_requests_)) {
       if (groups_.is_admitted(*connection)) {
         handle_lease_request(*connection, request);
@@ -377,11 +381,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::unique_ptr<Timer> step_timer_;
   bool is_step_scheduled_ = false;
   RecordCache cache_;
+  DirectOverrides direct_overrides_;
   LeaseGroups groups_;
   LeaseTable leases_;
   // The last request of each relay that is not admitted yet.
   std::vector<std::pair<Connection*, wire::LeaseRequest>> waiting_requests_;
-  DirectOverrides direct_overrides_;
   bool have_overrides_changed_ = false;
   std::function<void()> on_override_change_;
   ControllerLinks peers_;                                             // Outgoing connections.

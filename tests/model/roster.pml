@@ -30,6 +30,7 @@ byte listed[CONTROLLERS] = FIRST_RELAYS, admitted[CONTROLLERS] = FIRST_RELAYS, v
 byte next_listed[CONTROLLERS] = FIRST_RELAYS, next_admitted[CONTROLLERS] = FIRST_RELAYS;
 byte leased[CONTROLLERS] = FIRST_RELAYS;
 bool is_acknowledged[CONTROLLERS], has_direct_override[CONTROLLERS], has_stored_override[CONTROLLERS];
+bool roster_has_override[CONTROLLERS], next_roster_has_override[CONTROLLERS];
 bool is_override_stored;
 
 /* The relays. `known_versions` is by link, and 0 after a restart. */
@@ -59,6 +60,10 @@ inline check_property() {
 inline commit_roster() {
   listed[CONTROLLER] = next_listed[CONTROLLER];
   admitted[CONTROLLER] = next_admitted[CONTROLLER];
+  roster_has_override[CONTROLLER] = next_roster_has_override[CONTROLLER];
+  /* A controller that has restarted during the write adopts this roster only by reading it. */
+  has_direct_override[CONTROLLER] =
+      has_direct_override[CONTROLLER] || (roster_has_override[CONTROLLER] && !has_stored_override[CONTROLLER]);
   version[CONTROLLER]++;
   is_acknowledged[CONTROLLER] = false
 }
@@ -79,6 +84,9 @@ inline write_roster() {
   next_admitted[CONTROLLER] = active_relays & listed[CONTROLLER];
 #else
   next_admitted[CONTROLLER] = active_relays & (is_acknowledged[CONTROLLER] -> listed[CONTROLLER] : admitted[CONTROLLER]);
+#endif
+#if defined(RESTARTS) && !defined(MUTANT_JOIN_BEFORE_OVERRIDE_IS_STORED)
+  next_roster_has_override[CONTROLLER] = has_direct_override[CONTROLLER];
 #endif
 #ifndef RESTARTS
   commit_roster()
@@ -112,11 +120,7 @@ inline answer_administrator() {
 active [CONTROLLERS * RELAYS] proctype run_link() {
 end:
   do
-#ifdef MUTANT_JOIN_BEFORE_OVERRIDE_IS_STORED
   :: d_step { version[CONTROLLER] < VERSIONS -> write_roster() }
-#else
-  :: d_step { version[CONTROLLER] < VERSIONS && !has_direct_override[CONTROLLER] -> write_roster() }
-#endif
   :: d_step { HAS(admitted[CONTROLLER], RELAY) ->  /* The roster, and its acknowledgment after the relay's overrides */
        known_versions[_pid] = version[CONTROLLER];
        known_lists[_pid] = listed[CONTROLLER];
@@ -158,7 +162,7 @@ end:
      }
   :: d_step { RELAY == 0 ->  /* The controller restarts. */
        is_acknowledged[0] = false;
-       has_direct_override[0] = false;
+       has_direct_override[0] = roster_has_override[0] && !is_override_stored;
        has_stored_override[0] = is_override_stored
      }
 #endif

@@ -273,6 +273,43 @@ TEST_F(OverrideTest, NewRelayJoinsAfterTheLongestOutageIfEveryEarlierOneIsLost) 
   EXPECT_TRUE(network.run_until([&] { return relay.has_lease(); }, 3s));
 }
 
+TEST_F(OverrideTest, RelayThatJoinsAfterTheLongestOutageCanBeFencedWithinOneLease) {
+  add_relays(3, {});
+  std::ranges::for_each(relays, &SubscribingRelay::kill);
+  SubscribingRelay& relay = start_relay({kAlice}, make_directory_options("relay-3"));
+  ASSERT_TRUE(network.run_until([&] { return relay.has_lease(); }, 182s));
+  network.run_for(kLease);
+  relay.kill();
+  EXPECT_EQ(change_override(0, {alice_black_, true}), Outcome::kStored);
+}
+
+TEST_F(OverrideTest, RelayJoinsWithADirectOverrideThatTheRegistryCannotCommit) {
+  add_relays(3, {});
+  kill_controllers();
+  // The restarted controllers cannot fence their group, so they commit no write.
+  relays[0].kill();
+  relays[1].kill();
+  start_controllers();
+  auto sender = send_direct_override(relays[2]);
+  network.run_for(kLease);
+  sender.reset();
+  SubscribingRelay& relay = start_relay({kAlice}, make_directory_options("relay-3"));
+  ASSERT_TRUE(network.run_until([&] { return relay.has_lease(); }, 1s));
+  EXPECT_TRUE(stays_black(kLease));
+
+  // Only the stored rosters have the override now.
+  kill_controllers();
+  relays[2].kill();
+  relay.kill();
+  relay.options.state_file =
+      std::make_shared<MemoryStateFile>("relay-3:1", relay.options.state_file->get_initial_state().disk_id());
+  start_controllers();
+  relay.start();
+  relay.subscribe(kAlice);
+  EXPECT_TRUE(stays_black(10s));
+  EXPECT_TRUE(relay.has_lease());
+}
+
 TEST_F(OverrideTest, DirectOverrideNamesARelayThatHasRestartedAndOneWithAFullDisk) {
   add_relays(5, {kAlice});
   kill_controllers();
