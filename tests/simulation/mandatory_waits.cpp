@@ -24,6 +24,10 @@ MandatoryWaits count_mandatory_waits(SimulatedCluster& cluster) {
     if (!result.ranges.at(0).empty() && record.ParseFromString(result.ranges[0][0].value)) {
       const auto& admitted_relays = record.roster().admitted_relays();
       waits.join_count += !admitted_relays.empty() && std::ranges::all_of(admitted_relays, is_lost) ? 1 : 0;
+      waits.roster_count += std::ranges::any_of(admitted_relays, is_lost) ||
+                                    std::ranges::any_of(record.roster().unadmitted_relays(), is_lost)
+                                ? 1
+                                : 0;
       waits.fence_count += std::ranges::any_of(record.groups(), is_quorum_lost) ? 1 : 0;
     }
   }

@@ -1,4 +1,4 @@
-// The two states in which a controller must wait for registry.max_outage, because relays that were lost with
+// The states in which a controller must wait for registry.max_outage, because relays that were lost with
 // their disks look like relays behind a partition. See docs/leases.md.
 #pragma once
 
@@ -12,6 +12,8 @@ struct MandatoryWaits {
   std::uint32_t join_count = 0;
   // A renewal quorum of a lease group is lost, so that group cannot be fenced.
   std::uint32_t fence_count = 0;
+  // A lost relay is listed until a write fences it, so a direct force-black cannot report success.
+  std::uint32_t roster_count = 0;
 };
 
 // Compares the stored rosters and groups with the disks that exist.

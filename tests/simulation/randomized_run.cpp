@@ -252,6 +252,12 @@ bool RandomizedRun::wait_until_idle() {
 void RandomizedRun::check_recovery() {
   spdlog::info("liveness phase");
   context_.is_steady = true;
+  fault_end_time_ = network_.now();
+  if (count_mandatory_waits(cluster_).join_count > kControllerMinorityCount) {
+    // A direct override that only the lost relays hold lasts for max_outage from their last lease.
+    cluster_.get_driver().post_task(cluster_.get_config().registry.max_outage - kFaultPhaseDuration - 1s,
+                                    [this] { partitioned_administrator_.undo_override(); });
+  }
   context_.is_join_blocked = true;
   wait_for_lost_relays(&MandatoryWaits::join_count, kControllerMinorityCount);
   context_.is_join_blocked = false;
@@ -270,14 +276,16 @@ void RandomizedRun::check_recovery() {
   // The later phases stop controllers, so they need all of them.
   wait_for_lost_relays(&MandatoryWaits::join_count, 0);
   wait_for_lost_relays(&MandatoryWaits::fence_count, 0);
+  wait_for_lost_relays(&MandatoryWaits::roster_count, 0);
 }
 
 void RandomizedRun::wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count) {
   const auto has_ended = [&] { return count_mandatory_waits(cluster_).*count <= max_count; };
   if (!has_ended()) {
     spdlog::info("more than {} controllers must wait for lost relays", max_count);
-    wait_until(has_ended, cluster_.get_config().registry.max_outage + 2 * kSettlingTime,
-               [] { return "controllers still wait for lost relays"; });
+    has_waited_for_lost_relays_ = true;
+    const TimePoint deadline = fault_end_time_ + cluster_.get_config().registry.max_outage + kSettlingTime;
+    wait_until(has_ended, deadline - network_.now(), [] { return "controllers still wait for lost relays"; });
     network_.run_for(kSettlingTime);
   }
 }

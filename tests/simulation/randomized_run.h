@@ -43,6 +43,7 @@ class RandomizedRun {
   }
 
   [[nodiscard]] const ViolationLog& get_violations() const { return violations_; }
+  [[nodiscard]] bool has_waited_for_lost_relays() const { return has_waited_for_lost_relays_; }
   [[nodiscard]] const FrameCounts& get_frame_counts() const { return context_.frame_counts; }
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
@@ -82,6 +83,8 @@ class RandomizedRun {
   AdmissionChecker admission_checker_{cluster_, scenario_, violations_};
   SimulatedNetwork::SendInterceptor interceptor_;
   ClientContext context_;
+  TimePoint fault_end_time_;
+  bool has_waited_for_lost_relays_ = false;
   std::list<SimulatedCreator> steady_creators_;
   std::list<SimulatedCreator> surge_creators_;
   std::vector<SimulatedCreator*> creators_;

@@ -108,10 +108,11 @@ bool run_random_seeds(const Arguments& arguments) {
     const ScopedLogging logging(run.get_network(), arguments.log_level);
     run.run_all_phases();
     const std::string violations = run.get_violations().format_violations();
-    std::cout << fmt::format("{} verified={} blank={} events={} trace={:016x}\n{}",
+    std::cout << fmt::format("{} verified={} blank={} events={} trace={:016x}{}\n{}",
                              violations.empty() ? "PASSED" : "FAILED", run.get_frame_counts().verified,
                              run.get_frame_counts().blank, run.get_network().get_event_count(),
-                             run.get_network().get_trace_hash(), violations);
+                             run.get_network().get_trace_hash(),
+                             run.has_waited_for_lost_relays() ? " waited_for_lost_relays" : "", violations);
     write_file(arguments.metrics_path, run.get_cluster().get_metrics().serialize());
     have_all_passed = have_all_passed && violations.empty();
   }
