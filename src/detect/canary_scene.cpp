@@ -12,6 +12,7 @@ constexpr Portrait kStrangerPortrait = Portrait::kSecond;
 constexpr int kMinCreatorSide = 106;
 constexpr int kMaxCreatorSide = 116;
 constexpr int kMinStrangerSide = 146;
+constexpr int kMaxStrangerSide = 320;  // A correct detector may split a larger face into parts.
 // The faces of the recall test and the sides of their tiles. They lie in a row above the creator.
 constexpr int kRecallRowHeight = 64;
 constexpr std::array<std::pair<Portrait, int>, 3> kRecallTiles = {
@@ -47,7 +48,8 @@ CanaryScene::CanaryScene(int detection_height, std::uint64_t seed, bool tests_re
   const Box creator_area{creator_left, kRecallRowHeight, half_width, size_.height - kRecallRowHeight};
   const Box stranger_area{half_width - creator_left, 0, half_width, size_.height};
   tiles_.emplace_back(kCreatorPortrait, draw_tile(random, creator_area, kMinCreatorSide, kMaxCreatorSide));
-  tiles_.emplace_back(kStrangerPortrait, draw_tile(random, stranger_area, kMinStrangerSide, half_width));
+  tiles_.emplace_back(kStrangerPortrait, draw_tile(random, stranger_area, kMinStrangerSide,
+                                                   std::min(half_width, kMaxStrangerSide)));
   Box area{creator_left, 0, 0, kRecallRowHeight};
   for (const auto& [portrait, side] : std::span(kRecallTiles).first(tests_recall ? kRecallTiles.size() : 0)) {
     area.left +=

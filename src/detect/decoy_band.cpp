@@ -79,6 +79,7 @@ bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern patter
       regions.faces.erase(regions.faces.begin() + static_cast<std::ptrdiff_t>(*match));
     }
   }
+  std::erase_if(regions.faces, [&](const Box& face) { return face.top >= scene_size.height; });
   return true;
 }
 

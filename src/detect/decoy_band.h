@@ -28,8 +28,8 @@ inline constexpr std::uint64_t kDecoyPeriod = 61;
 
 [[nodiscard]] bool is_in_decoy_band(const Box& face, PictureSize payload_size);
 
-// Removes the decoys from `regions`. Returns false if one is missing or is a candidate, or if an empty
-// slot has a face.
+// Removes the decoys and other boxes below the scene from `regions`. Returns false if one is missing or is a
+// candidate, or if an empty slot has a face.
 [[nodiscard]] bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern);
 
 }  // namespace privacy_relay

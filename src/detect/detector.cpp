@@ -7,9 +7,12 @@
 
 #include "base/component_path.h"
 #include "detect/face_quality.h"
+#include "picture/drawing.h"
 
 namespace privacy_relay {
 namespace {
+
+constexpr int kEnrollmentDetectionHeight = 360;
 
 // dlib selects its vector instructions at compile time, so it is built twice.
 std::string_view get_dlib_file_name() {
@@ -111,26 +114,50 @@ std::string Detector::enroll_face(ByteView picture) {
         "the detector {} cannot recognize faces; set video.model_directory to its recognition model",
         model_.version_name));
   }
-  const std::optional<std::vector<Box>> faces = detect_faces(picture);
-  if (faces && faces->size() != 1) {
-    throw std::runtime_error(fmt::format(
-        "the photograph shows {} faces, expected exactly 1 that is frontal and at least 80 pixels wide",
-        faces->size()));
+  const auto require_success = [this](auto result) {
+    if (!result) {
+      throw std::runtime_error(fmt::format("the detector {} failed on the photograph", model_.version_name));
+    }
+    return std::move(*result);
+  };
+  // Detectors split a face of many hundred pixels into parts, so large faces come from a reduced copy.
+  const PictureView photograph = view_picture(picture);
+  const PictureSize reduced_size = limit_picture_size(photograph.get_size(), kEnrollmentDetectionHeight);
+  const Buffer reduced = create_picture({.size = reduced_size}, std::bind_front(scale_picture, photograph));
+  std::vector<Box> boxes = require_success(detect_faces(reduced.view()));
+  for (Box& box : boxes) {
+    box = scale_box(box, reduced_size, photograph.get_size());
   }
-  const std::optional<FaceDescription> description =
-      faces ? describe_face(picture, faces->front()) : std::nullopt;
-  if (!description) {
-    throw std::runtime_error(fmt::format("the detector {} failed on the photograph", model_.version_name));
+  for (const Box& box : require_success(detect_faces(picture))) {
+    const auto is_overlapped = [&](const Box& other) { return intersect_boxes(box, other).get_area() > 0; };
+    if (std::ranges::none_of(boxes, is_overlapped)) {
+      boxes.push_back(box);
+    }
   }
-  const FaceQuality quality = measure_face_quality(view_picture(picture), description->outline);
+  // A false box has no outline. A bystander counts only if the photograph could be meant to enroll them.
+  const auto is_bystander = [&](const Box& box) { return 4 * box.get_area() < boxes.front().get_area(); };
+  std::vector<FaceDescription> faces;
+  for (const Box& box : boxes) {
+    FaceDescription face = require_success(describe_face(picture, box));
+    if (is_bystander(box) ? measure_face_quality(photograph, face.outline).is_at_least(kMinEnrollmentQuality)
+                          : face.outline.get_area() > 0) {
+      faces.push_back(std::move(face));
+    }
+  }
+  if (faces.size() != 1 || is_bystander(faces.front().face)) {
+    throw std::runtime_error(
+        fmt::format("the photograph shows {} faces, expected exactly 1 that is frontal, in the foreground "
+                    "and at least 80 pixels wide",
+                    faces.size()));
+  }
+  const FaceQuality quality = measure_face_quality(photograph, faces.front().outline);
   if (!quality.is_at_least(kMinEnrollmentQuality)) {
     throw std::runtime_error(fmt::format(
         "the face in the photograph is too small or blurred to tell from others: it has a width of {} pixels "
-        "and a "
-        "sharpness of {:.2f}, expected at least {} and {:.2f}",
+        "and a sharpness of {:.2f}, expected at least {} and {:.2f}",
         quality.width, quality.sharpness, kMinEnrollmentQuality.width, kMinEnrollmentQuality.sharpness));
   }
-  return model_.encode_reference(description->embedding);
+  return model_.encode_reference(faces.front().embedding);
 }
 
 }  // namespace privacy_relay

@@ -1,6 +1,5 @@
 #include "inference/face_recognizer.h"
 
-#include <dlib/image_transforms.h>
 #include <libyuv/convert_argb.h>
 
 namespace privacy_relay {
@@ -35,6 +34,36 @@ ColorImage convert_to_rgb(PrivacyRelayPicture picture) {
   return image;
 }
 
+// Bilinear interpolation, with positions in units of 1/256 pixel.
+ColorImage sample_area(const ColorImage& image, const dlib::chip_details& area) {
+  const dlib::point_transform_affine map_to_image = dlib::inv(dlib::get_mapping_to_chip(area));
+  ColorImage chip(static_cast<int>(area.rows), static_cast<int>(area.cols));
+  const dlib::dpoint step = (map_to_image({1, 0}) - map_to_image({0, 0})) * 256;
+  for (int row = 0; row < chip.nr(); ++row) {
+    dlib::dpoint position = map_to_image(dlib::dpoint(0, row)) * 256;
+    for (dlib::rgb_pixel& pixel : std::span(&chip(row, 0), chip.nc())) {
+      const auto x = static_cast<int>(position.x());
+      const auto y = static_cast<int>(position.y());
+      position += step;
+      if (x < 0 || y < 0 || x / 256 + 1 >= image.nc() || y / 256 + 1 >= image.nr()) {
+        pixel = {0, 0, 0};
+        continue;
+      }
+      const dlib::rgb_pixel* top = &image(y / 256, x / 256);
+      const dlib::rgb_pixel* bottom = top + image.nc();
+      for (const auto channel : {&dlib::rgb_pixel::red, &dlib::rgb_pixel::green, &dlib::rgb_pixel::blue}) {
+        const auto blend = [](int first, int second, int weight) {
+          return first * 256 + (second - first) * weight;
+        };
+        pixel.*channel = blend(blend(top[0].*channel, top[1].*channel, x % 256),
+                               blend(bottom[0].*channel, bottom[1].*channel, x % 256), y % 256) >>
+                         16;
+      }
+    }
+  }
+  return chip;
+}
+
 FaceRecognizer::FaceRecognizer(const std::filesystem::path& model_directory)
     : network_(read_resnet_model(model_directory / "dlib_face_recognition_resnet_model_v1.dat"),
                kResnetInputSide, kResnetInputSide) {
@@ -46,8 +75,7 @@ dlib::full_object_detection FaceRecognizer::find_landmarks(const ColorImage& ima
                                                            const dlib::drectangle& face, double roll) const {
   constexpr int kSide = 160;
   const dlib::chip_details area(face * 2, dlib::chip_dims(kSide, kSide), roll);
-  ColorImage upright;
-  dlib::extract_image_chip(image, area, upright);
+  const ColorImage upright = sample_area(image, area);
   dlib::full_object_detection landmarks =
       landmark_predictor_(upright, dlib::shrink_rect(dlib::get_rect(upright), kSide / 4));
   const dlib::point_transform_affine map_to_image = dlib::inv(dlib::get_mapping_to_chip(area));
@@ -63,14 +91,14 @@ PrivacyRelayBox FaceRecognizer::compute_embedding(const ColorImage& image, const
   ColorImage chip;
   dlib::extract_image_chip(image, dlib::get_face_chip_details(landmarks, kResnetInputSide, kChipPadding),
                            chip);
-  auto input = network_.get_tensor(0).values.begin();
+  auto input = network_.get_tensor(0).get_values().begin();
   for (const dlib::rgb_pixel& pixel : chip) {
     *input++ = (static_cast<float>(pixel.red) - kMeanColor[0]) / 256;
     *input++ = (static_cast<float>(pixel.green) - kMeanColor[1]) / 256;
     *input++ = (static_cast<float>(pixel.blue) - kMeanColor[2]) / 256;
   }
   network_.run();
-  std::ranges::copy(network_.get_last_tensor().values, embedding);
+  std::ranges::copy(network_.get_last_tensor().get_values(), embedding);
   return compute_outline(landmarks);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <dlib/image_processing/shape_predictor.h>
+#include <dlib/image_transforms.h>
 
 #include "detect/detector_plugin.h"
 #include "inference/resnet_model.h"
@@ -10,6 +11,8 @@ namespace privacy_relay {
 using ColorImage = dlib::matrix<dlib::rgb_pixel>;
 
 [[nodiscard]] ColorImage convert_to_rgb(PrivacyRelayPicture picture);
+// Like dlib::extract_image_chip(), but faster and without its low-pass filter, whose time grows with `area`.
+[[nodiscard]] ColorImage sample_area(const ColorImage& image, const dlib::chip_details& area);
 [[nodiscard]] PrivacyRelayBox to_plugin_box(const dlib::drectangle& box);  // At least 1 x 1.
 
 // dlib's landmark predictor, and its ResNet on oneDNN.

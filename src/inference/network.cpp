@@ -1,6 +1,8 @@
 #include "inference/network.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 // clang-tidy cannot parse GCC's omp.h.
 extern "C" void omp_set_num_threads(int thread_count);
@@ -38,25 +40,45 @@ Tensor compute_output_shape(const Layer& layer, const Tensor& first, const Tenso
           layer.biases.empty() ? first.channel_count : static_cast<int>(layer.biases.size())};
 }
 
+struct Bfloat16 {
+  std::uint16_t bits = 0;
+
+  Bfloat16() = default;
+  explicit Bfloat16(float value) : bits((std::bit_cast<std::uint32_t>(value) + 0x8000) >> 16U) {}
+  explicit operator float() const { return std::bit_cast<float>(std::uint32_t{bits} << 16U); }
+};
+
+template <typename Value>
 void add_tensors(const Tensor& first, const Tensor& second, const Tensor& sum, bool has_relu) {
-  std::ranges::fill(sum.values, 0.0F);
+  std::ranges::fill(sum.get_values<Value>(), Value{});
   for (const Tensor& input : {first, second}) {
     for (int y = 0; y < input.height; ++y) {
       for (int x = 0; x < input.width; ++x) {
-        const std::span<float> channels = sum.get_channels(x, y);
-        const std::span<float> terms = input.get_channels(x, y);
-        std::transform(terms.begin(), terms.end(), channels.begin(), channels.begin(), std::plus());
+        const std::span<Value> channels = sum.get_channels<Value>(x, y);
+        const std::span<Value> terms = input.get_channels<Value>(x, y);
+        std::transform(terms.begin(), terms.end(), channels.begin(), channels.begin(),
+                       [](Value left, Value right) {
+                         return Value(static_cast<float>(left) + static_cast<float>(right));
+                       });
       }
     }
   }
-  if (has_relu) {
-    std::ranges::transform(sum.values, sum.values.begin(), [](float value) { return std::max(value, 0.0F); });
+  for (Value& value : has_relu ? sum.get_values<Value>() : std::span<Value>()) {
+    value = Value(std::max(static_cast<float>(value), 0.0F));
   }
+}
+
+// bf16 halves the memory traffic and doubles the rate of multiplications, if the CPU has its instructions.
+dnnl::memory::data_type select_inner_type() {
+  const auto required = static_cast<unsigned>(dnnl::cpu_isa::avx512_core_bf16);
+  return (static_cast<unsigned>(dnnl::get_effective_cpu_isa()) & required) == required
+             ? dnnl::memory::data_type::bf16
+             : kFloat;
 }
 
 }  // namespace
 
-Network::Network(const std::vector<Layer>& layers, int width, int height) {
+Network::Network(const std::vector<Layer>& layers, int width, int height) : inner_type_(select_inner_type()) {
   // A worker runs one frame in each slot. More threads would compete with the other slots.
   omp_set_num_threads(1);
   std::vector<int> reader_counts(layers.size() + 1);
@@ -65,14 +87,15 @@ Network::Network(const std::vector<Layer>& layers, int width, int height) {
       ++reader_counts.at(input);
     }
   }
-  tensors_.push_back(allocate_tensor({height, width, 3}));
+  tensors_.push_back(allocate_tensor({height, width, 3}, kFloat));
   for (const Layer& layer : layers) {
     tensors_.push_back(allocate_tensor(
-        compute_output_shape(layer, tensors_.at(layer.inputs.front()), tensors_.at(layer.inputs.back()))));
+        compute_output_shape(layer, tensors_.at(layer.inputs.front()), tensors_.at(layer.inputs.back())),
+        reader_counts[tensors_.size()] > 0 ? inner_type_ : kFloat));
     add_step(layer, tensors_.back());
     for (const std::size_t input : layer.inputs) {
       if (--reader_counts[input] == 0 && input > 0) {
-        tensors_[input].values = {};
+        tensors_[input].values = nullptr;
       }
     }
   }
@@ -86,35 +109,42 @@ void Network::run() {
 }
 
 // It reuses a buffer that no tensor refers to, which keeps the working set in the CPU cache.
-Tensor Network::allocate_tensor(Tensor shape) {
-  const std::int64_t value_count = std::int64_t{shape.height} * shape.width * shape.channel_count;
+Tensor Network::allocate_tensor(Tensor shape, dnnl::memory::data_type type) {
+  const dnnl::memory::desc layout({std::ssize(shape.get_values())}, type, Format::x);
   auto buffer = std::ranges::find_if(buffers_, [&](const dnnl::memory& memory) {
-    return memory.get_desc().dims()[0] >= value_count &&
-           std::ranges::none_of(tensors_, [&](const Tensor& tensor) {
-             return tensor.values.data() == memory.get_data_handle();
-           });
+    return memory.get_desc().get_size() >= layout.get_size() &&
+           std::ranges::none_of(
+               tensors_, [&](const Tensor& tensor) { return tensor.values == memory.get_data_handle(); });
   });
   if (buffer == buffers_.end()) {
-    buffer = buffers_.emplace(buffer, dnnl::memory::desc({value_count}, kFloat, Format::x), engine_);
+    buffer = buffers_.emplace(buffer, layout, engine_);
   }
-  shape.values = {static_cast<float*>(buffer->get_data_handle()), static_cast<std::size_t>(value_count)};
+  shape.type = type;
+  shape.values = buffer->get_data_handle();
   return shape;
 }
 
 dnnl::memory Network::wrap_tensor(const Tensor& tensor) const {
-  return {{{1, tensor.channel_count, tensor.height, tensor.width}, kFloat, Format::nhwc},
+  return {{{1, tensor.channel_count, tensor.height, tensor.width}, tensor.type, Format::nhwc},
           engine_,
-          tensor.values.data()};
+          tensor.values};
 }
 
 void Network::add_step(const Layer& layer, const Tensor& output) {
-  const dnnl::memory source = wrap_tensor(tensors_[layer.inputs.front()]);
+  dnnl::memory source = wrap_tensor(tensors_[layer.inputs.front()]);
+  if (source.get_desc().data_type() != inner_type_) {
+    const dnnl::memory input =
+        std::exchange(source, {{source.get_desc().dims(), inner_type_, Format::nhwc}, engine_});
+    add_primitive(dnnl::reorder::primitive_desc(input, source, create_attributes()),
+                  {{DNNL_ARG_SRC, input}, {DNNL_ARG_DST, source}});
+  }
   const dnnl::memory destination = wrap_tensor(output);
   if (layer.kind == Layer::Kind::kConvolution) {
     add_convolution(layer, source, destination);
   } else if (layer.kind == Layer::Kind::kAdd) {
-    steps_.emplace_back(std::bind_front(add_tensors, tensors_[layer.inputs.front()],
-                                        tensors_[layer.inputs.back()], output, layer.has_relu));
+    steps_.emplace_back(std::bind_front(inner_type_ == kFloat ? add_tensors<float> : add_tensors<Bfloat16>,
+                                        tensors_[layer.inputs.front()], tensors_[layer.inputs.back()], output,
+                                        layer.has_relu));
   } else if (layer.kind == Layer::Kind::kUpsample) {
     const dnnl::resampling_forward::desc operation(kInference, dnnl::algorithm::resampling_nearest,
                                                    source.get_desc(), destination.get_desc());
@@ -147,7 +177,7 @@ void Network::add_convolution(const Layer& layer, const dnnl::memory& input, con
   const dnnl::memory biases = copy_values({{std::ssize(layer.biases)}, kFloat, Format::x}, layer.biases);
   const dnnl::convolution_forward::primitive_desc descriptor(
       {kInference, dnnl::algorithm::convolution_direct, input.get_desc(),
-       dnnl::memory::desc(shape, kFloat, Format::any), biases.get_desc(), output.get_desc(),
+       dnnl::memory::desc(shape, inner_type_, Format::any), biases.get_desc(), output.get_desc(),
        dnnl::memory::dims(2, layer.stride), dnnl::memory::dims(2, layer.padding),
        dnnl::memory::dims(2, layer.padding)},
       create_attributes(layer.has_relu), engine_);
@@ -159,13 +189,14 @@ void Network::add_convolution(const Layer& layer, const dnnl::memory& input, con
       {{DNNL_ARG_SRC, input}, {DNNL_ARG_WEIGHTS, weights}, {DNNL_ARG_BIAS, biases}, {DNNL_ARG_DST, output}});
 }
 
-void Network::add_primitive(const dnnl::primitive_desc& descriptor,
+void Network::add_primitive(const dnnl::primitive_desc_base& descriptor,
                             std::unordered_map<int, dnnl::memory> arguments) {
   arguments[DNNL_ARG_SCRATCHPAD] = dnnl::memory(descriptor.scratchpad_desc(), engine_);
-  steps_.emplace_back([this, primitive = dnnl::primitive(descriptor), arguments = std::move(arguments)] {
-    primitive.execute(stream_, arguments);
-    stream_.wait();
-  });
+  steps_.emplace_back(
+      [this, primitive = dnnl::primitive(descriptor.get()), arguments = std::move(arguments)] {
+        primitive.execute(stream_, arguments);
+        stream_.wait();
+      });
 }
 
 }  // namespace privacy_relay

@@ -11,14 +11,18 @@ namespace privacy_relay {
 namespace {
 
 // YuNet's usual threshold is 0.6 or more. Here a miss is a leak, and a false detection only covers some
-// scenery.
-constexpr double kMinScore = 0.3;
+// scenery. Small faces have the lowest scores and the smallest covers, so the threshold rises with the
+// stride. journal/real-footage.md has the measurements of these constants.
+constexpr std::array<std::pair<int, double>, 3> kMinScoreByStride = {{{8, 0.1}, {16, 0.2}, {32, 0.3}}};
+// Narrower boxes with a low score are mostly texture, and would fill the list of faces in a crowd.
+constexpr double kMinLowScoreWidth = 12;
 // A box with a lower score that lies mostly inside a better one shows a part of that face.
 constexpr double kMinNestedScore = 0.6;
 constexpr double kMinReducedScore = 0.7;
+// A box gets an outline only if its face has this score when it is upright and of a fixed size.
+constexpr double kMinRecognitionScore = 0.75;
 constexpr double kRollStep = std::numbers::pi / 6;
 constexpr double kMaxOverlap = 0.3;
-constexpr std::array kStrides = {8, 16, 32};
 constexpr std::size_t kMaxNetworkCount = 24;
 
 struct Detection {
@@ -55,7 +59,7 @@ class YunetDetector {
   // The model misses faces that fill the picture or are strongly tilted, so it also reads reduced, rotated
   // copies.
   std::vector<PrivacyRelayBox> detect_faces(PrivacyRelayPicture picture) {
-    constexpr int kReduction = 4;
+    constexpr int kReduction = 8;
     const ColorImage image = convert_to_rgb(picture);
     std::vector<Detection> detections = run_model(image);
     ColorImage reduced(image.nr() / kReduction + 1, image.nc() / kReduction + 1);
@@ -67,9 +71,7 @@ class YunetDetector {
       const dlib::chip_details area(dlib::centered_drect(bounds, width, height),
                                     dlib::chip_dims(std::lround(height), std::lround(width)), angle);
       const dlib::point_transform_affine map_to_reduced = dlib::inv(dlib::get_mapping_to_chip(area));
-      ColorImage rotated;
-      dlib::extract_image_chip(reduced, area, rotated);
-      for (const auto& [box, score, roll] : run_model(rotated)) {
+      for (const auto& [box, score, roll] : run_model(sample_area(reduced, area))) {
         const double side = std::max(box.width(), box.height()) * kReduction;
         // The lower score gives precedence to the more accurate box from the full picture.
         if (score >= kMinReducedScore) {
@@ -85,35 +87,36 @@ class YunetDetector {
     const ColorImage image = convert_to_rgb(picture);
     const double side = std::sqrt(box.width * box.height);
     const dlib::dpoint center(box.left + box.width / 2.0, box.top + box.height / 2.0);
-    const double roll = estimate_roll(image, dlib::centered_drect(center, 2 * side, 2 * side));
+    const Detection face = detect_central_face(image, dlib::centered_drect(center, 2 * side, 2 * side));
     // YuNet's box includes the forehead, and the recognizer's does not.
-    const dlib::dpoint offset = dlib::dpoint(-std::sin(roll), std::cos(roll)) * (0.08 * side);
-    return recognizer_.compute_embedding(image, dlib::centered_drect(center + offset, side, side), roll,
-                                         embedding);
+    const dlib::dpoint offset = dlib::dpoint(-std::sin(face.roll), std::cos(face.roll)) * (0.08 * side);
+    const PrivacyRelayBox outline = recognizer_.compute_embedding(
+        image, dlib::centered_drect(center + offset, side, side), face.roll, embedding);
+    return face.score >= kMinRecognitionScore ? outline : PrivacyRelayBox{};
   }
 
  private:
   // YuNet's landmarks are accurate only for a nearly upright face, which also gets the highest score.
-  double estimate_roll(const ColorImage& image, const dlib::drectangle& area) {
+  Detection detect_central_face(const ColorImage& image, const dlib::drectangle& area) {
     constexpr int kSide = 64;
     Detection best;
     for (int step = -2; step <= 2; ++step) {
       const double angle = step * kRollStep;
-      ColorImage rotated;
-      dlib::extract_image_chip(image, dlib::chip_details(area, dlib::chip_dims(kSide, kSide), angle),
-                               rotated);
+      const ColorImage rotated = sample_area(image, {area, dlib::chip_dims(kSide, kSide), angle});
       for (const auto& [box, score, roll] : run_model(rotated)) {
-        if (score > best.score && box.contains(dlib::dcenter(dlib::get_rect(rotated)))) {
+        if (score > best.score &&
+            (dlib::dcenter(box) - dlib::dcenter(dlib::get_rect(rotated))).length() < kSide / 8.0) {
           best = {box, score, angle + roll};
         }
       }
     }
-    return best.roll;
+    return best;
   }
 
   Network& get_network(const ColorImage& image) {
     const auto round_up = [](std::int64_t side) {
-      return static_cast<int>(side + kStrides.back() - 1) / kStrides.back() * kStrides.back();
+      constexpr int kMaxStride = kMinScoreByStride.back().first;
+      return static_cast<int>(side + kMaxStride - 1) / kMaxStride * kMaxStride;
     };
     const std::pair size(round_up(image.nc()), round_up(image.nr()));
     if (networks_.size() == kMaxNetworkCount && !networks_.contains(size)) {
@@ -125,7 +128,7 @@ class YunetDetector {
   std::vector<Detection> run_model(const ColorImage& image) {
     Network& network = get_network(image);
     const Tensor& input = network.get_tensor(0);
-    std::ranges::fill(input.values, 0.0F);
+    std::ranges::fill(input.get_values(), 0.0F);
     for (int y = 0; y < image.nr(); ++y) {
       float* value = input.get_channels(0, y).data();
       for (const dlib::rgb_pixel& pixel : std::span(&image(y, 0), image.nc())) {
@@ -136,14 +139,15 @@ class YunetDetector {
     }
     network.run();
     std::vector<Detection> detections;
-    for (const int stride : kStrides) {
-      append_detections(network, stride, detections);
+    for (const auto& [stride, min_score] : kMinScoreByStride) {
+      append_detections(network, stride, min_score, detections);
     }
     return detections;
   }
 
   // Each cell of the output predicts one face, in units of `stride` pixels relative to that cell.
-  void append_detections(const Network& network, int stride, std::vector<Detection>& detections) const {
+  void append_detections(const Network& network, int stride, double min_score,
+                         std::vector<Detection>& detections) const {
     const auto get_output = [&](const std::string& prefix) {
       return network.get_tensor(model_.tensor_indices.at(prefix + std::to_string(stride)));
     };
@@ -155,13 +159,14 @@ class YunetDetector {
       for (int x = 0; x < classes.width; ++x) {
         const double score = 1 / std::sqrt((1 + std::exp(-classes.get_channels(x, y)[0])) *
                                            (1 + std::exp(-objects.get_channels(x, y)[0])));
-        if (score >= kMinScore) {
-          const std::span<float> box = boxes.get_channels(x, y);
+        const std::span<float> box = boxes.get_channels(x, y);
+        const double width = std::exp(box[2]) * static_cast<float>(stride);
+        if (score >= (width < kMinLowScoreWidth ? kMinScoreByStride.back().second : min_score)) {
           const std::span<float> eyes = landmarks.get_channels(x, y);
           const dlib::dpoint center = (dlib::dpoint(x, y) + dlib::dpoint(box[0], box[1])) * stride;
-          const dlib::dpoint size = dlib::dpoint(std::exp(box[2]), std::exp(box[3])) * stride;
-          detections.push_back({dlib::centered_drect(center, size.x(), size.y()), score,
-                                std::atan2(eyes[3] - eyes[1], eyes[2] - eyes[0])});
+          detections.push_back(
+              {dlib::centered_drect(center, width, std::exp(box[3]) * static_cast<float>(stride)), score,
+               std::atan2(eyes[3] - eyes[1], eyes[2] - eyes[0])});
         }
       }
     }
