@@ -19,6 +19,8 @@ constexpr double kMinLowScoreWidth = 12;
 // A box with a lower score that lies mostly inside a better one shows a part of that face.
 constexpr double kMinNestedScore = 0.6;
 constexpr double kMinReducedScore = 0.7;
+constexpr double kMinUprightScore = 0.8;
+constexpr double kMinSharedFraction = 0.05;
 // A box gets an outline only if its face has this score when it is upright and of a fixed size.
 constexpr double kMinRecognitionScore = 0.75;
 constexpr double kRollStep = std::numbers::pi / 6;
@@ -73,10 +75,14 @@ class YunetDetector {
       const dlib::point_transform_affine map_to_reduced = dlib::inv(dlib::get_mapping_to_chip(area));
       for (const auto& [box, score, roll] : run_model(sample_area(reduced, area))) {
         const double side = std::max(box.width(), box.height()) * kReduction;
+        const dlib::drectangle face = dlib::centered_drect(map_to_reduced(dlib::dcenter(box)) * kReduction, side, side);
+        // A copy also yields oversized boxes around upright faces, which would cover the creator.
+        const auto is_same_face = [&](const Detection& other) {
+          return other.score >= kMinUprightScore && face.intersect(other.box).area() > kMinSharedFraction * face.area();
+        };
         // The lower score gives precedence to the more accurate box from the full picture.
-        if (score >= kMinReducedScore) {
-          detections.push_back(
-              {dlib::centered_drect(map_to_reduced(dlib::dcenter(box)) * kReduction, side, side), score / 2});
+        if (score >= kMinReducedScore && std::ranges::none_of(detections, is_same_face)) {
+          detections.push_back({face, score / 2});
         }
       }
     }
