@@ -69,6 +69,12 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   stream_token_ = update.stream_token();
   format_ = update.format() == wire::FRAME_FORMAT_PICTURE ? FrameFormat::kPicture : FrameFormat::kSynthetic;
   frames_per_second_ = update.frames_per_second();
+  if (update.placement().generation() > placement_.generation()) {
+    // A new standby refuses a watch that precedes its assignment, and the publisher may have moved there.
+    for (const auto& [address, other_source] : sources_) {
+      other_source->retry_time = {};
+    }
+  }
   adopt_newer_placement(placement_, update.placement());
   is_replaced_ = is_replaced_ || update.is_replaced();
   if (update.has_end_sequence()) {

@@ -77,6 +77,32 @@ TEST_F(SubscriberTest, ReportsADuplicateAndResumesFromTheCursor) {
   EXPECT_THAT(violations, ElementsAre(std::pair(1, 2)));
 }
 
+TEST_F(SubscriberTest, NewPlacementRepeatsARefusedWatchAtOnce) {
+  RecordingPeer standby(network.add_node("standby", Role::kRelay));
+  standby.listen("standby:1");
+  const auto send_placement = [this](std::uint64_t generation) {
+    wire::SubscriptionUpdate update;
+    update.set_subscription_id(subscription_id);
+    update.mutable_placement()->set_stream_id(9);
+    update.mutable_placement()->set_generation(generation);
+    update.mutable_placement()->mutable_primary()->set_address("relay:1");
+    update.mutable_placement()->mutable_standby()->set_address("standby:1");
+    send_proto(*relay.get_connections().back().connection, MessageType::kSubscriptionUpdate, update);
+    network.run_for(10ms);
+  };
+  send_placement(1);
+  // The standby has not received its assignment yet.
+  RecordingConnection& client = standby.get_connections().back();
+  wire::SubscriptionUpdate refusal;
+  refusal.set_subscription_id(
+      client.get_protos<wire::Subscribe>(MessageType::kSubscribe).at(0).subscription_id());
+  refusal.mutable_error()->set_code(wire::UNKNOWN_STREAM);
+  send_proto(*client.connection, MessageType::kSubscriptionUpdate, refusal);
+  network.run_for(10ms);
+  send_placement(2);
+  EXPECT_EQ(client.get_protos<wire::Subscribe>(MessageType::kSubscribe).size(), 2);
+}
+
 TEST_F(SubscriberTest, ReportsAGapAnotherStreamAndAnInvalidCount) {
   send_black_frames(1);
   accept_subscription();
