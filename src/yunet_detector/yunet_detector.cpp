@@ -75,10 +75,12 @@ class YunetDetector {
       const dlib::point_transform_affine map_to_reduced = dlib::inv(dlib::get_mapping_to_chip(area));
       for (const auto& [box, score, roll] : run_model(sample_area(reduced, area))) {
         const double side = std::max(box.width(), box.height()) * kReduction;
-        const dlib::drectangle face = dlib::centered_drect(map_to_reduced(dlib::dcenter(box)) * kReduction, side, side);
+        const dlib::drectangle face =
+            dlib::centered_drect(map_to_reduced(dlib::dcenter(box)) * kReduction, side, side);
         // A copy also yields oversized boxes around upright faces, which would cover the creator.
         const auto is_same_face = [&](const Detection& other) {
-          return other.score >= kMinUprightScore && face.intersect(other.box).area() > kMinSharedFraction * face.area();
+          return other.score >= kMinUprightScore &&
+                 face.intersect(other.box).area() > kMinSharedFraction * face.area();
         };
         // The lower score gives precedence to the more accurate box from the full picture.
         if (score >= kMinReducedScore && std::ranges::none_of(detections, is_same_face)) {
