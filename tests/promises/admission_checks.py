@@ -2,8 +2,10 @@
 import math
 import re
 
-from history import has_overlap
+from history import OUTAGES
+from intervals import has_overlap
 from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
+from stream_exemptions import list_stream_partitions
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
 MIN_REFUSAL_UTILIZATION = 2 / 3
@@ -25,6 +27,12 @@ def get_release_time(stream):
         return stream.admission["time"] + ABANDONED_RELEASE_SECONDS
     exit_time = max((event["time"] for event in stream.exits.values()), default=math.inf)
     return exit_time + (ABANDONED_RELEASE_SECONDS if stream.disruption else RELEASE_SECONDS)
+
+
+def list_unreported_intervals(history, stream):
+    """The periods in which the leader may not hear from a relay of `stream`, and so miss its state."""
+    return [(fault["time"], fault["end_time"] + LEADER_CHANGE_SECONDS)
+            for fault, _ in list_stream_partitions(history, stream)]
 
 
 def count_possible_streams(reservations, start_time, end_time):
@@ -65,7 +73,8 @@ def check_refusals(checker, reservations, leader_changes):
                 checker.report_violation("admission error", interval[1], f"stream {stream.index}: {log!r}")
         elif not has_overlap(outages, *interval):
             checker.counts["P5 refusals: examined"] += 1
-            healthy_count = history.worker_count - len(history.list_recovering_workers(*interval))
+            workers = history.list_ready_nodes("worker", interval[0] - OUTAGES["worker"][1], interval[1])
+            healthy_count = len(workers - history.list_recovering_workers(*interval))
             limit = MIN_REFUSAL_UTILIZATION * history.worker_capacity * healthy_count
             if (load := DECLARED_FRAME_RATE * count_possible_streams(reservations, *interval)) < limit:
                 checker.report_violation("P5 refusals", interval[1], f"stream {stream.index} was refused at "
@@ -74,13 +83,15 @@ def check_refusals(checker, reservations, leader_changes):
 
 def check_stream_counts(checker, reservations, leader_changes):
     history = checker.history
+    streams = [(stream, list_unreported_intervals(history, stream))
+               for stream in history.admitted_streams if not stream.disruption]
     for event in history.events["status"]:
         start_time, end_time = event["time"] - STATUS_TIMEOUT_SECONDS, event["time"]
         if has_overlap(leader_changes, start_time, end_time):
             continue
         checker.counts["P5 accounting: statuses"] += 1
-        min_count = sum(stream.admission["time"] < start_time and end_time < stream.end_time
-                        for stream in history.admitted_streams if not stream.disruption)
+        min_count = sum(stream.admission["time"] < start_time and end_time < stream.end_time and
+                        not has_overlap(intervals, start_time, end_time) for stream, intervals in streams)
         max_count = count_possible_streams(reservations, start_time, end_time)
         if not min_count <= (count := event["status"]["stream_count"]) <= max_count:
             checker.report_violation("P5 accounting", end_time, f"{event['node']} counts {count} streams, "
@@ -114,7 +125,9 @@ def check_leaders(checker):
 
 def run_checks(checker):
     history = checker.history
-    reservations = [(stream.request_time, get_release_time(stream)) for stream in history.streams.values()]
+    reservations = [(stream.request_time, max([get_release_time(stream), *(
+        end_time for _, end_time in list_unreported_intervals(history, stream) if stream.is_admitted)]))
+        for stream in history.streams.values()]
     leader_changes = history.list_fault_intervals("controller", 1, 0, LEADER_CHANGE_SECONDS)
     check_refusals(checker, reservations, leader_changes)
     check_stream_counts(checker, reservations, leader_changes)

@@ -2,9 +2,11 @@
 import functools
 import re
 
-from history import BLACK_HASHES, exclude_intervals, has_overlap
+from history import BLACK_HASHES, KILL_FAULTS
+from intervals import has_overlap
 from record_format import (create_black_frame, create_input_frame, get_dimensions, get_written_identity,
                            hash_frame)
+from stream_exemptions import exclude_relay_faults
 
 # Records wait up to 100 ms for the writer thread, and a killed relay loses them.
 UNWRITTEN_SECONDS = 0.25
@@ -74,8 +76,7 @@ def check_black_dimensions(checker, stream):
 
 def check_deadline(checker):
     """Unlike `P2 delay`, it also applies while any number of workers is slow."""
-    records = [record for frame in exclude_intervals(checker.frames,
-                                                     checker.history.list_outage_intervals("relay"))
+    records = [record for frame in exclude_relay_faults(checker.history, checker.frames)
                for record in frame.audit_records]
     late_records = [record for record in records if record.delay > MAX_RELAY_DELAY_SECONDS]
     checker.counts.update({"P2 deadline: records": len(records), "P2 deadline: late": len(late_records)})
@@ -95,7 +96,17 @@ def check_visible_deadline(checker):
                                  f"{len(late_frames)} of {len(frames)} visible frames left their relay late")
 
 
+def list_full_disk_intervals(history, stream):
+    """docs/audit.md: a relay with a full disk drops its records."""
+    return [(fault["time"] - UNWRITTEN_SECONDS, fault["end_time"]) for fault in history.faults["disk"]
+            if fault["fault"] == "full_relay_disk" and
+            any(relays.intersection(fault["nodes"])
+                for relays in stream.list_placements(fault["time"], fault["end_time"]) or
+                [set(fault["nodes"])])]
+
+
 def check_stream(checker, stream, kill_intervals, relay_intervals):
+    full_disk_intervals = list_full_disk_intervals(checker.history, stream)
     unretained_count = count_unretained_frames(stream)
     for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
         output_time, _, visible, output_hash = output
@@ -105,6 +116,9 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
                    if record.hash == (None if is_black else output_hash)]
         if not records:
             if has_overlap(kill_intervals, input_time, output_time):
+                continue
+            if has_overlap(full_disk_intervals, input_time, output_time):
+                checker.counts["audit: frames without a record on a full disk"] += 1
                 continue
             if is_black and is_forced_after_emission(checker.history, stream, sequence, output_time):
                 checker.counts["audit: retained frames forced to black"] += 1
@@ -134,7 +148,7 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
 def run_checks(checker):
     history = checker.history
     kill_intervals = [(fault["time"] - UNWRITTEN_SECONDS, fault["applied_time"])
-                      for fault in history.faults["relay"] if fault["fault"] == "kill"]
+                      for fault in history.faults["relay"] if fault["fault"] in KILL_FAULTS]
     for stream in history.admitted_streams if history.events["end"] else ():
         check_stream(checker, stream, kill_intervals, history.list_outage_intervals("relay"))
         check_inputs(checker, stream)

@@ -2,6 +2,7 @@
 import argparse
 import base64
 import bisect
+import functools
 import itertools
 import json
 import math
@@ -14,18 +15,29 @@ import audit_checks
 import failure_checks
 import override_checks
 import quarantine_checks
+import recovery_checks
 import shared_registry_checks
-from history import BLACK_HASHES, History, exclude_intervals, has_overlap, select_interval
+import write_checks
+from history import BLACK_HASHES, RESUMPTION_SECONDS, History
+from intervals import exclude_intervals, exclude_stream_intervals, has_overlap, list_gaps, select_interval
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
+from stream_exemptions import exclude_relay_faults, list_placement_losses, list_stream_partitions
 
 MAX_P99_DELAY_SECONDS = 0.15
-ADMISSION_UTILIZATION = 0.8
+# P2 needs 90% of the workers, and the pool has fewer than 20.
+MIN_EXEMPT_FAULTY_WORKER_COUNT = 2
 # The limit leaves room for the loss of this share of the workers, which therefore does not lower it.
 SPARE_WORKER_FRACTION = 0.1
 # The documents say "unaffected" and "no effect". This allows for scheduling delays of a shared host.
 MAX_UNAFFECTED_BLACK_RATIO = 0.001
+# A relay repeats the end of a stream every 500 ms.
+END_STORAGE_SECONDS = 1
+# By the role in the record. Each check applies MAX_UNAFFECTED_BLACK_RATIO to the frames during those faults.
+TOLERATED_FAULT_CHECKS = {"client": "misbehaving clients", "connection": "client resets",
+                          "disk": "full disks", "scaling": "added nodes",
+                          "network": "partitions, other streams"}
 
 
 class Frame(namedtuple("Frame", "time delay is_black stream sequence")):
@@ -78,7 +90,7 @@ class Checker:
         self.check_processes()
         self.check_liveness()
         for module in (admission_checks, audit_checks, failure_checks, override_checks, quarantine_checks,
-                       shared_registry_checks):
+                       recovery_checks, shared_registry_checks, write_checks):
             module.run_checks(self)
 
     def report_violation(self, check, time, message):
@@ -119,14 +131,22 @@ class Checker:
             elif identity not in permitted:
                 self.report_violation("P4 frames", input_time, f"{name} shows {identity}, {permitted=}")
 
+    def is_end_storable(self, stream, exit_time):
+        """Whether the stream's relay could reach a leader with a store during the publisher's wait."""
+        outages = self.history.list_leaderless_intervals() + [
+            (fault["time"], fault["end_time"] + RESUMPTION_SECONDS)
+            for fault, _ in list_stream_partitions(self.history, stream)]
+        return not has_overlap(outages, stream.end_time, exit_time) or any(
+            end - start > END_STORAGE_SECONDS
+            for start, end in list_gaps(outages, stream.end_time, exit_time))
+
     def check_frame_count(self, stream):
         self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
         is_cut_short = stream.disruption == "kill_publisher"
         for client, event in stream.exits.items():
             if is_expected_exit(stream.disruption, client, event):
                 is_cut_short = True
-            elif "has not stored the end" in event["log"] and has_overlap(
-                    self.history.list_control_plane_outages(), event["time"], event["time"]):
+            elif "has not stored the end" in event["log"] and not self.is_end_storable(stream, event["time"]):
                 self.counts["ends that an outage kept from being confirmed"] += 1
             elif event["code"] != 0:
                 self.report_violation("P2 order", event["time"], f"{client} of stream {stream.index} exited "
@@ -140,10 +160,10 @@ class Checker:
 
     def check_delay(self):
         """Only the documented limits exempt a fault of relays, controllers or the store."""
-        intervals = self.history.list_fault_intervals("worker", self.history.worker_count // 10 + 1)
+        intervals = self.history.list_fault_intervals("worker", MIN_EXEMPT_FAULTY_WORKER_COUNT)
         frames = exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals())
         self.counts["P2 frames later than 1 s"] = sum(frame.delay > 1 for frame in frames)
-        if frames := exclude_intervals(frames, self.history.list_placement_losses()):
+        if frames := exclude_stream_intervals(frames, functools.partial(list_placement_losses, self.history)):
             delay = get_p99_delay(frames)
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
             if delay >= MAX_P99_DELAY_SECONDS:
@@ -182,16 +202,20 @@ class Checker:
         capacity_losses = override_checks.list_capacity_losses(history)
         for stream in history.admitted_streams:
             time = stream.admission["time"]
-            faulty_count = sum(node_count for start_time, end_time, node_count in capacity_losses
-                               if time < end_time and
-                               start_time + quarantine_checks.DETECTION_SECONDS < stream.request_time)
-            limit = ADMISSION_UTILIZATION * history.worker_capacity * min(
-                history.worker_count, (history.worker_count - faulty_count) / (1 - SPARE_WORKER_FRACTION))
+            detected_time = stream.request_time - quarantine_checks.DETECTION_SECONDS
+            healthy_count = len(history.list_nodes("worker", detected_time, time).difference(
+                *(nodes for start_time, end_time, nodes in capacity_losses
+                  if start_time < detected_time and time < end_time)))
+            # The product cannot tell a removed worker from a failed one.
+            peak_count = max(len(history.list_nodes("worker", entry.start_time, entry.start_time))
+                             for entry in history.memberships if entry.start_time < time)
+            limit = history.admission_utilization * history.worker_capacity * min(
+                peak_count, healthy_count / (1 - SPARE_WORKER_FRACTION))
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
             if load > limit:
                 self.report_violation("P5 load", time, f"stream {stream.index} raised the load to {load} "
-                                      f"frames/s, above {limit:.0f} with {faulty_count} faulty workers")
+                                      f"frames/s, above {limit:.0f} with {healthy_count} healthy workers")
 
     def check_black_ratio(self, check, frames):
         black_times = [frame.time for frame in frames if frame.is_black]
@@ -204,14 +228,16 @@ class Checker:
     def check_unaffected_frames(self):
         """Surges, misbehaving clients, one faulty worker and faults of the control plane cost no frames."""
         history = self.history
-        frames = exclude_intervals(self.unforced_frames, history.list_outage_intervals("relay", "worker"))
+        frames = exclude_intervals(exclude_relay_faults(history, self.unforced_frames),
+                                   history.list_outage_intervals("worker"))
         self.check_black_ratio("tolerated faults", frames)
         self.check_black_ratio("controller outage", [
             frame for interval in history.list_outage_intervals("controller")
             for frame in select_interval(frames, *interval)])
-        self.check_black_ratio("misbehaving clients", [
-            frame for fault in history.faults["client"]
-            for frame in select_interval(frames, fault["time"], fault["end_time"] + 2)])
+        for role, check in TOLERATED_FAULT_CHECKS.items():
+            self.check_black_ratio(check, [
+                frame for fault in history.faults[role]
+                for frame in select_interval(frames, fault["time"], fault["end_time"] + 2)])
         frames = [frame for frame in frames if not frame.stream.is_surge and
                   any(surge["time"] < frame.time < surge["end_time"] for surge in history.surges)]
         self.check_black_ratio("P5 existing streams", frames)

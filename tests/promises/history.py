@@ -1,9 +1,12 @@
 """Groups the events of a record by stream, creator and fault."""
 import bisect
+import functools
 import math
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
+from cut_links import CutLinks, get_role
+from intervals import list_overlaps, widen_intervals
 from record_format import (BASE_DIMENSIONS, MIXED_DIMENSIONS, PROBE_CREATOR, WORKER_SLOT_COUNT,
                            create_black_frame, get_service_ms, hash_frame)
 
@@ -16,12 +19,27 @@ OUTAGES = {"relay": (1, 2), "controller": (2, 5), "worker": (2, 8)}
 # Admission and writes resume within this time once the controllers and the store serve again.
 RESUMPTION_SECONDS = 5
 SHORTAGE_FAULTS = ("starve", "throttle")
+KILL_FAULTS = ("kill", "kill_remove", "kill_replace", "kill_predecessor")
+SUDDEN_FAULTS = (*KILL_FAULTS, "pause", "partition")
+# After these a relay has none of its streams.
+STATE_LOSING_FAULTS = (*KILL_FAULTS, "drain", "drain_remove", "drain_replace")
+IDENTITY_LOSING_FAULTS = tuple(fault for fault in STATE_LOSING_FAULTS if fault not in ("kill", "drain"))
+# The recorder lists the placements every 0.5 s, and a request can take 1 s.
+PLACEMENT_LAG_SECONDS = 1.5
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
 AuditRecord = namedtuple("AuditRecord",
                          "sequence time relay reason worker face_version hash delay input_hash")
 # `hash` and `visible` describe the frame after any opaque encoding is undone, and `emitted_hash` before.
 Output = namedtuple("Output", "time hash visible emitted_hash")
+
+
+@dataclass
+class Membership:
+    node: str
+    start_time: float
+    ready_time: float = math.inf
+    end_time: float = math.inf
 
 
 @dataclass
@@ -37,6 +55,12 @@ class Stream:
     outputs: list = field(default_factory=list)  # Of Output.
     exits: dict = field(default_factory=dict)
     audit_records: dict = field(default_factory=dict)  # From a sequence number to a list of AuditRecord.
+    placements: list = field(default_factory=list)  # The time of each change, and the set of relays.
+
+    @property
+    def last_time(self):
+        """Until then a client of the stream may be running."""
+        return max(self.end_time, *(event["time"] for event in self.exits.values()), 0)
 
     @property
     def is_admitted(self):
@@ -51,27 +75,11 @@ class Stream:
         first, last = (bisect.bisect(self.input_times, time) for time in (start_time, end_time))
         return [record for sequence in range(first, last) for record in self.audit_records.get(sequence, ())]
 
-
-def has_overlap(intervals, start_time, end_time):
-    return any(start < end_time and start_time < end for start, end in intervals)
-
-
-def find_index_range(frames, interval):
-    """`frames` is sorted by time."""
-    return [bisect.bisect(frames, time, key=lambda frame: frame.time) for time in interval]
-
-
-def exclude_intervals(frames, intervals):
-    is_included = bytearray([1]) * len(frames)
-    for interval in intervals:
-        first, last = find_index_range(frames, interval)
-        is_included[first:last] = bytes(last - first)
-    return [frame for frame, flag in zip(frames, is_included) if flag]
-
-
-def select_interval(frames, start_time, end_time):
-    first, last = find_index_range(frames, (start_time, end_time))
-    return frames[first:last]
+    def list_placements(self, start_time, end_time):
+        """The sets of primary and standby that the leader listed during the interval, or last before it."""
+        first, last = (bisect.bisect(self.placements, time, key=lambda placement: placement[0])
+                       for time in (start_time, end_time + PLACEMENT_LAG_SECONDS))
+        return [relays for _, relays in self.placements[max(first - 1, 0):last]]
 
 
 class History:
@@ -87,19 +95,28 @@ class History:
         self.faults = defaultdict(list)
         self.surges = []
         self.events = defaultdict(list)
+        self.pending_faults = {}  # By role and schedule.
+        self.memberships = []  # One for each relay or worker, and a new one if its name is reused.
+        self.list_fault_intervals = functools.cache(self.list_fault_intervals)
         for event in events:
             self.add_event(event)
         self.start_time = self.events["start"][0]["time"]
-        self.worker_count = self.events["start"][0]["worker_count"]
+        self.admission_utilization = self.events["start"][0]["admission_utilization"]
         self.admitted_streams = [stream for stream in self.streams.values() if stream.is_admitted]
         self.is_extended = self.events["start"][0]["is_extended"]
         creators = {stream.creator for stream in self.streams.values() if not stream.is_surge}
         # Frames per second of one worker, from its settings.
         self.worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
-        self.attach_audit_records()
+        self.attach_stream_events()
+        for fault in self.faults["network"]:
+            fault["cut_links"] = CutLinks(fault["links"],
+                                          self.list_nodes("relay", fault["time"], fault["time"]))
 
-    def attach_audit_records(self):
+    def attach_stream_events(self):
         streams = {stream.stream_id: stream for stream in self.admitted_streams}
+        for event in sorted(self.events.pop("placement", ()), key=lambda event: event["time"]):
+            if stream := streams.get(event["stream_id"]):
+                stream.placements.append((event["time"], set(event["relays"]) - {None}))
         for event in self.events.pop("audit", ()):
             if stream := streams.get(event["stream_id"]):
                 for record in map(AuditRecord._make, event["records"]):
@@ -109,6 +126,19 @@ class History:
         time = event["time"]
         stream = self.streams.get(event.get("stream"))
         match event["kind"]:
+            case "start":
+                self.events["start"].append(event)
+                self.memberships += [Membership(f"{role}-{index}", -math.inf, -math.inf)
+                                     for role in ("relay", "worker")
+                                     for index in range(event[f"{role}_count"])]
+            case "node_added":
+                self.end_membership(event["node"], time)
+                self.memberships.append(Membership(event["node"], time))
+            case "node_ready":
+                entries = [entry for entry in self.memberships if entry.node == event["node"]]
+                entries[-1].ready_time = time
+            case "node_removed":
+                self.end_membership(event["node"], time)
             case "input":
                 stream.input_times.append(time)
             case "output":
@@ -128,7 +158,8 @@ class History:
                 self.writes[event["creator"]].append({**event, "end_time": math.inf})
             case "write_end":
                 write = self.writes[event["creator"]][-1]
-                write.update(end_time=time, status=event["status"], body=event["body"])
+                write.update(end_time=time, status=event["status"], body=event["body"],
+                             attempts=event.get("attempts", ()))
             case "shared_write_start":
                 self.shared_writes[event["creator"]][event["index"]] = {**event, "end_time": math.inf}
             case "shared_write_end":
@@ -136,9 +167,12 @@ class History:
                 write.update({**event, "time": write["time"], "end_time": time})
             case "fault_start":
                 pending_times = dict.fromkeys(("applied_time", "undo_time", "end_time"), math.inf)
-                self.faults[event["role"]].append({**event, **pending_times, "samples": defaultdict(list)})
+                fault = {**event, **pending_times, "samples": defaultdict(list)}
+                self.faults[event["role"]].append(fault)
+                self.pending_faults[event["role"], event.get("schedule")] = fault
             case "fault_applied" | "fault_undo" | "fault_end":
-                self.faults[event["role"]][-1][event["kind"].removeprefix("fault_") + "_time"] = time
+                fault = self.pending_faults[event["role"], event.get("schedule")]
+                fault[event["kind"].removeprefix("fault_") + "_time"] = time
             case "worker_statistics":
                 self.faults["worker"][-1]["samples"][event["node"]].append(event)
             case "surge_start":
@@ -151,15 +185,44 @@ class History:
     def format_time(self, time):
         return f"{time - self.start_time:.3f} s"
 
+    def end_membership(self, node, time):
+        for entry in self.memberships:
+            if entry.node == node:
+                entry.end_time = min(entry.end_time, time)
+
+    def list_nodes(self, role, start_time, end_time):
+        """The relays or workers that belong to the cluster at some time in the interval."""
+        return {entry.node for entry in self.memberships if get_role(entry.node) == role
+                and entry.start_time <= end_time and start_time < entry.end_time}
+
+    def list_ready_nodes(self, role, start_time, end_time):
+        """Those that had become ready before the interval, and were not removed before its end."""
+        return {entry.node for entry in self.memberships if get_role(entry.node) == role
+                and entry.ready_time < start_time and end_time < entry.end_time}
+
+    def list_impairing_partitions(self, role):
+        """The `nodes` of each are those of `role` that it impairs."""
+        return [{**fault, "nodes": nodes} for fault in self.faults["network"]
+                if (nodes := fault["cut_links"].impaired_nodes[role])]
+
+    def list_node_faults(self, role):
+        return self.faults[role] + self.list_impairing_partitions(role)
+
     def list_partition_intervals(self, role, margin_before=0, margin_after=0):
         return [(fault["time"] - margin_before, fault["end_time"] + margin_after)
-                for fault in self.faults["network"] if role in fault["affected_roles"]]
+                for fault in self.list_impairing_partitions(role)]
 
     def list_fault_intervals(self, role, min_node_count, margin_before=0, margin_after=0):
-        """A partition that can disable nodes of `role` counts as a fault of all of them."""
-        return self.list_partition_intervals(role, margin_before, margin_after) + [
-            (fault["time"] - margin_before, fault["end_time"] + margin_after)
-            for fault in self.faults[role] if len(fault["nodes"]) >= min_node_count]
+        """The periods in which at least `min_node_count` nodes are faulty, or impaired by a partition."""
+        intervals = defaultdict(list)
+        for fault in self.list_node_faults(role):
+            for node in fault["nodes"]:
+                intervals[node].append((fault["time"], fault["end_time"]))
+        return widen_intervals(list_overlaps(intervals.values(), min_node_count), margin_before, margin_after)
+
+    def list_majority_losses(self, role):
+        return [fault for fault in self.faults[role]
+                if len(fault["nodes"]) > 1 and fault["fault"] in (*SUDDEN_FAULTS, "outage")]
 
     def list_outage_intervals(self, *roles):
         """The periods in which `roles` may not serve. Those of relays and workers may cost frames."""
@@ -171,23 +234,26 @@ class History:
         return (self.list_fault_intervals("controller", 1, 0, RESUMPTION_SECONDS) +
                 self.list_fault_intervals("store", 2, 0, RESUMPTION_SECONDS))
 
-    def list_placement_losses(self):
-        """docs/guarantees.md: a stream that loses both its relays has no output until a controller serves."""
-        outages = self.list_fault_intervals("controller", 2)
-        return [(fault["time"] - 0.5, fault["end_time"] + RESUMPTION_SECONDS)
-                for fault in self.faults["relay"]
-                if len(fault["nodes"]) > 1 and has_overlap(outages, fault["time"], fault["end_time"])]
+    def list_leaderless_intervals(self):
+        """The periods in which no leader may reach the store. One controller's fault costs only elections."""
+        elections = [(time, time + RESUMPTION_SECONDS) for fault in self.list_node_faults("controller")
+                     for time in (fault["time"], fault["end_time"])]
+        return elections + [interval for role in ("controller", "store")
+                            for interval in self.list_fault_intervals(role, 2, 0, RESUMPTION_SECONDS)]
 
     def list_shortage_intervals(self):
         return [(fault["time"] - 0.5, fault["end_time"] + OUTAGES["relay"][1])
                 for fault in self.faults["relay"] if fault["fault"] in SHORTAGE_FAULTS]
 
-    def list_recovering_workers(self, start_time, end_time, recovery_seconds=OUTAGES["worker"][1]):
-        """Those with a fault in the interval, or up to `recovery_seconds` before it."""
-        if has_overlap(self.list_partition_intervals("worker", 0, recovery_seconds), start_time, end_time):
-            return {f"worker-{index}" for index in range(self.worker_count)}
-        return {node for fault in self.faults["worker"] for node in fault["nodes"]
-                if fault["time"] < end_time and start_time < fault["end_time"] + recovery_seconds}
+    def list_recovering_workers(self, start_time, end_time):
+        """Those with a fault or a cut link in the interval, or within their recovery time before it."""
+        return {node for fault in self.list_node_faults("worker") for node in fault["nodes"]
+                if fault["time"] < end_time and start_time < fault["end_time"] + OUTAGES["worker"][1]}
+
+    def list_answered_writes(self):
+        """Those with a response, or whose client gave up after WRITE_TIMEOUT_SECONDS."""
+        return [write for creator in {*self.writes, *self.shared_writes}
+                for write in self.list_writes(creator) if "status" in write]
 
     def list_writes(self, creator):
         return self.writes.get(creator) or list(self.shared_writes.get(creator, {}).values())

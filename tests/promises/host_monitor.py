@@ -1,6 +1,7 @@
 """Writes host.jsonl and metrics.jsonl, which explain black frames. No check reads them.
 
-It runs as its own process, so that the recorder's threads do not delay it.
+It runs as its own process, so that the recorder's threads do not delay it. Each line of its standard
+input is a JSON object with the `name` and `http_address` of a node to monitor.
 """
 import argparse
 import contextlib
@@ -9,6 +10,7 @@ import json
 import multiprocessing
 import os
 import ssl
+import sys
 import threading
 import time
 from pathlib import Path
@@ -18,7 +20,6 @@ from record_format import RecordWriter, get_time
 SLEEP_SECONDS = 0.005
 MIN_STALL_SECONDS = 0.015
 SAMPLE_SECONDS = 0.5
-METRIC_ROLES = ("relay", "worker", "controller")
 
 
 def record_stalls(writer, core, parent_pid):
@@ -75,7 +76,6 @@ if __name__ == "__main__":
         multiprocessing.Process(target=record_stalls, args=(host_writer, core, os.getpid())).start()
     tls_context = ssl.create_default_context(cafile=options.directory / "cluster/keys/ca.crt")
     metrics_writer = RecordWriter(options.directory / "metrics.jsonl")
-    for description in json.loads((options.directory / "cluster/nodes.json").read_text())["nodes"]:
-        if description["role"] in METRIC_ROLES:
-            threading.Thread(target=record_metrics, args=(metrics_writer, description, tls_context)).start()
-    record_cpu_times(host_writer)
+    threading.Thread(target=record_cpu_times, args=(host_writer,)).start()
+    for description in map(json.loads, sys.stdin):
+        threading.Thread(target=record_metrics, args=(metrics_writer, description, tls_context)).start()

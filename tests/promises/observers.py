@@ -1,4 +1,5 @@
 """Records what an operator can see: controller status, relay metrics, the audit log and the nodes' files."""
+import contextlib
 import datetime
 import json
 import re
@@ -14,14 +15,22 @@ FACE_PATTERNS = [re.compile(re.escape(stand_in.FACE_MARKER)), re.compile(rb"writ
 
 
 def run_controller_monitor(run, controller):
+    """A `placement` event has the primary and the standby that the leader lists, after each change."""
     token = run.cluster.issue_token("admin")
+    placements = {}
     while not run.is_finished.wait(0.5):
-        try:
+        with contextlib.suppress(*REQUEST_ERRORS):
             status = controller.send_request("GET", "/v1/status", token=token, timeout=1).json()
-        except REQUEST_ERRORS:
-            continue
-        if status.get("is_leader"):
+            if not status.get("is_leader"):
+                placements = {}
+                continue
             run.write_event("status", node=controller.name, status=status)
+            streams = controller.send_request("GET", "/v1/streams", token=token, timeout=1).json()
+            for stream in streams.get("streams", ()):
+                relays = [stream["primary"], stream["standby"]]
+                if placements.get(stream["stream_id"]) != relays:
+                    placements[stream["stream_id"]] = relays
+                    run.write_event("placement", stream_id=int(stream["stream_id"]), relays=relays)
 
 
 def sum_series(metrics, name, label):
@@ -37,7 +46,7 @@ def run_relay_monitor(run, relay):
     """A `quarantine` or `wrong_canary` occurred between that event's `start_time` and `time`."""
     previous_quarantines, previous_canaries, previous_time = Counter(), Counter(), get_time()
     for metrics in poll_metrics(relay.http_address, run.cluster.create_tls_context(), 0.1):
-        if run.is_finished.is_set():
+        if run.is_finished.is_set() or relay not in run.cluster.relays:
             return
         if not metrics:
             continue
@@ -45,8 +54,9 @@ def run_relay_monitor(run, relay):
         canaries = sum_series(metrics, "canaries_total", "outcome")
         for worker in quarantines - previous_quarantines:
             run.write_event("quarantine", node=relay.name, start_time=previous_time, worker=worker)
-        if canaries["wrong"] > previous_canaries["wrong"]:
-            run.write_event("wrong_canary", node=relay.name, start_time=previous_time)
+        if (canary_count := canaries["wrong"] - previous_canaries["wrong"]) > 0:
+            run.write_event("wrong_canary", node=relay.name, start_time=previous_time, count=canary_count,
+                            quarantined_workers=list(quarantines - previous_quarantines))
         previous_quarantines, previous_canaries, previous_time = quarantines, canaries, get_time()
 
 

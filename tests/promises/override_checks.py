@@ -1,7 +1,9 @@
 """Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
 import math
 
-from history import BLACK_HASHES, exclude_intervals, has_overlap, select_interval
+from history import BLACK_HASHES
+from intervals import exclude_intervals, has_overlap, intersect_intervals, select_interval
+from record_format import ADMINISTRATOR_NAME
 
 # A drained node finishes its work, and frames are visible again, within this time.
 TRANSITION_SECONDS = 1
@@ -10,9 +12,9 @@ WORKER_OVERRIDES = ("quarantine-worker", "drain-worker")
 
 
 def list_capacity_losses(history):
-    """Return (start_time, end_time, node_count) of each fault that removes workers for certain."""
-    return [(fault["applied_time"], fault["undo_time"], len(fault["nodes"]))
-            if fault["fault"] in WORKER_OVERRIDES else (fault["time"], fault["end_time"], len(fault["nodes"]))
+    """Return (start_time, end_time, nodes) of each fault that removes workers for certain."""
+    return [(fault["applied_time"], fault["undo_time"], fault["nodes"])
+            if fault["fault"] in WORKER_OVERRIDES else (fault["time"], fault["end_time"], fault["nodes"])
             for fault in history.faults["worker"] if fault["probability"] == 1]
 
 
@@ -59,12 +61,28 @@ def check_forced_black(checker):
                                      f"{frame.stream.index} is forced to black without an override")
 
 
+def list_direct_override_obstacles(history):
+    """The periods in which the administrator cannot put an override on the disk of every relay."""
+    faults = [fault for fault in history.faults["disk"] if fault["fault"] == "full_relay_disk"]
+    faults += [fault for fault in history.faults["network"]
+               if fault["cut_links"].list_cut_peers(ADMINISTRATOR_NAME, "relay")]
+    return [(fault["time"], fault["end_time"] + TRANSITION_SECONDS) for fault in faults]
+
+
+def list_controller_obstacles(history):
+    """The periods in which the administrator may get no acknowledgment from a controller."""
+    return history.list_control_plane_outages() + [
+        (fault["time"], fault["end_time"] + TRANSITION_SECONDS) for fault in history.faults["network"]
+        if fault["cut_links"].list_cut_peers(ADMINISTRATOR_NAME, "controller")]
+
+
 def check_force_black_time(checker):
-    """No fault of the controllers or the store delays it. A faulty relay does, until its lease ends."""
+    """It needs the controllers or every relay's disk. A faulty relay delays it until its lease ends."""
     history = checker.history
-    relay_faults = history.list_fault_intervals("relay", 1, 0, 6)
+    obstacles = history.list_fault_intervals("relay", 1, 0, 6) + intersect_intervals(
+        list_direct_override_obstacles(history), list_controller_obstacles(history))
     for fault in history.faults["creator"]:
-        if not has_overlap(relay_faults, fault["time"], fault["time"] + MAX_FORCE_BLACK_SECONDS):
+        if not has_overlap(obstacles, fault["time"], fault["time"] + MAX_FORCE_BLACK_SECONDS):
             is_in_outage = has_overlap(history.list_fault_intervals("controller", 2), *[fault["time"]] * 2)
             checker.counts["force-black time: commands" + " without controllers" * is_in_outage] += 1
             if MAX_FORCE_BLACK_SECONDS < (duration := fault["applied_time"] - fault["time"]) < math.inf:

@@ -1,9 +1,12 @@
 """Check a record of `recorder.py --verifier regions`. Exits with 1 on a violation."""
 import override_checks
 import quarantine_checks
+import recovery_checks
 from checker import Checker, run_command_line
-from history import BLACK_HASHES, exclude_intervals
+from history import BLACK_HASHES
+from intervals import exclude_intervals
 from picture_content import PEOPLE
+from stream_exemptions import exclude_relay_faults
 
 # The model may miss the creator, but a cluster that never shows them would pass every other check.
 MIN_CREATOR_RATIO = 0.9
@@ -17,10 +20,12 @@ class PictureChecker(Checker):
         self.check_delay()
         self.check_creator_ratio()
         self.check_black_ratio("tolerated faults", exclude_intervals(
-            self.unforced_frames, self.history.list_outage_intervals("relay", "worker")))
+            exclude_relay_faults(self.history, self.unforced_frames),
+            self.history.list_outage_intervals("worker")))
         self.check_processes()
         override_checks.check_forced_black(self)
         quarantine_checks.check_constant_faults(self)
+        recovery_checks.check_standby_probes(self)
 
     def check_outputs(self, stream):
         for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):

@@ -5,6 +5,7 @@ A record is one JSON object per line, with `kind` and `time` (CLOCK_BOOTTIME sec
 import json
 import multiprocessing
 import random
+import re
 import sys
 import threading
 import time
@@ -12,7 +13,8 @@ from pathlib import Path
 
 import xxhash
 
-sys.path += [str(Path(__file__).resolve().parents[2] / name)
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+sys.path += [str(SOURCE_DIRECTORY / name)
              for name in ("tests/reference", "tests/integration", "clients/python")]
 import stand_in  # noqa: E402
 
@@ -33,11 +35,29 @@ PROBE_CREATOR = 1000
 RECOVERY_SECONDS = 15
 # In an extended run, several writers compete for each of these creators.
 SHARED_CREATORS = (1, 2, 3)
+WRONG_ANSWER_MODES = ("echo", "stale", "garbage", "bit_flip", "skip_face", "wrong_reference")
+# The name of the host of `admin` commands in a partition's links.
+ADMINISTRATOR_NAME = "administrator"
+# The defaults of `registry.lease_ms` and `registry.max_outage_ms`.
+LEASE_SECONDS = 4
+MAX_GROUP_LEASE_SECONDS = 180
+# A client repeats a write or an override for this long: the longest documented wait, and two outages.
+WRITE_TIMEOUT_SECONDS = MAX_GROUP_LEASE_SECONDS + 120
+# After the last fault, each relay is down for this long while no client reaches a controller.
+FAILOVER_TEST_SECONDS = 5
 
 
 def get_service_ms(stream_count):
     """The median service time at which 12 workers admit about 1.5 times 24 streams, or 1.1 times 12."""
     return 480 // stream_count
+
+
+def read_admission_utilization():
+    """The share of the pool's capacity that the product admits. The rest is its reserve."""
+    path = SOURCE_DIRECTORY / "docs/admission.md"
+    if not (match := re.search(r"^\| Up to ([\d.]+)% \| Admits", path.read_text(), re.MULTILINE)):
+        raise ValueError(f"{path} has no table row '| Up to N% | Admits' with the admission limit")
+    return float(match[1]) / 100
 
 
 def get_time():

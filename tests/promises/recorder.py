@@ -2,10 +2,12 @@
 import argparse
 import functools
 import itertools
+import json
 import multiprocessing
 import os
 import random
 import shutil
+import subprocess
 import sys
 import threading
 import time
@@ -15,13 +17,18 @@ from pathlib import Path
 
 import cpu_shortage
 import faults
+import full_disks
+import hosts
 import misbehaving_clients
 import observers
 import partitions
 import picture_content
+import resets
+import scaling
+import standby_tests
 from picture_registry_workload import run_photograph_writer
 from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
-                           get_service_ms)
+                           get_service_ms, read_admission_utilization)
 from registry_workload import read_face, run_shared_writer, run_writer
 from stream_workload import run_creator, run_disrupted_creator, run_stream, run_surges
 from synthetic_content import SyntheticContent
@@ -29,6 +36,7 @@ from synthetic_content import SyntheticContent
 from cluster import BINARY, SOURCE_DIRECTORY, Cluster, start_child  # record_format extends sys.path.
 
 NODE_COMMANDS = ("up", "relay", "worker", "controller", "store")
+INFRASTRUCTURE_KINDS = ("partitions", "resets", "scaling", "disks")
 TRANSFORMS = {"stand-in": "stand-in", "opaque": BINARY.parents[1] / "lib/privacy-relay/libopaque_v1.so"}
 
 
@@ -39,14 +47,22 @@ class PinnedCluster(Cluster):
         super().__init__(directory, **options)
         self.node_cores = node_cores
         self.group_ids = {}  # By a node's arguments.
+        self.membership_lock = threading.Lock()
         # A new context for each request would make the recorder the largest consumer of CPU time.
         self.create_tls_context = functools.cache(self.create_tls_context)
+
+    def list_nodes(self, *roles):
+        """The current nodes of `roles`, or of every role."""
+        return [node for node in self.stores + self.controllers + self.relays + self.workers
+                if node.role in roles or not roles]
 
     def start_command(self, *arguments, **options):
         thread_cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, self.node_cores if arguments[0] in NODE_COMMANDS else thread_cores)
+        is_administrator = self.group_ids and arguments[0] == "admin"
+        group_id = partitions.ADMINISTRATOR_GROUP_ID if is_administrator else self.group_ids.get(arguments)
         try:
-            return super().start_command(*arguments, group=self.group_ids.get(arguments), **options)
+            return super().start_command(*arguments, group=group_id, **options)
         finally:
             os.sched_setaffinity(0, thread_cores)
 
@@ -56,22 +72,24 @@ class Run:
 
     instance = None  # How a forked process finds its copy.
 
-    def __init__(self, cluster, writer, options):
+    def __init__(self, cluster, cluster_hosts, host_monitor, writer, options):
         self.cluster = cluster
+        self.hosts = cluster_hosts
+        self.host_monitor = host_monitor
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
         self.has_pictures = options.verifier == "regions"
         self.content = (picture_content if self.has_pictures else
                         SyntheticContent(options.is_extended, options.transform == "opaque"))
-        self.has_partitions = options.has_partitions
+        self.infrastructure = options.infrastructure
         self.audit_directory = options.audit_directory
         self.shortage_core = options.shortage_core
         self.shared_write_indexes = itertools.count(1)
         self.write_counts = {}
-        self.are_faults_finished = threading.Event()
+        self.are_faults_finished = multiprocessing.Event()
         self.is_finished = multiprocessing.Event()
-        self.fault_locks = {role: threading.Lock() for role in faults.FAULT_TYPES}
+        self.fault_locks = {role: threading.RLock() for role in (*faults.FAULT_TYPES, "network")}
         self.stream_indexes = itertools.count(1)
         Run.instance = self
         self.processes = ProcessPoolExecutor(2 * options.stream_count + 2,
@@ -97,6 +115,15 @@ class Run:
         thread.start()
         return thread
 
+    def start_monitors(self, node):
+        """They end with the load."""
+        monitors = {"controller": observers.run_controller_monitor, "relay": observers.run_relay_monitor}
+        if node.role in monitors:
+            self.start_thread(monitors[node.role], node)
+        if self.host_monitor and node.role != "store":
+            description = {"name": node.name, "http_address": node.http_address}
+            self.host_monitor.stdin.write(f"{json.dumps(description)}\n".encode())
+
 
 def start_picture_clients(run, create_generator, creators):
     """Return the threads that end with the load, those that end with the faults, and the creators to read."""
@@ -119,6 +146,40 @@ def start_synthetic_clients(run, create_generator, creators):
     return threads, [run.start_thread(run_surges, create_generator("surges"), surge_creators)], all_creators
 
 
+def list_fault_schedules(run, creators):
+    """Maps the name of each schedule, which seeds its generator, to its function and further arguments."""
+    schedules = {role: (faults.run_faults, role) for role in faults.FAULT_TYPES}
+    if run.shortage_core is not None:
+        del schedules["relay"]
+        schedules["shortages"] = (cpu_shortage.run_shortages,)
+    if run.is_extended:
+        schedules["clients"] = (misbehaving_clients.run_misbehaving_clients,)
+        count = min(4, len(creators)) if "partitions" in run.infrastructure else 1
+        schedules |= {f"forced{index or ''}": (faults.run_forced_black, creators[index::count], index)
+                      for index in range(count)}
+    functions = {"partitions": partitions.run_partitions, "resets": resets.run_client_resets,
+                 "disks": full_disks.run_full_disks}
+    schedules |= {kind: (function,) for kind, function in functions.items() if kind in run.infrastructure}
+    if "scaling" in run.infrastructure:
+        schedules |= {f"{role} scaling": (scaling.run_scaling, role) for role in scaling.FAULT_TYPES
+                      if role in schedules}
+    return schedules
+
+
+def record_recovery(run):
+    """Return the thread of the stream that must be admitted after the faults."""
+    run.write_event("faults_finished")
+    time.sleep(RECOVERY_SECONDS)
+    probe_thread = run.start_thread(run_stream, PROBE_CREATOR, 1)
+    standby_thread = run.start_thread(standby_tests.probe_standbys)
+    time.sleep(3)
+    standby_thread.join()
+    if run.infrastructure:
+        run.call_function(standby_tests.fail_primaries)
+    run.write_event("load_finished")
+    return probe_thread
+
+
 def record_clients_and_faults(run, seed, duration, stream_count):
     def create_generator(name):
         return random.Random(f"{seed} {name}")
@@ -126,32 +187,19 @@ def record_clients_and_faults(run, seed, duration, stream_count):
     creators = list(range(1, stream_count + 1))
     start_clients = start_picture_clients if run.has_pictures else start_synthetic_clients
     threads, fault_threads, all_creators = start_clients(run, create_generator, creators)
-    threads += [run.start_thread(observers.run_controller_monitor, node) for node in run.cluster.controllers]
-    threads += [run.start_thread(observers.run_relay_monitor, node) for node in run.cluster.relays]
-    if run.is_extended:
-        fault_threads.append(run.start_thread(faults.run_forced_black, create_generator("forced"), creators))
-        fault_threads.append(run.start_thread(misbehaving_clients.run_misbehaving_clients,
-                                              create_generator("clients")))
-    if run.has_partitions:
-        fault_threads.append(run.start_thread(partitions.run_partitions, create_generator("partitions")))
-    roles = list(faults.FAULT_TYPES)
-    if run.shortage_core is not None:
-        roles.remove("relay")
-        fault_threads.append(run.start_thread(cpu_shortage.run_shortages, create_generator("shortages")))
+    for node in run.cluster.list_nodes():
+        run.start_monitors(node)
+    schedules = list_fault_schedules(run, creators)
     # A restarted node is killed when its thread exits, and an executor keeps its threads until shutdown.
-    with ThreadPoolExecutor(len(faults.FAULT_TYPES)) as executor:
-        futures = [executor.submit(run.call_function, faults.run_faults, create_generator(role), role)
-                   for role in roles]
+    with ThreadPoolExecutor(len(schedules)) as executor:
+        futures = [executor.submit(run.call_function, function, create_generator(name), *arguments)
+                   for name, (function, *arguments) in schedules.items()]
         time.sleep(duration)
         run.are_faults_finished.set()
         wait(futures)
         for thread in fault_threads:
             thread.join()
-        run.write_event("faults_finished")
-        time.sleep(RECOVERY_SECONDS)
-        threads.append(run.start_thread(run_stream, PROBE_CREATOR, 1))
-        time.sleep(3)
-        run.write_event("load_finished")
+        threads.append(record_recovery(run))
         run.is_finished.set()
         for thread in threads:
             thread.join()
@@ -162,9 +210,11 @@ def record_clients_and_faults(run, seed, duration, stream_count):
 
 def record_final_state(run, creators):
     time.sleep(0.5)  # The audit log is written every 100 ms.
-    exited_nodes = [node.name for node in run.cluster.nodes if not node.is_running()]
+    exited_nodes = [node.name for node in run.cluster.list_nodes() if not node.is_running()]
     for node in run.cluster.nodes:
         node.kill()
+    if run.hosts:
+        run.hosts.copy_audit_logs(run.audit_directory)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         list(executor.map(functools.partial(run.call_in_process, observers.record_audit_log), creators))
     run.processes.shutdown()
@@ -177,7 +227,6 @@ def format_worker_settings(options):
     if options.verifier == "regions":
         return f"""
             worker.slot_count = 2
-            video.detection_height = 270
             video.model_directory = '{options.model_directory.resolve()}'"""
     service_ms = get_service_ms(options.stream_count)
     return f"""
@@ -187,24 +236,48 @@ def format_worker_settings(options):
         worker.service_p99_ms = {service_ms + 10}"""
 
 
+def get_node_counts(options):
+    """Every relay loop sends every worker canaries, which with pictures cost as much as a frame."""
+    return {"relay": 3, "worker": 4} if options.verifier == "regions" else {"relay": 4, "worker": 12}
+
+
 def create_cluster(options, node_cores):
+    """With `--infrastructure`, start_hosts() adds the relays and workers, and each relay has its own disk."""
     settings = f"""
         verifier = "{options.verifier}"
         {format_worker_settings(options)}
-        relay.thread_count = {2 if options.is_extended and options.verifier != "regions" else 1}
-        relay.audit_directory = '{options.audit_directory}'"""
-    # Every relay loop sends every worker canaries, which with pictures cost as much as a frame.
-    relay_count, worker_count = (3, 4) if options.verifier == "regions" else (4, 12)
-    return PinnedCluster(options.directory / "cluster", node_cores, relays=relay_count, workers=worker_count,
-                         failure_domains=4, settings=settings)
+        relay.thread_count = {options.relay_thread_count}
+        relay.audit_directory = '{"" if options.infrastructure else options.audit_directory}'"""
+    counts = {f"{role}s": 0 if options.infrastructure else count
+              for role, count in get_node_counts(options).items()}
+    return PinnedCluster(options.directory / "cluster", node_cores, **counts, settings=settings,
+                         failure_domains=hosts.FAILURE_DOMAIN_COUNT)
+
+
+def start_hosts(cluster, options):
+    cluster_hosts = hosts.Hosts(cluster, options.relay_thread_count)
+    cluster_hosts.move_control_plane()
+    for node in [cluster_hosts.start_node(role, cluster_hosts.create_name(role))
+                 for role, count in get_node_counts(options).items() for _ in range(count)]:
+        node.wait_until_ready()
+    partitions.wait_for_writes(cluster)
+    time.sleep(3)  # The leader measures the pool's capacity.
+    return cluster_hosts
+
+
+def start_host_monitor(cluster, directory, cores):
+    process = start_child([sys.executable, Path(__file__).with_name("host_monitor.py"), directory, *cores],
+                          stdin=subprocess.PIPE, bufsize=0)
+    cluster.processes.append(process)
+    return process
 
 
 def record_run(arguments):
     """Return the record's path. `arguments` is the command line."""
     options = parse_arguments(arguments)
     print(f"seed {options.seed}", flush=True)
-    if options.has_partitions:
-        partitions.enter_network_namespace()
+    if options.infrastructure:
+        hosts.enter_namespaces()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[-options.client_core_count:])
     node_cores = cores[:len(cores) - options.client_core_count]
@@ -213,16 +286,14 @@ def record_run(arguments):
     writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
-        if options.has_partitions:
-            partitions.restart_with_group_ids(cluster)
+        cluster_hosts = start_hosts(cluster, options) if options.infrastructure else None
         cluster.issue_token("subscribe", "*")  # Cached for the processes that Run forks.
-        if options.client_core_count:
-            cluster.processes.append(start_child([sys.executable, Path(__file__).with_name("host_monitor.py"),
-                                                  options.directory, *cores]))
+        monitor = start_host_monitor(cluster, options.directory, cores) if options.client_core_count else None
         writer.write_event("start", seed=options.seed, worker_count=len(cluster.workers),
-                           is_extended=options.is_extended, verifier=options.verifier)
-        record_clients_and_faults(Run(cluster, writer, options), options.seed, options.duration,
-                                  options.stream_count)
+                           relay_count=len(cluster.relays), is_extended=options.is_extended,
+                           verifier=options.verifier, admission_utilization=read_admission_utilization())
+        record_clients_and_faults(Run(cluster, cluster_hosts, monitor, writer, options), options.seed,
+                                  options.duration, options.stream_count)
     finally:
         writer.close()
         cluster.stop()
@@ -248,10 +319,15 @@ def parse_arguments(arguments):
                         default=SOURCE_DIRECTORY / "build/video/face_recognition_models/models")
     parser.add_argument("--transform", choices=TRANSFORMS, default="stand-in",
                         help="opaque has no checker, and requires --verifier witness")
-    parser.add_argument("--partitions", dest="has_partitions", action="store_true",
-                        help="the kernel drops packets between nodes; needs root and nft")
+    parser.add_argument("--infrastructure", nargs="*", choices=INFRASTRUCTURE_KINDS, default=(),
+                        help="adds these kinds of fault, by default all; needs root, nft and ss")
     options = parser.parse_args(arguments)
+    if options.infrastructure == []:
+        options.infrastructure = INFRASTRUCTURE_KINDS
     options.audit_directory = options.directory.resolve() / "audit"
+    options.relay_thread_count = 2 if options.is_extended and options.verifier != "regions" else 1
+    if options.verifier == "regions" and "scaling" in options.infrastructure:
+        parser.error("--verifier regions has too few workers for --infrastructure scaling")
     return options
 
 

@@ -5,7 +5,7 @@ import itertools
 import json
 import time
 
-from record_format import SHARED_CREATORS, create_reference_face, get_time
+from record_format import SHARED_CREATORS, WRITE_TIMEOUT_SECONDS, create_reference_face, get_time
 
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 
@@ -13,19 +13,19 @@ REQUEST_ERRORS = (OSError, http.client.HTTPException)
 def send_face_request(run, generator, method, creator, query="", body=None):
     """Repeat the request unchanged on random controllers until it has a definite response."""
     token = run.cluster.issue_token("face", creator)
-    deadline = get_time() + 120
-    is_retried = False
-    while get_time() < deadline:
-        try:
-            response = generator.choice(run.cluster.controllers).send_request(
-                method, f"/v1/faces/{creator}{query}", body, token=token, timeout=generator.choice([0.3, 6]))
+    deadline = get_time() + WRITE_TIMEOUT_SECONDS
+    attempts = []  # The controller, start time and end time of each failed one.
+    while (start_time := get_time()) < deadline:
+        controller = generator.choice(run.cluster.controllers)
+        with contextlib.suppress(*REQUEST_ERRORS):
+            response = controller.send_request(method, f"/v1/faces/{creator}{query}", body, token=token,
+                                               timeout=generator.choice([0.3, 6]))
             if response.status != 503:
-                return {"status": response.status, "body": response.json(), "is_retried": is_retried}
-        except REQUEST_ERRORS:
-            pass
-        is_retried = True
+                return {"status": response.status, "body": response.json(), "is_retried": bool(attempts),
+                        "attempts": attempts}
         time.sleep(0.05)
-    return {"status": None, "body": {}, "is_retried": is_retried}
+        attempts.append((controller.name, round(start_time, 3), round(get_time(), 3)))
+    return {"status": None, "body": {}, "is_retried": True, "attempts": attempts}
 
 
 def read_face(run, generator, creator, is_final=False):

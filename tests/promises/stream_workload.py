@@ -8,7 +8,8 @@ import threading
 import time
 from collections import Counter
 
-from record_format import DECLARED_FRAME_RATE, FRAME_RATE, create_black_frame, get_dimensions, get_time
+from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, PROBE_CREATOR, create_black_frame, get_dimensions,
+                           get_time)
 
 import privacy_relay  # record_format extends sys.path.
 
@@ -68,6 +69,12 @@ def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
         process.send_signal(signal.SIGCONT)
 
 
+def is_stream_finished(run, is_duration_over, is_brief):
+    """With `--infrastructure`, a regular stream that outlasts the faults continues for the failover tests."""
+    is_continued = run.infrastructure and run.are_faults_finished.is_set() and not is_brief
+    return run.is_finished.is_set() or (is_duration_over and not is_continued)
+
+
 def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
     run.write_event("request", stream=stream, creator=creator, is_surge=is_surge, disruption=disruption)
@@ -75,6 +82,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
                                           run.content.DECLARED_FRAME_RATE, stdin=subprocess.PIPE,
                                           stderr=subprocess.PIPE)
     frame_rate = run.content.FRAME_RATE
+    is_brief = is_surge or disruption or creator == PROBE_CREATOR
 
     def send_frame(sequence):
         frame = run.content.create_input(creator, stream, sequence)
@@ -108,7 +116,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
                 disruption_thread = run.start_thread(disrupt_stream, creator, disruption, duration / 2,
                                                      publisher, subscriber)
             # A stream that ends before its subscription is accepted could not be checked.
-            if not line_reader and (sequence > duration * frame_rate or run.is_finished.is_set()):
+            if not line_reader and is_stream_finished(run, sequence > duration * frame_rate, is_brief):
                 break
             send_frame(sequence)
     except BrokenPipeError:
@@ -152,7 +160,8 @@ async def record_python_clients(run, stream, creator, duration, is_surge):
             start_time = get_time()
             for sequence in itertools.count():
                 await asyncio.sleep(start_time + sequence / FRAME_RATE - get_time())
-                if is_subscribed.is_set() and (sequence > duration * FRAME_RATE or run.is_finished.is_set()):
+                if is_subscribed.is_set() and is_stream_finished(run, sequence > duration * FRAME_RATE,
+                                                                 is_surge or creator == PROBE_CREATOR):
                     break
                 frame = run.content.create_input(creator, stream, sequence)
                 run.write_event("input", stream=stream)

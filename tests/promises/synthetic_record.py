@@ -5,6 +5,7 @@ from synthetic_content import SyntheticContent
 
 BLACK_HASH = hash_frame(create_black_frame(*BASE_DIMENSIONS))
 FRAME_COUNT = 20
+CONTROLLERS = ["controller-0", "controller-1", "controller-2"]
 describe_output = SyntheticContent(is_extended=False, is_opaque=False).describe_output
 
 
@@ -13,7 +14,8 @@ def create_event(kind, time, **fields):
 
 
 def create_start_event():
-    return create_event("start", 0, worker_count=12, is_extended=False)
+    return create_event("start", 0, worker_count=12, relay_count=4, is_extended=False,
+                        admission_utilization=0.785)
 
 
 def create_stream_events(stream, creator, time, reference_face=None, is_surge=False, face_version=0,
@@ -37,9 +39,16 @@ def create_stream_events(stream, creator, time, reference_face=None, is_surge=Fa
     return [*events, create_event("audit", 1000, stream_id=stream, records=records)]
 
 
-def create_write_events(time, index, is_deletion=False, duration=0.1):
+def create_stream(stream=1, black_sequences=(), reason="deadline", relay="relay-0"):
+    """The stream runs from second 10 to 12, and its creator has the same number."""
+    return create_stream_events(stream, stream, 10, relay=relay,
+                                black_reasons=dict.fromkeys(black_sequences, reason))
+
+
+def create_write_events(time, index, is_deletion=False, duration=0.1, attempts=()):
     return [create_event("write_start", time, creator=1, index=index, is_deletion=is_deletion),
-            create_event("write_end", time + duration, creator=1, status=200, body={"version": str(index)})]
+            create_event("write_end", time + duration, creator=1, status=200, body={"version": str(index)},
+                         attempts=attempts)]
 
 
 def create_fault_events(role, fault, nodes, start_time, end_time, probability=1, **fields):
@@ -48,6 +57,31 @@ def create_fault_events(role, fault, nodes, start_time, end_time, probability=1,
             create_event("fault_applied", start_time + 0.01, role=role),
             create_event("fault_undo", end_time - 0.01, role=role),
             create_event("fault_end", end_time, role=role)]
+
+
+def list_names(role, *indexes):
+    return [f"{role}-{index}" for index in indexes]
+
+
+def create_partition_events(nodes, other_nodes, start_time, end_time, fault="split"):
+    links = [[node, other_node] for node in nodes for other_node in other_nodes]
+    return create_fault_events("network", fault, nodes, start_time, end_time, links=links)
+
+
+def create_placement_event(stream, *relay_indexes):
+    return create_event("placement", 1, stream_id=stream, relays=list_names("relay", *relay_indexes))
+
+
+def create_wrong_canary_event(time, node="relay-0", quarantined_workers=()):
+    return create_event("wrong_canary", time, start_time=time - 0.1, node=node, count=1,
+                        quarantined_workers=quarantined_workers)
+
+
+def create_worker_samples(worker, gap_time):
+    """From second 5.1 to 11, the worker receives frames except for 1 s after `gap_time`."""
+    return [create_event("worker_statistics", time, node=worker, canary_count=0,
+                         last_real_frame_ns=1e9 * (gap_time if 0 < time - gap_time < 1 else time))
+            for time in (5.1 + index / 10 for index in range(60))]
 
 
 def create_status_event(time, node="controller-0", term=1, stream_count=0, alarm=""):

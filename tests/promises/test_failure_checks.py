@@ -1,20 +1,16 @@
 """Each check of a failure's cost or of an override accepts one small record and fails on a similar one."""
 import pytest
 
-from synthetic_record import (FRAME_COUNT, create_event, create_fault_events, create_status_event,
-                              create_stream_events, create_write_events, has_failed, select_events)
+from synthetic_record import (CONTROLLERS, FRAME_COUNT, create_event, create_fault_events,
+                              create_partition_events, create_status_event, create_stream,
+                              create_worker_samples, create_write_events, create_wrong_canary_event,
+                              has_failed, list_names, select_events)
 
 ALL_FRAMES = range(FRAME_COUNT)
 
 
-def create_stream(stream=1, black_sequences=(), reason="deadline", relay="relay-0"):
-    """The stream runs from second 10 to 12, and its creator has the same number."""
-    return create_stream_events(stream, stream, 10, relay=relay,
-                                black_reasons=dict.fromkeys(black_sequences, reason))
-
-
 @pytest.mark.parametrize("fault, max_black_count",
-                         [("kill", 1), ("pause", 10), ("partition", 10), ("drain", 0)])
+                         [("kill", 1), ("pause", 10), ("partition", 10), ("reset", 10), ("drain", 0)])
 def test_relay_fault_may_cost_only_its_documented_frames(fault, max_black_count):
     faults = create_fault_events("relay", fault, ["relay-0"], 10.5, 11)
     assert not has_failed(f"relay {fault}", faults, create_stream(1, range(5, 5 + max_black_count)))
@@ -98,7 +94,7 @@ def test_newest_stream_must_be_shed_first():
 
 @pytest.mark.parametrize("faults", [
     create_fault_events("controller", "outage", ["controller-0", "controller-1", "controller-2"], 5, 60),
-    create_fault_events("network", "cut_controllers", ["relay-0"], 5, 20, affected_roles=["controller"])])
+    create_partition_events(list_names("relay", 0, 1, 2, 3), CONTROLLERS, 5, 20, "cut_controllers")])
 def test_loss_of_the_controllers_may_cost_no_frame(faults):
     assert not has_failed("controller outage", faults, create_stream())
     assert has_failed("controller outage", faults, create_stream(1, [7]))
@@ -178,8 +174,6 @@ def test_node_with_an_override_may_handle_no_frame(role, command, used_node):
 
 @pytest.mark.parametrize("gap_time, is_violation", [(7, False), (8.5, True)])
 def test_intermittent_fault_must_interrupt_traffic_within_two_seconds(gap_time, is_violation):
-    samples = [create_event("worker_statistics", time, node="worker-0", canary_count=0,
-                            last_real_frame_ns=1e9 * (gap_time if 0 < time - gap_time < 1 else time))
-               for time in (5.1 + index / 10 for index in range(60))]
+    samples = create_worker_samples("worker-0", gap_time)
     faults = create_fault_events("worker", "echo", ["worker-0"], 5, 12, probability=0.3)
-    assert has_failed("P3 intermittent", faults, samples, [create_event("wrong_canary", 6)]) == is_violation
+    assert has_failed("P3 intermittent", faults, samples, [create_wrong_canary_event(6)]) == is_violation

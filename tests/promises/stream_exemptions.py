@@ -1,0 +1,69 @@
+"""The periods in which the faults of one stream's own relays make a promise impossible for that stream."""
+from history import OUTAGES, STATE_LOSING_FAULTS
+from intervals import (exclude_intervals, exclude_stream_intervals, has_overlap, intersect_intervals,
+                       widen_intervals)
+
+RELAY_RECOVERY_SECONDS = OUTAGES["relay"][1]
+
+
+def list_stream_partitions(history, stream):
+    """Return the partitions that impair a relay of `stream`, each with the stream's placements during it."""
+    partitions = [(fault, stream.list_placements(fault["time"], fault["end_time"]))
+                  for fault in history.faults["network"]
+                  if fault["time"] < stream.last_time and stream.request_time < fault["end_time"]]
+    return [(fault, placements) for fault, placements in partitions
+            if (relays := fault["cut_links"].impaired_nodes["relay"]) and
+            (not placements or any(relays & placement for placement in placements))]
+
+
+def is_failover_needed(fault, placement):
+    """A stream loses no frame if it can wait for a fence, and then move to a relay that is not impaired."""
+    cut_links = fault["cut_links"]
+    relays = placement & cut_links.impaired_nodes["relay"]
+    return relays == placement or any(cut_links.list_cut_peers(relay, "relay", "worker") for relay in relays)
+
+
+def list_partition_exemptions(history, stream):
+    """The periods in which partitions may cost frames of `stream`.
+
+    Without controllers every lease depends on the lease group, so an impaired relay affects all streams.
+    """
+    intervals = [(fault["time"], fault["end_time"])
+                 for fault, placements in list_stream_partitions(history, stream)
+                 if not placements or any(is_failover_needed(fault, placement) for placement in placements)]
+    intervals += intersect_intervals(history.list_partition_intervals("relay"),
+                                     history.list_outage_intervals("controller"))
+    return widen_intervals(intervals, 0.5, RELAY_RECOVERY_SECONDS)
+
+
+def exclude_relay_faults(history, frames):
+    """Removes the frames that a relay's fault, or a partition of their own relays, may cost."""
+    frames = exclude_intervals(frames, [(fault["time"] - 0.5, fault["end_time"] + RELAY_RECOVERY_SECONDS)
+                                        for fault in history.faults["relay"]])
+    return exclude_stream_intervals(frames, lambda stream: list_partition_exemptions(history, stream))
+
+
+def list_relay_absences(history, relay, outage):
+    """The periods of `outage` in which `relay` cannot serve a stream that was placed on it before."""
+    faults = [fault for fault in history.faults["relay"] if relay in fault["nodes"] and
+              has_overlap([outage], fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)]
+    return [(fault["time"] - 0.5, outage[1] if fault["fault"] in STATE_LOSING_FAULTS else
+             fault["end_time"] + RELAY_RECOVERY_SECONDS) for fault in faults]
+
+
+def list_placement_losses(history, stream):
+    """docs/guarantees.md: a stream that loses both its relays has no output until a controller serves.
+
+    A stream without a recorded placement counts as placed on the relays that fail together.
+    """
+    losses = []
+    for outage in history.list_outage_intervals("controller"):
+        if not has_overlap([outage], stream.request_time, stream.last_time):
+            continue
+        placements = stream.list_placements(*outage) or [
+            set(fault["nodes"]) for fault in history.faults["relay"] if len(fault["nodes"]) > 1]
+        for placement in placements:
+            losses += intersect_intervals([outage],
+                                          *(list_relay_absences(history, relay, outage)
+                                            for relay in placement))
+    return losses
