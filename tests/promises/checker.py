@@ -66,6 +66,7 @@ class Checker:
         self.history = history = History(events)
         self.violations = defaultdict(list)
         self.counts = Counter()
+        self.check_subscriptions()
         # Frame 0 is written before admission, so its delay is not the relay's.
         self.frames = sorted((Frame(time, output.time - time, output.hash in BLACK_HASHES, stream, sequence)
                               for stream in history.admitted_streams if not stream.disruption
@@ -95,6 +96,15 @@ class Checker:
 
     def report_violation(self, check, time, message):
         self.violations[check].append(f"at {self.history.format_time(time)}: {message}")
+
+    def check_subscriptions(self):
+        """The outputs of another stream cannot be compared with the inputs, so only this reports them."""
+        for stream in self.history.admitted_streams:
+            if stream.has_wrong_subscription:
+                stream.outputs.clear()
+                self.report_violation("P2 subscription", stream.subscription["time"],
+                                      f"stream {stream.index} "
+                                      f"has the ID {stream.stream_id}: {stream.subscription['log']!r}")
 
     def list_permitted_writes(self, creator, input_time, output_time):
         """The last one acknowledged before the input, or None, and those started before the output."""
@@ -142,7 +152,7 @@ class Checker:
 
     def check_frame_count(self, stream):
         self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
-        is_cut_short = stream.disruption == "kill_publisher"
+        is_cut_short = stream.disruption == "kill_publisher" or stream.has_wrong_subscription
         for client, event in stream.exits.items():
             if is_expected_exit(stream.disruption, client, event):
                 is_cut_short = True

@@ -124,9 +124,9 @@ def inject_override(run, role, command, targets, duration, **fields):
     run_commands("--undo")
 
 
-def run_forced_black(run, generator, creators, schedule):
-    """Several schedules, each with its own `creators`, let a command start while another one waits."""
-    while not run.are_faults_finished.wait(generator.uniform(2, 10) * run.time_scale):
+def run_forced_black(run, generator, creators, schedule, max_gap):
+    """Several schedules, each with its own `creators`, let a command start while others wait."""
+    while not run.are_faults_finished.wait(generator.uniform(2, max_gap) * run.time_scale):
         creator = generator.choice(creators)
         run.write_event("fault_start", role="creator", schedule=schedule, fault="force-black",
                         nodes=[creator], exited_nodes=[])

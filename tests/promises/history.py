@@ -2,6 +2,7 @@
 import bisect
 import functools
 import math
+import re
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
@@ -50,6 +51,7 @@ class Stream:
     request_time: float
     disruption: str | None  # A fault of one of the stream's own clients.
     admission: dict | None = None
+    subscription: dict | None = None
     end_time: float = math.inf
     input_times: list = field(default_factory=list)
     outputs: list = field(default_factory=list)  # Of Output.
@@ -69,6 +71,11 @@ class Stream:
     @property
     def stream_id(self):
         return int(self.admission["log"].split()[-1])
+
+    @property
+    def has_wrong_subscription(self):
+        match = self.subscription and re.match(r"receiving stream (\d+)", self.subscription["log"])
+        return bool(match) and int(match[1]) != self.stream_id
 
     def list_audit_records(self, start_time, end_time):
         """Those of the frames whose input is in the interval."""
@@ -150,6 +157,8 @@ class History:
                 self.streams[stream.index] = stream
             case "admission":
                 stream.admission = event
+            case "subscription":
+                stream.subscription = event
             case "input_end":
                 stream.end_time = time
             case "exit":

@@ -121,7 +121,7 @@ def draw_partition(cluster, generator, fault):
     """Return the nodes that the record names, the links to cut and the duration."""
     all_relays, controllers = cluster.relays, cluster.controllers
     nodes = [*list_nodes(cluster), ADMINISTRATOR]
-    relays = generator.sample(all_relays, generator.choice([1, 1, 2, len(all_relays) - 1]))
+    relays = generator.sample(all_relays, generator.choice([1, 1, 2, *[len(all_relays) - 1] * 2]))
     if fault in ("cut_controllers", "cut_some_relays"):
         relays = all_relays if fault == "cut_controllers" else relays
         return relays, link_both_ways(relays, controllers), generator.uniform(3, 25)

@@ -154,9 +154,12 @@ def list_fault_schedules(run, creators):
         schedules["shortages"] = (cpu_shortage.run_shortages,)
     if run.is_extended:
         schedules["clients"] = (misbehaving_clients.run_misbehaving_clients,)
-        count = min(4, len(creators)) if "partitions" in run.infrastructure else 1
-        schedules |= {f"forced{index or ''}": (faults.run_forced_black, creators[index::count], index)
+        # An undo waits for a partition to end, so most schedules must be idle when one begins.
+        count, max_gap = (len(creators), 120) if "partitions" in run.infrastructure else (1, 10)
+        schedules |= {f"forced{index or ''}": (faults.run_forced_black, creators[index::count], index,
+                                               max_gap)
                       for index in range(count)}
+    schedules["standby probes"] = (standby_tests.run_standby_probes,)
     functions = {"partitions": partitions.run_partitions, "resets": resets.run_client_resets,
                  "disks": full_disks.run_full_disks}
     schedules |= {kind: (function,) for kind, function in functions.items() if kind in run.infrastructure}
@@ -171,7 +174,7 @@ def record_recovery(run):
     run.write_event("faults_finished")
     time.sleep(RECOVERY_SECONDS)
     probe_thread = run.start_thread(run_stream, PROBE_CREATOR, 1)
-    standby_thread = run.start_thread(standby_tests.probe_standbys)
+    standby_thread = run.start_thread(standby_tests.probe_final_standbys)
     time.sleep(3)
     standby_thread.join()
     if run.infrastructure:

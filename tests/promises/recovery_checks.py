@@ -1,5 +1,5 @@
 """Checks that after the faults every stream has a standby that holds it, and that writes do not wait."""
-from intervals import select_interval
+from intervals import has_overlap, select_interval
 from record_format import FAILOVER_TEST_SECONDS, LEASE_SECONDS, RECOVERY_SECONDS
 
 # A stream moves at once when its relay is killed.
@@ -9,12 +9,18 @@ WRITE_TOLERANCE_SECONDS = 0.5
 
 
 def check_standby_probes(checker):
-    for event in checker.history.events["standby_probe"]:
-        checker.counts["final standby: probes"] += 1
-        if not event["has_stream"]:
-            checker.report_violation("final standby", event["time"],
-                                     f"stream ID {event['stream_id']} has the "
-                                     f"standby {event['standby']}, which does not hold it")
+    """It also applies between faults. Only a leader that reaches both relays can replace a standby."""
+    history = checker.history
+    streams = {stream.stream_id: stream for stream in history.admitted_streams if not stream.disruption}
+    outages = history.list_leaderless_intervals() + history.list_outage_intervals("relay")
+    for event in history.events["standby_probe"]:
+        stream = streams.get(event["stream_id"])
+        if stream and event["time"] < stream.end_time and not has_overlap(outages, event["start_time"],
+                                                                          event["time"]):
+            checker.counts["standby: probes"] += 1
+            if not event["has_stream"]:
+                checker.report_violation("standby", event["time"], f"stream {stream.index} has the standby "
+                                         f"{event['standby']}, which does not hold it")
 
 
 def check_failover(checker, test):

@@ -135,6 +135,7 @@ async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
     try:
         async with privacy_relay.Subscriber(cluster, creator, run.cluster.issue_token("subscribe", "*"),
                                             first_sequence=0) as subscriber:
+            run.write_event("subscription", stream=stream, log=f"receiving stream {subscriber.stream_id}")
             is_subscribed.set()
             async for frame in subscriber:
                 record_output(run, stream, frame.content or

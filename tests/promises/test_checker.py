@@ -79,6 +79,13 @@ def test_probe_may_be_refused_only_for_the_load_of_live_streams(events, admitted
     assert ("liveness" in list_failed_checks(events)) == is_violation
 
 
+@pytest.mark.parametrize("stream_id, expected_checks", [(2, set()), (1, {"P2 subscription"})])
+def test_subscriber_must_receive_the_current_stream_of_its_creator(events, stream_id, expected_checks):
+    events.append(create_event("subscription", 37.1, stream=2,
+                               log=f"receiving stream {stream_id} from frame 0"))
+    assert list_failed_checks(events) == expected_checks
+
+
 def test_reordered_outputs_fail(events):
     first, second = select_events(events, "output", 1)[3:5]
     first["hash"], second["hash"] = second["hash"], first["hash"]

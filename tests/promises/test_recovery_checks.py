@@ -1,14 +1,17 @@
 """Each check of the state after the faults accepts one small record and fails on a similar one."""
 import pytest
 
-from synthetic_record import (FRAME_COUNT, create_event, create_stream, create_write_events, has_failed,
-                              select_events)
+from synthetic_record import (FRAME_COUNT, create_event, create_fault_events, create_stream,
+                              create_write_events, has_failed, select_events)
 
 
-@pytest.mark.parametrize("has_stream", [False, True])
-def test_listed_standby_must_hold_its_stream(has_stream):
-    event = create_event("standby_probe", 70, stream_id=1, standby="relay-1", has_stream=has_stream)
-    assert has_failed("final standby", [event]) != has_stream
+@pytest.mark.parametrize("has_stream, time, fault_end_time, is_violation", [
+    (True, 12, 6, False), (False, 12, 6, True), (False, 14, 6, False), (False, 12, 11, False)])
+def test_listed_standby_must_hold_its_live_stream(has_stream, time, fault_end_time, is_violation):
+    event = create_event("standby_probe", time, start_time=time - 0.5, stream_id=1, standby="relay-1",
+                         has_stream=has_stream)
+    faults = create_fault_events("relay", "kill", ["relay-1"], 5, fault_end_time)
+    assert has_failed("standby", create_stream(), faults, [event]) == is_violation
 
 
 @pytest.mark.parametrize("black_sequences, delay, is_violation",
