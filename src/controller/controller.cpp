@@ -41,9 +41,9 @@ class Controller::Implementation {
                           }},
                      metrics),
         leader_context_{runtime, health_, capacity_, stream_ends_, options.ticket_key},
-        placement_service_(runtime, leader_, registry_, stream_ends_, authorizer,
+        election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
+        placement_service_(runtime, election_, leader_, registry_, stream_ends_, authorizer,
                            get_frame_format(config.verifier), options.ticket_key, metrics),
-        election_(runtime, store, options.index, create_election_callbacks()),
         forwarder_(runtime,
                    [this, addresses = config.get_controller_addresses()] {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
@@ -132,8 +132,8 @@ class Controller::Implementation {
   std::unique_ptr<Leader> leader_;
   StreamEndLog stream_ends_;
   Leader::Context leader_context_;
-  PlacementService placement_service_;
   Election election_;
+  PlacementService placement_service_;
   RequestForwarder forwarder_;
   SessionContext context_;
   std::unique_ptr<Listener> listener_;

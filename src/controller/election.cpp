@@ -21,10 +21,12 @@ constexpr Duration kMaxReadGap = 750ms;
 
 }  // namespace
 
-Election::Election(Runtime& runtime, store::Store& store, std::size_t controller_index, Callbacks callbacks)
+Election::Election(Runtime& runtime, store::Store& store, std::size_t controller_index,
+                   std::size_t controller_count, Callbacks callbacks)
     : runtime_(runtime),
       store_(store),
       controller_index_(static_cast<std::uint32_t>(controller_index)),
+      controller_count_(controller_count),
       incarnation_(runtime.generate_random()),
       callbacks_(std::move(callbacks)),
       round_timer_(runtime.create_timer([this] { run_round(); })) {
@@ -36,6 +38,10 @@ void Election::observe_term(std::uint64_t term) {
   if (highest_term_ > last_own_term_) {
     step_down();
   }
+}
+
+bool Election::may_be_replaced() const {
+  return is_leader_ && controller_count_ > 1 && confirmation_time_ < runtime_.now() - kTakeoverTimeout;
 }
 
 void Election::resign(std::function<void()> on_done) {
@@ -108,6 +114,7 @@ void Election::handle_result(const store::StoreResult& result, bool is_write) {
     return;
   }
   unchanged_duration_ = {};
+  confirmation_time_ = now;
   record_revision_ = revision;
   if (range.empty() || !record_.ParseFromString(range.front().value)) {
     record_.Clear();

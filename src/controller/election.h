@@ -30,12 +30,18 @@ class Election {
     std::function<double()> get_admitted_frames_per_second;
   };
 
-  Election(Runtime& runtime, store::Store& store, std::size_t controller_index, Callbacks callbacks);
+  Election(Runtime& runtime, store::Store& store, std::size_t controller_index, std::size_t controller_count,
+           Callbacks callbacks);
 
   // Reports a term that a relay has seen. A leader with a lower one is deposed.
   void observe_term(std::uint64_t term);
   // Leaves the election permanently. `on_done` runs once the store has answered, or at once for a follower.
   void resign(std::function<void()> on_done);
+
+  // Reports a request from a controller that regards this one as the leader.
+  void observe_follower() { confirmation_time_ = runtime_.now(); }
+  // True if neither the store nor a follower has confirmed this leader for as long as a takeover needs.
+  [[nodiscard]] bool may_be_replaced() const;
 
   // The highest term known.
   [[nodiscard]] std::uint64_t get_term() const { return highest_term_; }
@@ -55,6 +61,7 @@ class Election {
   Runtime& runtime_;
   store::Store& store_;
   std::uint32_t controller_index_;
+  std::size_t controller_count_;
   std::uint64_t incarnation_;
   Callbacks callbacks_;
   std::unique_ptr<Timer> round_timer_;
@@ -64,6 +71,7 @@ class Election {
   // For how long record_revision_ has not changed, counting only time in which the store was responsive.
   Duration unchanged_duration_{};
   std::optional<TimePoint> last_read_at_;  // Empty until a read succeeds, and again after an error.
+  TimePoint confirmation_time_ = TimePoint::min();
   std::uint64_t highest_term_ = 0;
   std::uint64_t last_own_term_ = 0;
   bool is_leader_ = false;

@@ -178,6 +178,7 @@ bool Session::handle_forwarded_request(const Message& message) {
   if (!header) {
     return false;
   }
+  context_.election.observe_follower();
   const auto respond = [weak_session = weak_from_this(),
                         id = header->forward_id](const wire::PlacementResponse& response) {
     if (const std::shared_ptr<Session> session = weak_session.lock()) {

@@ -89,11 +89,12 @@ void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
 
 }  // namespace
 
-PlacementService::PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
-                                   registry::Registry& registry, StreamEndLog& ends,
-                                   const Authorizer& authorizer, FrameFormat format, std::string ticket_key,
-                                   Metrics metrics)
+PlacementService::PlacementService(const Runtime& runtime, const Election& election,
+                                   const std::unique_ptr<Leader>& leader, registry::Registry& registry,
+                                   StreamEndLog& ends, const Authorizer& authorizer, FrameFormat format,
+                                   std::string ticket_key, Metrics metrics)
     : runtime_(runtime),
+      election_(election),
       leader_(leader),
       registry_(registry),
       ends_(ends),
@@ -207,6 +208,9 @@ void PlacementService::locate_stream(CreatorId creator, StreamId stream, const L
     wire::Assignment assignment;
     end->fill_placement(stream, *assignment.mutable_placement());
     reply(&assignment, nullptr);
+  } else if (stream == StreamId{} && election_.may_be_replaced()) {
+    // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
+    send_refusal(reply, make_unavailable_error("the leader reaches neither the store nor a follower"));
   } else if (leader_) {
     leader_->locate_stream(creator, stream, reply);
   } else {

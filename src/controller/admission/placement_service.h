@@ -19,7 +19,7 @@ class PlacementService {
   using Respond = std::function<void(const wire::PlacementResponse&)>;
 
   // `leader` is null while this controller does not lead.
-  PlacementService(const Runtime& runtime, const std::unique_ptr<Leader>& leader,
+  PlacementService(const Runtime& runtime, const Election& election, const std::unique_ptr<Leader>& leader,
                    registry::Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
                    FrameFormat format, std::string ticket_key, Metrics metrics);
 
@@ -48,6 +48,7 @@ class PlacementService {
   [[nodiscard]] bool authorize_request(const Credentials& credentials, const Leader::Reply& reply);
 
   const Runtime& runtime_;
+  const Election& election_;
   const std::unique_ptr<Leader>& leader_;
   registry::Registry& registry_;
   StreamEndLog& ends_;

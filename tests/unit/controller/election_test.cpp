@@ -90,6 +90,47 @@ TEST(Election, LeaderThatReachesNoRelayIsReplaced) {
   EXPECT_TRUE(plane.wait_until([&] { return plane.wait_for_leader() != first_leader; }, 3s));
 }
 
+wire::PlacementResponse locate_creator(ControlPlane& plane, std::size_t controller_index,
+                                       std::uint64_t creator_id) {
+  wire::LocateRequest request;
+  request.set_request_id(1);
+  request.set_creator_id(creator_id);
+  return plane.send_requests(controller_index, MessageType::kLocateRequest, std::vector{request}).at(0);
+}
+
+TEST(Election, ReplacedLeaderOnAMinoritySideGivesNewViewersNoOutdatedAnswer) {
+  ControlPlane plane;
+  const std::uint64_t earlier_creator = plane.admit_streams(1).at(0).placement().creator_id();
+  const std::size_t first_leader = plane.wait_for_leader();
+  plane.controller_without_store = first_leader;
+  for (std::size_t index = 0; index < ControlPlane::kControllerCount; ++index) {
+    SimulatedRuntime& host = *plane.controller_hosts[index];
+    if (index != first_leader) {
+      plane.network.partition(host, *plane.controller_hosts[first_leader]);
+    }
+    for (std::size_t relay_index = 0; relay_index < plane.relays.size(); ++relay_index) {
+      if ((index == first_leader) != (relay_index == 0)) {
+        plane.network.partition(host, plane.relays[relay_index]->runtime);
+      }
+    }
+  }
+  plane.network.run_for(8s);
+  ASSERT_NE(plane.wait_for_leader(), first_leader);
+  ASSERT_TRUE(plane.controllers[first_leader]->get_status().is_leader);
+  for (const std::uint64_t creator_id : {earlier_creator, std::uint64_t{1}}) {
+    ASSERT_TRUE(plane.send_admit_request(plane.create_admit_request(creator_id)).has_placement());
+    EXPECT_EQ(locate_creator(plane, first_leader, creator_id).error().code(), wire::UNAVAILABLE);
+  }
+}
+
+TEST(Election, LeaderWithFollowersLocatesStreamsWithoutTheStore) {
+  ControlPlane plane;
+  const std::uint64_t creator_id = plane.admit_streams(1).at(0).placement().creator_id();
+  plane.store.faults.is_unavailable = true;
+  plane.network.run_for(8s);
+  EXPECT_TRUE(locate_creator(plane, plane.wait_for_leader(), creator_id).has_placement());
+}
+
 TEST(Election, EachTermHasOneLeaderDespiteStoreFaultsAndPauses) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
