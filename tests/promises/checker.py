@@ -110,6 +110,8 @@ class Checker:
         """The last one acknowledged before the input, or None, and those started before the output."""
         writes = self.history.writes[creator]
         acknowledged_count = bisect.bisect(writes, input_time, key=lambda write: write["end_time"])
+        while acknowledged_count and writes[acknowledged_count - 1]["status"] != 200:
+            acknowledged_count -= 1  # `P4 registry` reports that write.
         started_count = bisect.bisect(writes, output_time, key=lambda write: write["time"])
         return writes[max(acknowledged_count - 1, 0):started_count] + [None] * (acknowledged_count == 0)
 
@@ -296,7 +298,7 @@ def run_command_line(checker_class):
     print(json.dumps({"is_complete": bool(checker.history.events["end"]), "counts": checker.counts,
                       "faults": dict(sorted(fault_counts.items()))}, indent=1))
     for check, messages in checker.violations.items():
-        print(f"{check}: {len(messages)} violations", *messages[:20], sep="\n  ")
+        print(f"{check}: {len(messages)} violations", *(message[:1000] for message in messages[:20]), sep="\n  ")
     sys.exit(1 if checker.violations else 0)
 
 

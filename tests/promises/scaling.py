@@ -5,6 +5,8 @@ import time
 import partitions
 from faults import READINESS_TIMEOUT_SECONDS, record_fault
 from hosts import get_port
+from record_format import LEASE_SECONDS, get_time
+from registry_workload import REQUEST_ERRORS
 
 from cluster import wait_until  # record_format extends sys.path.
 
@@ -14,6 +16,7 @@ FAULT_TYPES = {"relay": ["add", "add", "drain_remove", "kill_remove", "drain_rep
                          "address_takeover"],
                "worker": ["add", "add", "drain_remove", "kill_remove"]}
 MAX_GAP_SECONDS = {"relay": 50, "worker": 70}
+MAX_FENCE_WAIT_SECONDS = 90
 
 
 def start_node(run, role, name, *arguments):
@@ -54,7 +57,7 @@ def count_ready_controllers(cluster):
     def is_ready(controller):
         try:
             return controller.send_request("GET", "/readyz", timeout=1).status == 200
-        except OSError:
+        except REQUEST_ERRORS:
             return False
     return sum(map(is_ready, cluster.controllers))
 
@@ -123,6 +126,20 @@ def inject_fault(run, generator, role, fault):
                      "drain_remove" if fault == "add" else fault)
 
 
+def wait_for_fences(run):
+    """A second lost member of an unfenced lease group would block writes for `max_outage_ms`."""
+    def has_one_group(controller):
+        try:
+            return controller.is_ready() and controller.get_metric("registry_groups") == 1
+        except REQUEST_ERRORS:
+            return False
+
+    deadline = get_time() + MAX_FENCE_WAIT_SECONDS
+    while not run.are_faults_finished.wait(LEASE_SECONDS) and get_time() < deadline:
+        if all(map(has_one_group, run.cluster.controllers)):
+            return
+
+
 def run_scaling(run, generator, role):
     """A reused address waits for the end of a partition, whose rules select the predecessor by its ports."""
     while not run.are_faults_finished.wait(generator.uniform(10, MAX_GAP_SECONDS[role]) * run.time_scale):
@@ -131,3 +148,5 @@ def run_scaling(run, generator, role):
         with run.fault_locks["network" if reuses_address else role], run.fault_locks[role]:
             if not run.are_faults_finished.is_set():
                 inject_fault(run, generator, role, fault)
+        if role == "relay":
+            wait_for_fences(run)
