@@ -298,7 +298,7 @@ def run_command_line(checker_class):
     print(json.dumps({"is_complete": bool(checker.history.events["end"]), "counts": checker.counts,
                       "faults": dict(sorted(fault_counts.items()))}, indent=1))
     for check, messages in checker.violations.items():
-        print(f"{check}: {len(messages)} violations", *(message[:1000] for message in messages[:20]), sep="\n  ")
+        print(f"{check}: {len(messages)} violations", *(text[:1000] for text in messages[:20]), sep="\n  ")
     sys.exit(1 if checker.violations else 0)
 
 

@@ -122,7 +122,7 @@ def check_futile_moves(checker):
             continue
         checker.counts["futile moves: faults"] += 1
         reset_relays = {reset["nodes"][0] for reset in history.faults["connection"]
-                        if fault["time"] - 1 < reset["time"] < fault["undo_time"]}
+                        if fault["time"] < reset["end_time"] + 1 and reset["time"] < fault["undo_time"]}
         if moved_streams := [stream.index for stream in history.admitted_streams
                              if not stream.disruption and has_futile_move(stream, fault, reset_relays)]:
             checker.report_violation("futile moves", fault["time"], f"streams {moved_streams} moved while "
