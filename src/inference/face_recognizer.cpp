@@ -34,21 +34,20 @@ ColorImage convert_to_rgb(PrivacyRelayPicture picture) {
   return image;
 }
 
-// Bilinear interpolation, with positions in units of 1/256 pixel.
+// Bilinear interpolation, with positions in units of 1/256 pixel. It repeats the edge pixels, because YuNet
+// takes a rotated picture on a black background for a head.
 ColorImage sample_area(const ColorImage& image, const dlib::chip_details& area) {
   const dlib::point_transform_affine map_to_image = dlib::inv(dlib::get_mapping_to_chip(area));
   ColorImage chip(static_cast<int>(area.rows), static_cast<int>(area.cols));
+  const dlib::dpoint max_position(static_cast<double>(image.nc() * 256 - 257),
+                                  static_cast<double>(image.nr() * 256 - 257));
   const dlib::dpoint step = (map_to_image({1, 0}) - map_to_image({0, 0})) * 256;
   for (int row = 0; row < chip.nr(); ++row) {
     dlib::dpoint position = map_to_image(dlib::dpoint(0, row)) * 256;
     for (dlib::rgb_pixel& pixel : std::span(&chip(row, 0), chip.nc())) {
-      const auto x = static_cast<int>(position.x());
-      const auto y = static_cast<int>(position.y());
+      const auto x = static_cast<int>(std::clamp(position.x(), 0.0, max_position.x()));
+      const auto y = static_cast<int>(std::clamp(position.y(), 0.0, max_position.y()));
       position += step;
-      if (x < 0 || y < 0 || x / 256 + 1 >= image.nc() || y / 256 + 1 >= image.nr()) {
-        pixel = {0, 0, 0};
-        continue;
-      }
       const dlib::rgb_pixel* top = &image(y / 256, x / 256);
       const dlib::rgb_pixel* bottom = top + image.nc();
       for (const auto channel : {&dlib::rgb_pixel::red, &dlib::rgb_pixel::green, &dlib::rgb_pixel::blue}) {

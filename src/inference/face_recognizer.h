@@ -12,6 +12,7 @@ using ColorImage = dlib::matrix<dlib::rgb_pixel>;
 
 [[nodiscard]] ColorImage convert_to_rgb(PrivacyRelayPicture picture);
 // Like dlib::extract_image_chip(), but faster and without its low-pass filter, whose time grows with `area`.
+// Requires that `image` has at least 2 x 2 pixels.
 [[nodiscard]] ColorImage sample_area(const ColorImage& image, const dlib::chip_details& area);
 [[nodiscard]] PrivacyRelayBox to_plugin_box(const dlib::drectangle& box);  // At least 1 x 1.
 

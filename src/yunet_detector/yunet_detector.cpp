@@ -64,7 +64,7 @@ class YunetDetector {
     constexpr int kReduction = 8;
     const ColorImage image = convert_to_rgb(picture);
     std::vector<Detection> detections = run_model(image);
-    ColorImage reduced(image.nr() / kReduction + 1, image.nc() / kReduction + 1);
+    ColorImage reduced(std::max(2L, image.nr() / kReduction + 1), std::max(2L, image.nc() / kReduction + 1));
     dlib::resize_image(image, reduced);
     for (const double angle : {-kRollStep * 2, 0.0, kRollStep * 2}) {
       const dlib::drectangle bounds = dlib::get_rect(reduced);
