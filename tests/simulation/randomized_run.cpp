@@ -283,7 +283,7 @@ void RandomizedRun::wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, s
   const auto has_ended = [&] { return count_mandatory_waits(cluster_).*count <= max_count; };
   if (!has_ended()) {
     spdlog::info("more than {} controllers must wait for lost relays", max_count);
-    has_waited_for_lost_relays_ = true;
+    has_waited_for_lost_relays_ |= max_count > 0;
     const TimePoint deadline = fault_end_time_ + cluster_.get_config().registry.max_outage + kSettlingTime;
     wait_until(has_ended, deadline - network_.now(), [] { return "controllers still wait for lost relays"; });
     network_.run_for(kSettlingTime);

@@ -43,6 +43,7 @@ class RandomizedRun {
   }
 
   [[nodiscard]] const ViolationLog& get_violations() const { return violations_; }
+  // True if a majority of controllers had to wait for lost relays, which delayed the checks of the recovery.
   [[nodiscard]] bool has_waited_for_lost_relays() const { return has_waited_for_lost_relays_; }
   [[nodiscard]] const FrameCounts& get_frame_counts() const { return context_.frame_counts; }
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }

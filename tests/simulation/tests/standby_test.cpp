@@ -1,4 +1,5 @@
 // The other relay of a stream's placement holds the stream, however the publisher has left it.
+#include "bench/metric_samples.h"
 #include "simulation/tests/client_fixture.h"
 
 namespace privacy_relay::simulation {
@@ -49,6 +50,9 @@ TEST_F(StandbyTest, RelayThatLearnsOfTheMoveBeforeTheResetHoldsTheStream) {
   ASSERT_EQ(publisher_events.move_count, 1);
   network.heal_all();
   publish_frames(900);
+  for (const bench::MetricSample& sample : bench::parse_metric_samples(cluster.get_metrics().serialize())) {
+    EXPECT_FALSE(sample.name == "abandoned_streams_total" && sample.value > 0);
+  }
   expect_failover_from(second_relay);
 }
 

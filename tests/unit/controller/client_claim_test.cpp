@@ -121,6 +121,21 @@ TEST_F(ClientClaimTest, ResumeRequestsDoNotExtendTheReservationForALostRelay) {
   EXPECT_EQ(plane.get_leader_status().admitted_load, 0);
 }
 
+TEST_F(ClientClaimTest, StandbyThatReportsTheStreamAbandonedGetsANewGeneration) {
+  standby.streams.at(stream_id).set_is_abandoned(true);
+  standby.set_stream_state(stream_id, wire::STREAM_ENDED, 0);
+  plane.network.run_for(10ms);
+  EXPECT_GT(standby.streams.at(stream_id).assignment().placement().generation(),
+            grant.placement().generation());
+}
+
+TEST_F(ClientClaimTest, ResumeRequestCreatesTheStreamOnAStandbyThatLacksIt) {
+  standby.streams.erase(stream_id);
+  ASSERT_TRUE(plane.send_resume_request(grant).has_placement());
+  plane.network.run_for(10ms);
+  EXPECT_TRUE(standby.streams.contains(stream_id));
+}
+
 TEST_F(ClientClaimTest, StreamTokenPermitsOnlyItsOwnActionOnItsOwnStream) {
   const std::string subscribe_token = primary.streams.at(stream_id).assignment().subscribe_token();
   wire::ResumeRequest resume;
