@@ -59,7 +59,8 @@ TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewes
   EXPECT_EQ(report.at("wrong_frames"), 0);
   const double shed_count = report.at("blank_by_cause").value("shed", 0);
   const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
-  EXPECT_GT(report.at("dispatches_per_frame"), 2.4 * dispatched_fraction) << bench::format_summary(report);
+  EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction) << bench::format_summary(report);
+  EXPECT_GT(dispatched_fraction, 0.77) << bench::format_summary(report);
   EXPECT_GT(shed_count, 1000);
   EXPECT_LE(report.at("kept_blank_frames"), 5) << bench::format_summary(report);
 }
