@@ -65,6 +65,7 @@ The controllers used to compare relays and drain the outlier. Now a relay doubts
 verdicts only request canaries. A relay that is wrong on two canaries in three never has such a run, and emptied the pool in the
 unit test, so it also doubts itself while it alone has quarantined most of its subset. In a small cluster such a relay can still
 keep half of the workers out of use. P3 and this protection conflict: a true single failure and a false one look the same.
+The [self-test](canary-self-test.md) has since replaced both rules.
 
 ## Removed
 

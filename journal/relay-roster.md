@@ -58,6 +58,18 @@ renamed relay finds its file by its address, and a relay with a new address repo
 A member that leaves is renamed in every existing group, to a name that no relay has and that counts as an answer to every fence. Removing it instead
 would change the quorums of serials that are already out. Because the name is gone, a relay that returns can only enter a new group, and needs no special case.
 
+## Two waits that safety did not need
+
+The simulator found both once it drew lost disks (`simulator.md`).
+
+- **A pending direct override kept every new relay out.** A controller changed no roster until the override was in the registry, because a restart would
+  forget it. But a restarted controller commits nothing until its old groups are fenced, so after the loss of most members one `force-black` blocked their
+  replacements for 180 s. The pending overrides are now in the same record as the roster. `roster.pml` failed my first version of that change, in which a
+  roster write that commits after a restart admitted a relay without its overrides; the code adopts a roster only by reading the record, and so does the model now.
+- **The wait ran twice.** While no relay answers, the lost group stays current. The first grant after 180 s named it again, so any fence in the next 180 s
+  waited for the same lost members. The controller now starts an empty group once all delegations have expired. A relay that returns shortly before that
+  still gets a serial in the old group, and restarts the wait.
+
 ## The models
 
 Both were written before the code. `lease_group.pml` finds the address reuse (`MEMBER_IS_AN_ADDRESS`, `HOLDER_IS_AN_ADDRESS`) and the wait after a graceful stop
