@@ -49,8 +49,8 @@ void run_worker(const WorkerFlags& flags) {
   if (config.verifier == VerifierKind::kRegions) {
     // A detector computes for its whole slot time, so further slots would add delay and no capacity.
     config.worker.slot_count = std::min(config.worker.slot_count, count_usable_cores());
-    processor = worker::create_region_processor(Detector::load_plugin(name), config.video.model_directory,
-                                                config.worker.slot_count);
+    processor =
+        worker::create_region_processor(Detector::load_plugin(name), config.video, config.worker.slot_count);
   } else {
     const Transform transform = Transform::load(name);
     if (!transform.is_built_in()) {

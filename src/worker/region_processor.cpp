@@ -3,6 +3,7 @@
 #include <list>
 #include <mutex>
 
+#include "detect/canary_scene.h"
 #include "worker/region_corrupter.h"
 
 namespace privacy_relay::worker {
@@ -10,10 +11,12 @@ namespace {
 
 class RegionProcessor final : public FrameProcessor {
  public:
-  RegionProcessor(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory,
-                  std::size_t slot_count) {
+  RegionProcessor(const PrivacyRelayDetector& plugin, const VideoConfig& config, std::size_t slot_count) {
+    // A detector's first picture is several times slower, which admission would take for a slow pool.
+    const Buffer picture = CanaryScene(static_cast<int>(config.detection_height), 0, false).draw_payload();
     while (idle_detectors_.size() < slot_count) {
-      idle_detectors_.emplace_back(plugin, model_directory);
+      std::ignore =
+          find_regions(idle_detectors_.emplace_back(plugin, config.model_directory), picture.view());
     }
     model_ = idle_detectors_.front().get_model();
   }
@@ -61,9 +64,9 @@ class RegionProcessor final : public FrameProcessor {
 }  // namespace
 
 std::shared_ptr<const FrameProcessor> create_region_processor(const PrivacyRelayDetector& plugin,
-                                                              const std::filesystem::path& model_directory,
+                                                              const VideoConfig& config,
                                                               std::size_t slot_count) {
-  return std::make_shared<RegionProcessor>(plugin, model_directory, slot_count);
+  return std::make_shared<RegionProcessor>(plugin, config, slot_count);
 }
 
 }  // namespace privacy_relay::worker

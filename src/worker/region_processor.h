@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/config.h"
 #include "detect/detector.h"
 #include "worker/frame_processor.h"
 
@@ -8,6 +9,6 @@ namespace privacy_relay::worker {
 // Returns a processor whose result for a picture is its encoded Regions. It loads the models once for each of
 // `slot_count` concurrent calls. Throws std::runtime_error if that fails.
 [[nodiscard]] std::shared_ptr<const FrameProcessor> create_region_processor(
-    const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory, std::size_t slot_count);
+    const PrivacyRelayDetector& plugin, const VideoConfig& config, std::size_t slot_count);
 
 }  // namespace privacy_relay::worker

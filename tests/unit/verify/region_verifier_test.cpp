@@ -6,6 +6,7 @@
 #include "detect/decoy_band.h"
 #include "detect/portraits.h"
 #include "picture/drawing.h"
+#include "worker/region_processor.h"
 
 namespace privacy_relay::verify {
 namespace {
@@ -273,6 +274,18 @@ TEST_F(RegionVerifierTest, PictureWithoutFacesTakesAsManyEmbeddingsAsACrowd) {
     EXPECT_TRUE(find_regions(counting_detector, verification.payload.view()));
     EXPECT_EQ(embedding_count, kMaxCandidateCount);
   }
+}
+
+TEST(RegionProcessorTest, EachSlotHasProcessedAPictureBeforeItsFirstCanary) {
+  static std::vector<int> widths;
+  widths.clear();
+  PrivacyRelayDetector plugin = kBlindDetector<0>;
+  plugin.detect_faces = [](void*, PrivacyRelayPicture picture, PrivacyRelayBox*, std::int32_t) {
+    widths.push_back(picture.width);
+    return 0;
+  };
+  std::ignore = worker::create_region_processor(plugin, {.detection_height = 180}, 3);
+  EXPECT_THAT(widths, ElementsAre(320, 320, 320));
 }
 
 TEST(FaceModelTest, ReferenceFaceStartsWithTheHashOfTheRecognitionModelsName) {
