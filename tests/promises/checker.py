@@ -2,7 +2,6 @@
 import argparse
 import base64
 import bisect
-import functools
 import itertools
 import json
 import math
@@ -19,11 +18,11 @@ import recovery_checks
 import shared_registry_checks
 import write_checks
 from history import BLACK_HASHES, RESUMPTION_SECONDS, History
-from intervals import exclude_intervals, exclude_stream_intervals, has_overlap, list_gaps, select_interval
+from intervals import exclude_intervals, has_overlap, list_gaps, select_interval
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
-from stream_exemptions import exclude_relay_faults, list_placement_losses, list_stream_partitions
+from stream_exemptions import exclude_placement_losses, exclude_relay_faults, list_stream_partitions
 
 MAX_P99_DELAY_SECONDS = 0.15
 # P2 needs 90% of the workers, and the pool has fewer than 20.
@@ -175,7 +174,7 @@ class Checker:
         intervals = self.history.list_fault_intervals("worker", MIN_EXEMPT_FAULTY_WORKER_COUNT)
         frames = exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals())
         self.counts["P2 frames later than 1 s"] = sum(frame.delay > 1 for frame in frames)
-        if frames := exclude_stream_intervals(frames, functools.partial(list_placement_losses, self.history)):
+        if frames := exclude_placement_losses(self.history, frames):
             delay = get_p99_delay(frames)
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
             if delay >= MAX_P99_DELAY_SECONDS:

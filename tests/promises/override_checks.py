@@ -56,7 +56,10 @@ def check_forced_black(checker):
             if stream.creator in fault["nodes"] and stream.request_time < fault["undo_time"]:
                 check_forced_stream(checker, fault, stream)
     for frame in checker.unforced_frames:
-        if frame.is_black and any(record.reason == "forced" for record in frame.audit_records):
+        # A relay that resumes after a pause emits frames that the subscriber has received from another one.
+        if frame.is_black and any(record.reason == "forced" and
+                                  record.time < frame.time + frame.delay + TRANSITION_SECONDS
+                                  for record in frame.audit_records):
             checker.report_violation("needless force-black", frame.time, f"frame {frame.sequence} of stream "
                                      f"{frame.stream.index} is forced to black without an override")
 

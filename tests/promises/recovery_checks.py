@@ -1,6 +1,7 @@
 """Checks that after the faults every stream has a standby that holds it, and that writes do not wait."""
 from intervals import has_overlap, select_interval
 from record_format import FAILOVER_TEST_SECONDS, LEASE_SECONDS, RECOVERY_SECONDS
+from stream_exemptions import RELAY_RECOVERY_SECONDS
 
 # A stream moves at once when its relay is killed.
 FAILOVER_SECONDS = 1
@@ -9,14 +10,19 @@ WRITE_TOLERANCE_SECONDS = 0.5
 
 
 def check_standby_probes(checker):
-    """It also applies between faults. Only a leader that reaches both relays can replace a standby."""
+    """It also applies between faults. Only a leader that reaches the standby can renew its reservation."""
     history = checker.history
     streams = {stream.stream_id: stream for stream in history.admitted_streams if not stream.disruption}
-    outages = history.list_leaderless_intervals() + history.list_outage_intervals("relay")
+    leaderless_intervals = history.list_leaderless_intervals()
+    relay_faults = history.list_node_faults("relay")
     for event in history.events["standby_probe"]:
         stream = streams.get(event["stream_id"])
-        if stream and event["time"] < stream.end_time and not has_overlap(outages, event["start_time"],
-                                                                          event["time"]):
+        # Without a listed standby, any faulty relay may be the one that is missing.
+        outages = leaderless_intervals + [(fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)
+                                          for fault in relay_faults
+                                          if event["standby"] in (None, *fault["nodes"])]
+        is_live = stream and event["time"] < stream.end_time
+        if is_live and not has_overlap(outages, event["start_time"], event["time"]):
             checker.counts["standby: probes"] += 1
             if not event["has_stream"]:
                 checker.report_violation("standby", event["time"], f"stream {stream.index} has the standby "

@@ -1,7 +1,7 @@
 """The periods in which the faults of one stream's own relays make a promise impossible for that stream."""
-from history import OUTAGES, STATE_LOSING_FAULTS
+from history import OUTAGES, RESUMPTION_SECONDS, STATE_LOSING_FAULTS
 from intervals import (exclude_intervals, exclude_stream_intervals, has_overlap, intersect_intervals,
-                       widen_intervals)
+                       merge_intervals, widen_intervals)
 
 RELAY_RECOVERY_SECONDS = OUTAGES["relay"][1]
 
@@ -36,34 +36,51 @@ def list_partition_exemptions(history, stream):
     return widen_intervals(intervals, 0.5, RELAY_RECOVERY_SECONDS)
 
 
-def exclude_relay_faults(history, frames):
-    """Removes the frames that a relay's fault, or a partition of their own relays, may cost."""
-    frames = exclude_intervals(frames, [(fault["time"] - 0.5, fault["end_time"] + RELAY_RECOVERY_SECONDS)
-                                        for fault in history.faults["relay"]])
-    return exclude_stream_intervals(frames, lambda stream: list_partition_exemptions(history, stream))
-
-
 def list_relay_absences(history, relay, outage):
     """The periods of `outage` in which `relay` cannot serve a stream that was placed on it before."""
-    faults = [fault for fault in history.faults["relay"] if relay in fault["nodes"] and
+    faults = [fault for fault in history.list_node_faults("relay") if relay in fault["nodes"] and
               has_overlap([outage], fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)]
     return [(fault["time"] - 0.5, outage[1] if fault["fault"] in STATE_LOSING_FAULTS else
              fault["end_time"] + RELAY_RECOVERY_SECONDS) for fault in faults]
 
 
-def list_placement_losses(history, stream):
-    """docs/guarantees.md: a stream that loses both its relays has no output until a controller serves.
+def list_assignment_outages(history):
+    """The periods in which no stream can get a new relay: no controller serves, or it reaches no relay."""
+    outages = history.list_outage_intervals("controller")
+    for fault in history.list_impairing_partitions("relay"):
+        partition = (fault["time"], fault["end_time"])
+        other_relays = history.list_nodes("relay", *partition) - fault["nodes"]
+        outages += widen_intervals(intersect_intervals(
+            [partition], *(list_relay_absences(history, relay, partition) for relay in other_relays)),
+            0, RESUMPTION_SECONDS)
+    return merge_intervals(outages)
+
+
+def list_placement_losses(history, stream, assignment_outages):
+    """docs/guarantees.md: a stream that loses both its relays has no output until a controller assigns one.
 
     A stream without a recorded placement counts as placed on the relays that fail together.
     """
     losses = []
-    for outage in history.list_outage_intervals("controller"):
+    for outage in assignment_outages:
         if not has_overlap([outage], stream.request_time, stream.last_time):
             continue
         placements = stream.list_placements(*outage) or [
             set(fault["nodes"]) for fault in history.faults["relay"] if len(fault["nodes"]) > 1]
         for placement in placements:
-            losses += intersect_intervals([outage],
-                                          *(list_relay_absences(history, relay, outage)
-                                            for relay in placement))
+            absences = [list_relay_absences(history, relay, outage) for relay in placement]
+            losses += intersect_intervals([outage], *absences)
     return losses
+
+
+def exclude_placement_losses(history, frames):
+    outages = list_assignment_outages(history)
+    return exclude_stream_intervals(frames, lambda stream: list_placement_losses(history, stream, outages))
+
+
+def exclude_relay_faults(history, frames):
+    """Removes the frames that a relay's fault, or a partition of their own relays, may cost."""
+    frames = exclude_intervals(frames, [(fault["time"] - 0.5, fault["end_time"] + RELAY_RECOVERY_SECONDS)
+                                        for fault in history.faults["relay"]])
+    frames = exclude_stream_intervals(frames, lambda stream: list_partition_exemptions(history, stream))
+    return exclude_placement_losses(history, frames)

@@ -29,6 +29,14 @@ def test_delay_is_unbounded_only_for_a_stream_without_its_relays(relay_indexes, 
     assert has_failed("P2 delay", events) == is_violation
 
 
+@pytest.mark.parametrize("cut_indexes, is_violation", [((1, 2, 3), False), ((1, 2), True)])
+def test_delay_is_unbounded_while_the_controllers_reach_no_relay_for_the_stream(cut_indexes, is_violation):
+    events = [*create_stream(), create_placement_event(1, 0)]
+    select_events(events, "output", 1)[-1]["time"] += 9
+    events += create_fault_events("relay", "kill_remove", ["relay-0"], 8, 9)
+    assert has_failed("P2 delay", cut_relays(*cut_indexes), events) == is_violation
+
+
 @pytest.mark.parametrize("faults, is_violation", [
     (cut_relays(0), True), (cut_relays(0, 1), True), (cut_relays(0, 1, 2), False),
     (cut_relays(0, 1, 2, end_time=12), True), (MINORITY_SIDE, True),
@@ -51,6 +59,13 @@ def test_write_may_not_wait_beyond_an_outage_until_the_next_one():
     faults = [event for time in (5, 40)
               for event in create_fault_events("store", "kill", STORES, time, time + 2)]
     assert has_failed("write delay", faults, create_write_events(6, 1, duration=37))
+
+
+def test_frequent_elections_do_not_hide_a_blocked_write():
+    faults = [event for time in range(5, 45, 10)
+              for event in create_fault_events("store", "pause", ["store-0"], time, time + 1)]
+    assert not has_failed("write delay", faults, create_write_events(6, 1, duration=11))
+    assert has_failed("write delay", faults, create_write_events(6, 1, duration=30))
 
 
 @pytest.mark.parametrize("fault, is_violation", [("drain_remove", True), ("kill_remove", False)])

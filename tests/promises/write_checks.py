@@ -53,8 +53,8 @@ def list_fence_waits(history, controller):
 
 def list_elections(history):
     """The fault of one controller or store member, and its return, can each cause an election."""
-    return [(time, time) for role in ("controller", "store") for fault in history.list_node_faults(role)
-            for time in (fault["time"], fault["end_time"])]
+    return [(time, time + RESUMPTION_SECONDS) for role in ("controller", "store")
+            for fault in history.list_node_faults(role) for time in (fault["time"], fault["end_time"])]
 
 
 def list_write_outages(history):
@@ -71,38 +71,40 @@ def list_write_outages(history):
                if node in fault["nodes"]]
         + list_partitions(lambda cut_links: cut_links.list_cut_peers(node, "store"))
         + list_fence_waits(history, node) for node in CONTROLLERS}
-    common_outages = history.list_fault_intervals("store", 2) + list_elections(history)
+    store_outages = history.list_fault_intervals("store", 2)
     return {node: merge_intervals(widen_intervals(
-        common_outages + own_outages[node] + intersect_intervals(*(
+        store_outages + own_outages[node] + intersect_intervals(*(
             own_outages[peer] + list_partitions(lambda cut_links: cut_links.is_cut(node, peer))
             for peer in CONTROLLERS - {node})), 0, RESUMPTION_SECONDS)) for node in CONTROLLERS}
 
 
-def get_longest_wait(write, outages, cluster_outages):
-    """Time in an attempt on a controller that cannot serve is the client's choice, and does not count."""
+def get_longest_wait(write, outages, cluster_outages, elections):
+    """Neither an election counts, nor an attempt on a controller that cannot serve."""
     futile_attempts = [interval for node, start_time, end_time in write.get("attempts", ())
                        for interval in intersect_intervals([(start_time, end_time)], outages[node])]
-    return max((sum_durations(list_gaps(futile_attempts, *period))
+    return max((sum_durations(list_gaps(futile_attempts + elections, *period))
                 for period in list_gaps(cluster_outages, write["time"], write["end_time"])), default=0)
 
 
 def check_write_times(checker, writes, outages):
     cluster_outages = list_overlaps(outages.values(), len(outages))
+    elections = list_elections(checker.history)
     partitions = [(fault["time"], fault["end_time"]) for fault in checker.history.faults["network"]]
     for write in writes:
         if list_gaps(cluster_outages, write["time"], write["end_time"]):
             checker.counts["write delay: writes"] += 1
             is_in_partition = has_overlap(partitions, write["time"], write["time"])
             checker.counts["write delay: writes in partitions"] += is_in_partition
-        if (write["end_time"] - write["time"] > MAX_WRITE_SECONDS and
-                (duration := get_longest_wait(write, outages, cluster_outages)) > MAX_WRITE_SECONDS):
+        if write["end_time"] - write["time"] <= MAX_WRITE_SECONDS:
+            continue
+        if (duration := get_longest_wait(write, outages, cluster_outages, elections)) > MAX_WRITE_SECONDS:
             checker.report_violation("write delay", write["time"], f"a write of creator {write['creator']} "
                                      f"waited {duration:.3f} s while writes were possible")
 
 
 def check_write_resumption(checker, writes, outages):
     """A write that waited for an outage completes soon after it. A faulty relay adds one lease."""
-    intervals = [*itertools.chain(*outages.values()),
+    intervals = [*itertools.chain(*outages.values()), *list_elections(checker.history),
                  *checker.history.list_fault_intervals("relay", 1, 0, MAX_WRITE_SECONDS)]
     for write in writes:
         if write["end_time"] - write["time"] > MAX_WRITE_SECONDS:
