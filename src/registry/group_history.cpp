@@ -24,18 +24,23 @@ void GroupHistory::remove_member(const std::string& member, std::uint64_t serial
   add_fence_response(name, UINT64_MAX, grant_expiry);
 }
 
-void GroupHistory::add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry) {
+void GroupHistory::add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry,
+                                     TimePoint delegation_expiry) {
   for (const std::string& member : members) {
     if (has_left(member)) {
       add_fence_response(member, UINT64_MAX, grant_expiry);
     }
   }
-  groups_.push_back({.members = std::move(members), .begin_serial = 1, .end_serial = end_serial});
+  groups_.push_back({.members = std::move(members),
+                     .begin_serial = 1,
+                     .end_serial = end_serial,
+                     .delegation_expiry = delegation_expiry});
 }
 
-void GroupHistory::start_group(GroupMembers members, std::uint64_t serial) {
-  if (!groups_.empty()) {
+void GroupHistory::start_group(GroupMembers members, std::uint64_t serial, TimePoint delegation_expiry) {
+  if (!groups_.empty() && groups_.back().end_serial > serial) {
     groups_.back().end_serial = serial;
+    groups_.back().delegation_expiry = delegation_expiry;
   }
   groups_.push_back({.members = std::move(members), .begin_serial = serial});
   min_unfenced_serial_ = std::min(min_unfenced_serial_, serial);
@@ -57,7 +62,7 @@ void GroupHistory::update(TimePoint now, std::uint64_t min_unexpired_serial) {
   std::vector<Group> remaining_groups;
   for (Group& group : groups_) {
     const std::uint64_t serial = std::max(get_min_unfenced_serial(group), min_unexpired_serial);
-    if (serial < group.end_serial || &group == &groups_.back()) {
+    if ((serial < group.end_serial && now < group.delegation_expiry) || &group == &groups_.back()) {
       min_unfenced_serial_ = std::min(min_unfenced_serial_, serial);
       remaining_groups.push_back(std::move(group));
     }

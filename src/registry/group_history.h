@@ -15,14 +15,22 @@ class GroupHistory {
   struct Group {
     GroupMembers members;
     std::uint64_t begin_serial = 0;
-    std::uint64_t end_serial = UINT64_MAX;  // Exclusive.
+    std::uint64_t end_serial = UINT64_MAX;           // Exclusive.
+    TimePoint delegation_expiry = TimePoint::max();  // Of its last delegation.
+
+    [[nodiscard]] Duration get_remaining_delegation(TimePoint now) const {
+      return delegation_expiry == TimePoint::max() ? Duration::max()
+                                                   : std::max(delegation_expiry - now, Duration());
+    }
   };
 
   // `members` renew the serials below `end_serial` of an earlier process. Must precede start_group().
   // The grants of those that have left expire by `grant_expiry`.
-  void add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry);
-  // `members` replace the current group from `serial` on.
-  void start_group(GroupMembers members, std::uint64_t serial);
+  void add_earlier_group(GroupMembers members, std::uint64_t end_serial, TimePoint grant_expiry,
+                         TimePoint delegation_expiry);
+  // `members` replace the current group from `serial` on. That group's delegations end by
+  // `delegation_expiry`.
+  void start_group(GroupMembers members, std::uint64_t serial, TimePoint delegation_expiry);
   // From `effective_time` on, the member's grants for serials below `min_serial` have expired.
   void add_fence_response(const std::string& member, std::uint64_t min_serial, TimePoint effective_time);
   // The member has left every existing group for good, and its grants expire by `grant_expiry`. It is

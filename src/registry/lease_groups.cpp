@@ -21,6 +21,8 @@ constexpr std::uint64_t kFenceLagPeriods = 6;
 constexpr unsigned kPeriodBitCount = 40;
 // The group is not changed while this many earlier ones await a fence.
 constexpr std::size_t kMaxGroupCount = 16;
+// The store is written this often while a lost group's delegations expire.
+constexpr int kExpiryStepCount = 32;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 // A write waits for the lag of the fence and for this, if a relay is cut off from the controllers only.
@@ -58,11 +60,14 @@ void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
     earlier_delegation_ = std::chrono::milliseconds(record.longest_delegation_ms());
     for (const wire::StoredLeaseGroups::Group& group : record.groups()) {
       selected_members_.assign(group.members().begin(), group.members().end());
+      const Duration delegation =
+          group.has_remaining_delegation_ms() ? group.remaining_delegation_ms() * 1ms : earlier_delegation_;
       history_.add_earlier_group(selected_members_, first_serial_,
-                                 get_granter_expiry(earlier_group_lease_, runtime_.now()));
+                                 get_granter_expiry(earlier_group_lease_, runtime_.now()),
+                                 get_granter_expiry(delegation, runtime_.now()));
     }
   }
-  history_.start_group(selected_members_, first_serial_);
+  history_.start_group(selected_members_, first_serial_, TimePoint::max());
   history_.update(runtime_.now(), 0);
   roster_.load_roster(planned_roster_, first_serial_);
   store_groups();
@@ -173,7 +178,7 @@ void LeaseGroups::update(const Conditions& conditions) {
   // Otherwise the next grant would name the lost members again, and its fence would wait for them.
   if (have_delegations_expired() && !get_members().empty()) {
     selected_members_.clear();
-    history_.start_group({}, serial_);
+    history_.start_group({}, serial_, runtime_.now());
     min_unexpired_serial = serial_;
   }
   history_.update(runtime_.now(), min_unexpired_serial);
@@ -228,7 +233,8 @@ std::vector<std::string> LeaseGroups::describe_waits() const {
         addresses.push_back(get_relay_address(member));
       }
     }
-    const Duration wait = get_remaining_delegation(std::min(group.end_serial, last_grant_serial_));
+    const Duration wait = std::min(get_remaining_delegation(std::min(group.end_serial, last_grant_serial_)),
+                                   group.get_remaining_delegation(runtime_.now()));
     if (addresses.size() >= get_renewal_quorum(group.members.size()) && wait > Duration()) {
       silent_addresses.insert(addresses.begin(), addresses.end());
       longest_wait = std::max(longest_wait, wait);
@@ -299,7 +305,7 @@ void LeaseGroups::select_group() {
   }
   if (members != get_members() && members == selected_members_ && stored_groups_.is_stored()) {
     spdlog::info("the lease group is now [{}]", fmt::join(members, ", "));
-    history_.start_group(members, serial_);
+    history_.start_group(members, serial_, get_granter_expiry(options_.max_outage, runtime_.now()));
     sent_fences_.clear();
   }
   selected_members_ = std::move(members);
@@ -318,10 +324,19 @@ void LeaseGroups::store_groups() {
   *record.mutable_direct_overrides() = direct_overrides_.make_list();
   // The next process continues with the last group. Equal groups are stored once, so that a controller that
   // restarts repeatedly does not grow the record.
-  std::set<GroupMembers> earlier_groups;
+  std::map<GroupMembers, Duration> earlier_groups;
   for (const GroupHistory::Group& group : history_.get_groups()) {
-    if (group.members != selected_members_ && earlier_groups.insert(group.members).second) {
-      *record.add_groups()->mutable_members() = {group.members.begin(), group.members.end()};
+    if (group.members != selected_members_) {
+      Duration& remaining = earlier_groups[group.members];
+      remaining = std::max(remaining, group.get_remaining_delegation(runtime_.now()));
+    }
+  }
+  for (const auto& [members, remaining] : earlier_groups) {
+    wire::StoredLeaseGroups::Group& group = *record.add_groups();
+    *group.mutable_members() = {members.begin(), members.end()};
+    // Otherwise each restart would begin the wait for a lost group again.
+    if (const Duration step = options_.max_outage / kExpiryStepCount + 1ms; remaining != Duration::max()) {
+      group.set_remaining_delegation_ms(to_wire_milliseconds((remaining / step + 1) * step));
     }
   }
   *record.add_groups()->mutable_members() = {selected_members_.begin(), selected_members_.end()};

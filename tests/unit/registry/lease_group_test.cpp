@@ -127,6 +127,21 @@ TEST_F(LeaseGroupTest, WriteWaitsForTheOuterBoundIfAMajorityOfTheGroupIsCutOff) 
   EXPECT_THAT(delete_face(kMaxOutage + 10s), testing::Gt(kMaxOutage - 1s));
 }
 
+TEST_F(LeaseGroupTest, RestartsOfTheControllersDoNotExtendTheWaitForALostGroup) {
+  start_relays(8);
+  const std::vector<SubscribingRelay*> members = list_relays(true);
+  for (std::size_t index = 0; index < 3; ++index) {
+    partition_from_controllers(*members[index]);
+  }
+  for (int count = 0; count < 2; ++count) {
+    network.run_for(kMaxOutage / 3);
+    kill_controllers();
+    start_controllers();
+  }
+  EXPECT_THAT(delete_face(kMaxOutage + 10s),
+              testing::AllOf(testing::Gt(kMaxOutage / 3 - 1s), testing::Lt(kMaxOutage * 2 / 3)));
+}
+
 TEST_F(LeaseGroupTest, RestartedControllersHonorTheLongerOuterBoundThatTheyGrantedBefore) {
   start_relays(3);
   partition_from_controllers(relays[0]);
