@@ -55,7 +55,8 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   const Rates& rates = rates_;
   peak_worker_count_ = std::max(worker_count_, peak_worker_count_ * (1 - elapsed_seconds));
   peak_slot_count_ =
-      std::max(slot_count_, peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)));
+      std::max(slot_count_, std::min(peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)),
+                                     membership.provisioned_slot_count));
   has_queue_ = rates.queue_wait_seconds > to_seconds(kQueueTarget) * rates.results ||
                2 * rates.backlogged_results > rates.results;
   backlog_slot_seconds_ *= 1 - kBacklogDecayPerSecond * elapsed_seconds;

@@ -57,7 +57,7 @@ class PoolCapacity {
   double slot_count_ = 0;
   double face_load_seconds_ = 0;
   double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
-  double peak_slot_count_ = 0;    // Falls slowly, until a loss is the pool's new size.
+  double peak_slot_count_ = 0;    // Falls slowly, until a loss is the pool's new size. A drain is no loss.
   bool has_queue_ = false;
 
   // Moving averages over sample_count_ results.

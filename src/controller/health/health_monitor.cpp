@@ -64,6 +64,8 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
   worker.hello = hello;
   worker.last_heartbeat_time = runtime_.now();
   workers_by_name_[hello.name()] = &worker;
+  listed_slot_count_ += hello.slot_count();
+  membership_.provisioned_slot_count = std::max(membership_.provisioned_slot_count, listed_slot_count_);
   ++state_counts_.at(worker.state);
   refresh_forced_state(worker);
   publish_worker(worker, false);
@@ -79,6 +81,9 @@ void HealthMonitor::remove_relay(const RelayMember& relay) {
 void HealthMonitor::remove_worker(const WorkerMember& worker) {
   publish_worker(worker, true);
   --state_counts_.at(worker.state);
+  listed_slot_count_ -= worker.hello.slot_count();
+  membership_.provisioned_slot_count -=
+      worker.forced_state == wire::WORKER_DRAINING ? worker.hello.slot_count() : 0;
   workers_by_name_.erase(worker.hello.name());
   membership_.workers.erase(worker.hello.incarnation());
 }

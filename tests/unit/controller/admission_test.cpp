@@ -195,6 +195,18 @@ TEST(Shedding, LossOfATenthOfTheWorkersShedsNothing) {
   EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
 }
 
+TEST(Admission, PoolThatWasScaledDownKeepsItsWholeReserve) {
+  ControlPlane plane;
+  plane.network.run_for(3s);
+  plane.workers[0]->announce_drain();
+  plane.workers[1]->announce_drain();
+  plane.network.run_for(100ms);
+  kill_workers(plane, 2);
+  plane.network.run_for(1s);
+  const ControllerStatus status = plane.controllers[0]->get_status();
+  EXPECT_NEAR(status.admission_limit / status.capacity, 0.785, 0.005);
+}
+
 TEST(Admission, EndedStreamIsReplacedAfterTheLossOfATenthOfTheWorkersButNotOfMore) {
   for (const std::size_t lost_count : {1, 2}) {
     ControlPlane plane;

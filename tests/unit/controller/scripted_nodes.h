@@ -18,6 +18,11 @@ class ScriptedWorker {
 
   ScriptedWorker(SimulatedRuntime& host, const std::vector<std::string>& controllers);
 
+  void announce_drain() {
+    heartbeat_.set_is_draining(true);
+    send_heartbeat();
+  }
+
   SimulatedRuntime& runtime;
   const std::uint64_t incarnation;
   wire::WorkerState observed_state = wire::WORKER_HEALTHY;  // What the relays report.
