@@ -47,3 +47,18 @@ I also built blocks of 250 ms, and dropped them without a usable measurement: a 
 check allows.
 
 Not tried: a fixed layout instead of protobuf on the event loop, and appending to plain files.
+
+## Missing records are not evidence
+
+Release 0.3.0 answered "no leak" for a time whose two holders were down, and for 285 visible frames that a crashed relay had emitted and
+its successor had recorded as black. It verified the records that it had, and never asked whether it had them all.
+
+Refusing whenever any relay is unavailable would make the command useless among 200 relays. It now reads 5 s around the period instead: records
+on both sides with contiguous sequence numbers prove that the missing relay had none of that stream. A black record within 1 s of a failover
+needs the previous relay's record of the same frame.
+
+Three smaller faults had the same root, that a fallback was never undone. A copy target that was chosen during an outage stayed in the relay's own
+domain, a restarted relay sealed only its new blocks, and SQLite's checkpoint was the only fsync, 25 s apart. The first test of the sync passed
+without the `fdatasync`; only removing the fix showed that.
+
+Still undetected: the last 500 ms of a stream that never resumes, because a stream's end has no record.

@@ -36,3 +36,16 @@ to the Unix time in units of 2^-20 s. The term has only the 24 high bits of a st
 which lasts until 2057 and assumes fewer than one election a minute. With a record, its values count if they are higher.
 
 A restored revision is a multiple of 2^20, which is how a later restore tells that jump from a gap in the record.
+
+## A record that lacks its tail
+
+Revision ranges prove that a record has no gap, but not that it is complete. On full disks all three records stopped at the same revision, and
+`restore` revived a deleted face with exit code 0.
+
+| Option | Result |
+| --- | --- |
+| Acknowledge a write only once the record has it | A full disk on the controllers would then block `force-black`. Not built. |
+| An empty file whose name has the applied revision (chosen) | A rename needs no data block, so it advances on a full disk. |
+
+The first version accepted a record that had been copied without that file, since records of 0.3.0 have none. A record now says in its SQLite
+`user_version` that it has a marker. A read-only or stalled disk still hides the last writes.

@@ -90,3 +90,13 @@ The same exercise on the C++ code. Each mutation also fails its directed test.
 | A relay is unlisted when its grant expires | 8 |
 | One controller's roster is enough | 3 |
 | A holder is an address; a join needs no acknowledgment; no leave is sent; a leave ignores the member's grants; the disk drops a merged override; a domain can hold a quorum | 0 each |
+
+## Restarts extended the wait for ever
+
+The promise check found writes blocked for 382 s after a lease group had been lost, although the bound is 180 s. A restarted controller knew the
+lost group but not for how long it had been lost, so each restart began the wait again. The record now has each earlier group's remaining time,
+in steps of a 32nd. A wall clock time would have needed no rewriting, but leases rely on no wall clock. With a bound of 30 s and a restart after
+25 s, a write waited 56 s before and 31 s after, in one run each.
+
+If no relay is left to form a new group, a restart still begins the wait again: the lost group is then the current one, and the record cannot
+say that no grant has named it.
