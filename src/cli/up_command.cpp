@@ -23,6 +23,7 @@ constexpr Duration kRestartPeriod = 500ms;
 struct UpFlags {
   ClusterOptions cluster{.directory = "privacy-relay-cluster"};
   std::filesystem::path settings_path;
+  std::uint32_t core_count = count_usable_cores();
   bool is_restart_disabled = false;
 };
 
@@ -83,10 +84,10 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
 
 // Admission counts one core for each slot of a detector. These workers share the cores with each other, and
 // leave a quarter to the relays and codecs. See journal/media.md.
-void limit_detector_slots(ClusterOptions& cluster) {
+void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
   if (cluster.config.verifier == VerifierKind::kRegions && cluster.worker_count > 0) {
-    const auto core_count = static_cast<std::uint32_t>(3 * count_usable_cores() / (4 * cluster.worker_count));
-    cluster.config.worker.slot_count = std::clamp(core_count, 1U, cluster.config.worker.slot_count);
+    const auto slot_count = static_cast<std::uint32_t>(3 * core_count / (4 * cluster.worker_count));
+    cluster.config.worker.slot_count = std::clamp(slot_count, 1U, cluster.config.worker.slot_count);
   }
 }
 
@@ -99,7 +100,7 @@ void run_up(UpFlags flags) {
     flags.cluster.config = load_settings(flags.settings_path);
     flags.cluster.config.key_directory.clear();
   }
-  limit_detector_slots(flags.cluster);
+  limit_detector_slots(flags.cluster, flags.core_count);
   Cluster cluster(plan_cluster(flags.cluster));
   const ClusterPlan& plan = cluster.get_plan();
   // Until here a signal has its default action, and the kernel ends the nodes with this process.
@@ -135,6 +136,8 @@ void add_up_command(CLI::App& app) {
       ->check(CLI::Range(1, 9));
   command->add_option("--failure-domains", cluster.failure_domain_count, "Number of failure domains")
       ->check(CLI::Range(1, 5'000));
+  command->add_option("--cores", flags->core_count, "Number of cores that a video cluster has to itself")
+      ->check(CLI::Range(1, 65'535));
   command->add_option("--base-port", cluster.base_port,
                       "First of the consecutive ports; 0 selects free ones");
   command->add_flag("--no-restart", flags->is_restart_disabled, "Do not restart nodes that exit");

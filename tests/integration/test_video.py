@@ -116,7 +116,7 @@ def test_workers_of_a_local_cluster_have_a_core_for_each_slot(start_cluster):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(cores)[:2])
     try:
-        cluster = start_cluster(**{**get_video_options(), "workers": 2})
+        cluster = start_cluster(**{**get_video_options(), "workers": 2, "extra_arguments": []})
     finally:
         os.sched_setaffinity(0, cores)
     assert [worker.get_metric("worker_slots") for worker in cluster.workers] == [1, 1]

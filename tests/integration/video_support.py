@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from cluster import SOURCE_DIRECTORY, wait_until
+from cluster import SOURCE_DIRECTORY
 
 sys.path.append(str(SOURCE_DIRECTORY / "bench/video"))
 
@@ -22,14 +22,15 @@ requires_yunet = pytest.mark.skipif(not YUNET_DIRECTORY, reason="set PRIVACY_REL
 
 
 def get_video_options(policy="creator_only", model_directory="", detector="dlib"):
-    """Return the options of a cluster with three workers and the smallest detection size."""
+    """Return the options of a cluster with three workers of two slots and the smallest detection size."""
     settings = f"""
         verifier = "regions"
         transforms = ["{detector}"]
         worker.slot_count = 2
         video = {{policy = "{policy}", model_directory = "{model_directory}", detection_height = 180}}
     """
-    return {"relays": 1, "controllers": 1, "workers": 3, "failure_domains": 3, "settings": settings}
+    return {"relays": 1, "controllers": 1, "workers": 3, "failure_domains": 3, "settings": settings,
+            "extra_arguments": ["--cores", 8]}
 
 
 def run_ffmpeg(*arguments):
@@ -46,17 +47,13 @@ def probe_video(path):
 
 
 def record_stream(cluster, creator, input_path, output_path, on_first_frame=None):
-    """Publish `input_path` and record all of it. The pool is full while other tests take its cores."""
-    def start_publisher():
-        process = cluster.start_command("publish", "--creator", creator, "--input", input_path,
-                                        "--max-height", 360, stderr=subprocess.PIPE, text=True)
-        line = process.stderr.readline()
-        assert line.startswith("publishing stream") or "the worker pool is full" in line, line
-        return line.startswith("publishing stream") and process
-
+    """Publish `input_path` and record all of it."""
     subscriber = cluster.start_command("subscribe", "--creator", creator, "--from", 0, "--wait", 60,
                                        "--output", output_path)
-    publisher = wait_until(start_publisher, description="admission")
+    publisher = cluster.start_command("publish", "--creator", creator, "--input", input_path,
+                                      "--max-height", 360, stderr=subprocess.PIPE, text=True)
+    line = publisher.stderr.readline()
+    assert line.startswith("publishing stream"), line
     if on_first_frame:
         on_first_frame()
     assert publisher.wait(60) == 0, publisher.stderr.read()
