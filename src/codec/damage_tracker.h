@@ -62,6 +62,8 @@ class DamageTracker {
     is_intact_ |= (is_key && packet_index > last_damaged_index_) || packet_index >= refreshed_index_;
   }
 
+  // Applies to the last added packet.
+  [[nodiscard]] bool may_packet_be_corrupt() const { return packet_index_ <= last_damaged_index_; }
   // Applies to the last added frame.
   [[nodiscard]] bool is_intact() const { return is_intact_; }
 

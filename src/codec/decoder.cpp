@@ -75,6 +75,10 @@ class StreamDecoder {
     decoder_->reordered_opaque =
         damage_.add_packet(is_key) * ((packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -1 : 1);
     packet.flags &= ~AV_PKT_FLAG_DISCARD;
+    // libav applies an H.265 SEI message to every later frame, and a corrupt one can turn them upside down.
+    if (decoder_->codec_id == AV_CODEC_ID_HEVC && packet.size > 0 && damage_.may_packet_be_corrupt()) {
+      return;
+    }
     if (avcodec_send_packet(decoder_.get(), &packet) < 0) {
       damage_.record_damage();
     }

@@ -56,6 +56,10 @@ bool Demuxer::read_packet(AVPacket& packet) {
     check_status(stream_index_ < 0 && Endpoint::Clock::now() > deadline ? AVERROR_STREAM_NOT_FOUND : 0,
                  "find video in the input");
   } while (packet.stream_index != stream_index_);
+  // MPEG-TS has no length for a frame, so the demuxer returns whatever it had when the connection ended.
+  if (input_->pb != nullptr && input_->pb->error < 0) {
+    packet.flags |= AV_PKT_FLAG_CORRUPT;
+  }
   return true;
 }
 

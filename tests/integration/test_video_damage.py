@@ -52,6 +52,20 @@ def test_lost_datagram(tmp_path, encoder):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
 
 
+def test_damaged_h265_metadata_does_not_mirror_later_pictures(tmp_path):
+    """After a loss inside an SEI unit, arbitrary bytes can read as a display orientation message."""
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, "h265")
+    content, intact_pictures = path.read_bytes(), decode_pictures(path)
+    key_offset = int(probe_video(path)["packets"][KEY_FRAME_INTERVAL]["pos"])
+    offset = content.index(bytes.fromhex("0000014e01"), key_offset) + 5
+    loss_offset = key_offset + 3 * TS_PACKET_BYTES
+    path.write_bytes(content[:offset] + bytes.fromhex("2f03400018") + content[offset + 5:loss_offset]
+                     + content[loss_offset + 7 * TS_PACKET_BYTES:])
+    classes = classify_pictures(decode_pictures(path), intact_pictures)
+    assert "!" not in classes and classes.endswith("i" * 3 * KEY_FRAME_INTERVAL), classes
+
+
 @run_in_network_namespace
 def test_srt_over_a_link_whose_retransmissions_are_too_late(request, tmp_path):
     path, url = tmp_path / "clip.ts", "srt://127.0.0.1:8890?pkt_size=1316&latency=20000"
