@@ -46,11 +46,13 @@ Stream::~Stream() {
 
 void Stream::assign(const wire::Assignment& assignment) {
   const std::uint64_t generation = assignment.placement().generation();
-  if (generation < assignment_.placement().generation()) {
+  const bool is_new_placement = generation > assignment_.placement().generation();
+  // An older generation still revokes a release, because the leader takes the answer as a confirmation.
+  if (generation >= assignment_.placement().generation()) {
+    assignment_ = assignment;
+  } else if (!is_released_) {
     return;
   }
-  const bool is_new_placement = generation > assignment_.placement().generation();
-  assignment_ = assignment;
   is_released_ = false;
   if (has_publisher_end() || phase_ == Phase::kReplaced) {
     return;

@@ -352,6 +352,27 @@ TEST_F(WireTest, PublisherThatIgnoresAReleaseIsServedOnlyForALimitedTime) {
   EXPECT_EQ(get_error(publisher).code(), wire::UNKNOWN_STREAM);
 }
 
+// A leader that has ended a stream adopts it again from a relay that missed the later generations.
+TEST_F(WireTest, AssignmentWithAnOlderGenerationRevokesARelease) {
+  wire::ReleaseStream release;
+  release.set_term(5);
+  release.set_stream_id(placement.stream_id());
+  *release.mutable_placement() = placement;
+  release.mutable_placement()->set_generation(placement.generation() + 1);
+  send_from_leader(MessageType::kReleaseStream, release);
+  wire::AssignStream assign;
+  assign.set_term(5);
+  *assign.mutable_assignment()->mutable_placement() = placement;
+  assign.mutable_assignment()->set_frames_per_second(30);
+  assign.mutable_assignment()->set_bytes_per_second(1e6);
+  send_from_leader(MessageType::kAssignStream, assign);
+  for (std::uint64_t sequence = 0; sequence < 5; ++sequence) {
+    send_frames(sequence, sequence);
+    cluster.network.run_for(3s);
+  }
+  EXPECT_EQ(collect_reasons(), Reasons(5, kVerified));
+}
+
 TEST_F(WireTest, RequestsOfAClientWithoutAStreamAreRateLimited) {
   const RecordingConnection& flooder = client.connect(relay.address, Role::kRelay);
   for (int index = 0; index < 20'000; ++index) {
