@@ -98,6 +98,7 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
   relays_.record_request(connection, serial_, runtime_.now() + options_.lease);
   if (is_admitted(connection)) {
     last_grant_serial_ = serial_;
+    relays_.find_relay(connection)->last_grant_serial = serial_;
   }
   return true;
 }
@@ -218,7 +219,7 @@ EndpointsByIdentity LeaseGroups::list_member_candidates() const {
 
 bool LeaseGroups::has_lease_ended(const RelayList::Relay& relay) const {
   return !relays_.is_responsive(relay, serial_) && relay.lease_expiry <= runtime_.now() &&
-         is_fenced(relay.last_serial);
+         is_fenced(relay.last_grant_serial);
 }
 
 std::vector<std::string> LeaseGroups::describe_waits() const {

@@ -21,6 +21,7 @@ class RelayList {
     Connection* connection = nullptr;
     std::optional<std::uint64_t> first_serial;  // Of its first request after a connection or a silence.
     std::uint64_t last_serial = 0;
+    std::uint64_t last_grant_serial = 0;  // 0 if it has only waited for its admission.
     TimePoint lease_expiry = TimePoint::min();
     std::deque<std::uint64_t> unanswered_roster_versions;  // Of the fences on `connection`, oldest first.
   };

@@ -310,6 +310,18 @@ TEST_F(OverrideTest, RelayJoinsWithADirectOverrideThatTheRegistryCannotCommit) {
   EXPECT_TRUE(relay.has_lease());
 }
 
+TEST_F(OverrideTest, RelayThatNeverHadALeaseDoesNotDelayADirectOverride) {
+  add_relays(3, {kAlice});
+  backend.faults.is_unavailable = true;
+  SubscribingRelay& relay = start_relay({}, make_directory_options("relay-3"));
+  network.run_for(100ms);
+  relay.kill();
+  backend.faults.is_unavailable = false;
+  network.run_for(3 * kLease);
+  const auto sender = send_direct_override(relays[0]);
+  EXPECT_TRUE(network.run_until([&] { return sender->is_complete(); }, 100ms)) << sender->describe_failures();
+}
+
 TEST_F(OverrideTest, DirectOverrideNamesARelayThatHasRestartedAndOneWithAFullDisk) {
   add_relays(5, {kAlice});
   kill_controllers();
