@@ -199,7 +199,8 @@ void RandomizedRun::remove_override() {
         partitioned_administrator_.undo_override();
         return administrator_.is_idle() && partitioned_administrator_.is_idle();
       },
-      kClientTimeout, [] { return "an override is not acknowledged"; });
+      kClientTimeout,
+      [this] { return "an override is not acknowledged" + partitioned_administrator_.describe_failures(); });
   network_.run_for(kSettlingTime);
   for (SimulatedCreator* creator : creators_) {
     creator->get_environment().may_be_forced = false;
@@ -265,6 +266,9 @@ void RandomizedRun::check_recovery() {
     return;
   }
   wait_for_lost_relays(&MandatoryWaits::fence_count, kControllerMinorityCount);
+  if (!partitioned_administrator_.is_idle() && !partitioned_administrator_.is_forced()) {
+    wait_for_lost_relays(&MandatoryWaits::roster_count, kControllerMinorityCount);
+  }
   network_.run_for(kSettlingTime);
   remove_override();
   spdlog::info("liveness window");
