@@ -3,6 +3,77 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
+## After 0.3.0: the faults that the check had never drawn
+
+Release 0.3.0 had passed 908 random faults, yet aimed tests lost a stream after one connection reset and got a false success from
+`force-black`. The check drew no reset, no change of membership and no full disk, and no partition affected `admin`. A model that
+did not write the product added them as `--infrastructure`.
+
+### Does it find the faults of 0.3.0?
+
+All runs are `--extended`, with 4 cores for the nodes and 4 for the clients of a shared 32-core virtual machine. Builds and the
+checker sometimes ran on the same cores. "Scale" is `--time-scale`. Each run was made once.
+
+| Seed | Kinds, scale | Seconds | State of the check | Found on 933004a |
+| --- | --- | --- | --- | --- |
+| 2931086485 | partitions, resets, scaling | 300 | 4 schedules of `force-black` | Neither. A replaced leader located an earlier stream. |
+| 1556630507 | The same, 0.5 | 420 | The same | Neither. That leader again, 3 times. |
+| 3942414688 | partitions, resets | 400 | One schedule for each creator | **The false success**, at 381 s: "set on every relay" while a split cut off 3 of 4 relays; 43 visible frames |
+| 2738982230 | resets | 200 | Half-open resets | **The lost stream**: after a reset at 185 s, `standby` failed for 2 streams at 198 s, and `final failover` showed no frame of them for the 5 s without their primary |
+
+The first two runs missed both, for reasons that we had guessed wrongly.
+
+- We assumed that any reset would do, and used `ss --kill`, which resets both ends. The old primary dropped the stream only if it
+  still had the publisher's connection when the new placement arrived. The check now drops the RST in two cases of three.
+- Four schedules of `force-black` looked like enough. But an undo waits for the end of a partition, so the schedules were
+  soon all blocked, and few commands began during one. Now 24 schedules are idle most of the time.
+
+`disks` was left out, because a node of 0.3.0 exits when it starts on a full disk. No run showed the reused address of 0.3.0: it needs
+a takeover behind a majority of cut-off relays, and the two takeovers of the second run cut off one relay each.
+
+### Runs on the fixed product
+
+All four kinds, on the same cores. None had a wrong frame, a lost write or a failed `force-black`.
+
+| Commit | Seed | Seconds, scale | Failed checks |
+| --- | --- | --- | --- |
+| `9f3ce01` | 1170081256 | 150, 0.4 | One paused subscriber got SIGHUP, when the shell that had started the recorder exited |
+| `777d609` with the first fix below | 3257822903 | 300, 0.6 | Writes blocked for over 300 s; 69 black frames after a scale-down |
+| `fe7baf4` | 3557413629 | 420, 0.7 | 48 black frames while the controllers reached no relay at all. The check was wrong, and the record now passes. |
+| `fe7baf4` | 2148920170 | 420, 1 | None |
+| `34478e5`, pictures, no scaling | 715108031 | 90, 1 | P3 for `wrong_reference`, which is no fault now that detectors get no reference. It is no longer drawn for pictures. |
+| `34478e5`, `witness`, opaque | 1718087191 | 420, 0.7 | 9 subscribers were told that a live stream is unknown; false quarantines; P5 refusals; `force-black time`, where the check was wrong |
+| `34478e5` | 2528345650 | 330, 0.6 | None |
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| A new subscriber got the creator's previous stream, as black frames, and exited with 0 | A replaced leader on a minority side still had a relay, so it kept answering | Fixed: a leader that has heard from neither the store nor a follower for 1.4 s refuses |
+| Subscribers of live streams got `UNKNOWN_STREAM` | That first fix refused only lookups. The old leader still admitted streams, which its successor did not know. | It now refuses admissions too. The same answer remains possible for an older stream whose relays the successor cannot reach. |
+| Writes waited from about 83 s to 438 s | Two of three group members had lost their disks, which allows 180 s. Each restart of a controller began that wait again. | Open. With `max_outage_ms` of 30 s and a rolling restart after 25 s, a write took 56 s. |
+| One paused worker of 10 shed 3 streams for 1 s | Workers that were removed on purpose count as failed for an hour, so the limit was 87% of the capacity | Open |
+| The whole healthy pool was quarantined | Relays that started while every worker was wrong published their deferred verdicts 10 s later, after a pause | Open |
+| Refusals at 55% of the configured capacity | With 12 relay loops and `witness`, the leader measured 1,250 dispatches/s of about 1,730 | Open; the cause was not found |
+
+After the run with blocked writes, the recorder waits for the previous lease group's fence before it removes another relay. Otherwise
+a documented wait of 180 s takes much of a run.
+
+### Exemptions
+
+`test_exemptions.py` has, for each row, a record that the earlier checker accepted and this one fails.
+
+| Before | Now |
+| --- | --- |
+| Two faulty relays during a controller outage exempted every stream's delay | Only a stream whose recorded primary and standby are both absent |
+| Any partition, and any fault of a controller or store member, exempted all write delay | The time counts unless no majority or fence is possible, or the client chose a controller that cannot serve. Elections are subtracted; at first they restarted the measurement, and only 849 writes of a run were examined instead of 2,002. |
+| A partition's type named the roles that it exempted | Its links decide, for each node and stream. A relay that loses only the controllers may cost no frame. |
+| Intermittent faults were skipped on several workers, and during any relay fault or partition | They are skipped only if the verdict has no path. Relays count wrong canaries for all workers together, so a worker is named only by its quarantine. |
+| A partition with workers excused any quarantine; any pause excused those since its start, for twice its length | Only on the cut link; only held-back wrong answers, after the delay has ended |
+| An unconfirmed end needed any controller fault near the exit | An outage must cover the whole wait |
+| `P5 load` allowed 80% | The documented limit, 78.5%. The product has no setting for it, so the recorder reads docs/admission.md. |
+
+New exemptions, each from a documented limit: audit records on a full disk; `force-black` time for an administrator without both
+paths, or while a removed relay is still in the rosters; the canaries of added relays in `P5 refusals`.
+
 ## Release 0.3.0
 
 Five trials of 240 s on 386c895, each on its own 8-core virtual machine. None had a leak or a lost write.
@@ -283,6 +354,7 @@ connections are now replaced after 3 s without an acknowledgment.
 
 ## Not checked
 
+- Partitions between clients and nodes, or among store members.
 - Power loss and clock drift. All nodes share one host.
 - Synthetic frames over 100 KB, and more than about 36 streams.
 - That a relay which lacks CPU time keeps its oldest streams intact.

@@ -9,6 +9,8 @@ from stream_exemptions import list_stream_partitions
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
 MIN_REFUSAL_UTILIZATION = 2 / 3
+# docs/worker-health.md: for each worker, from each event loop of a relay.
+CANARIES_PER_SECOND = 1.7
 RELEASE_SECONDS = 1
 # The capacity of a publisher that has disappeared is free after 10 s.
 ABANDONED_RELEASE_SECONDS = 10 + RELEASE_SECONDS
@@ -58,6 +60,15 @@ def is_probe_refused_by_live_load(history):
             any(stream.request_time > end_time for stream in history.admitted_streams))
 
 
+def get_worker_capacity(history, start_time, end_time):
+    """MIN_REFUSAL_UTILIZATION allows for the canaries of the initial relays. Added relays send more."""
+    settings = history.events["start"][0]
+    added_count = max(len(history.list_nodes("relay", start_time, end_time)) - settings["relay_count"], 0)
+    loop_count = added_count * (2 if history.is_extended else 1)
+    dispatches_per_frame = 2 if settings.get("verifier") == "witness" else 1
+    return history.worker_capacity - CANARIES_PER_SECOND * loop_count / dispatches_per_frame
+
+
 def check_refusals(checker, reservations, leader_changes):
     history = checker.history
     outages = leader_changes + history.list_outage_intervals("relay")
@@ -75,7 +86,7 @@ def check_refusals(checker, reservations, leader_changes):
             checker.counts["P5 refusals: examined"] += 1
             workers = history.list_ready_nodes("worker", interval[0] - OUTAGES["worker"][1], interval[1])
             healthy_count = len(workers - history.list_recovering_workers(*interval))
-            limit = MIN_REFUSAL_UTILIZATION * history.worker_capacity * healthy_count
+            limit = MIN_REFUSAL_UTILIZATION * get_worker_capacity(history, *interval) * healthy_count
             if (load := DECLARED_FRAME_RATE * count_possible_streams(reservations, *interval)) < limit:
                 checker.report_violation("P5 refusals", interval[1], f"stream {stream.index} was refused at "
                                          f"{load=} frames/s with {healthy_count} healthy workers: {log!r}")

@@ -180,6 +180,8 @@ def run_faults(run, generator, role):
                    SHORTAGE_FAULT_TYPES.get(role, []) * (run.shortage_core is not None) +
                    [fault for kind, types in INFRASTRUCTURE_FAULT_TYPES.items() if kind in run.infrastructure
                     for fault in types.get(role, ())])
+    if run.has_pictures and role == "worker":  # A detector gets no reference face, so its answers stay right.
+        fault_types.remove("wrong_reference")
     while not run.are_faults_finished.wait(generator.uniform(2, MAX_GAP_SECONDS[role]) * run.time_scale):
         with run.fault_locks[role]:  # Scaling changes the candidates.
             inject_fault(run, generator, role, generator.choice(fault_types))

@@ -1,13 +1,15 @@
 """Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
 import math
 
-from history import BLACK_HASHES
-from intervals import exclude_intervals, has_overlap, intersect_intervals, select_interval
+from history import BLACK_HASHES, IDENTITY_LOSING_FAULTS, KILL_FAULTS
+from intervals import exclude_intervals, has_overlap, intersect_intervals, merge_intervals, select_interval
 from record_format import ADMINISTRATOR_NAME
 
 # A drained node finishes its work, and frames are visible again, within this time.
 TRANSITION_SECONDS = 1
 MAX_FORCE_BLACK_SECONDS = 2
+# One lease and its fence.
+LEASE_END_SECONDS = 6
 WORKER_OVERRIDES = ("quarantine-worker", "drain-worker")
 
 
@@ -82,8 +84,14 @@ def list_controller_obstacles(history):
 def check_force_black_time(checker):
     """It needs the controllers or every relay's disk. A faulty relay delays it until its lease ends."""
     history = checker.history
-    obstacles = history.list_fault_intervals("relay", 1, 0, 6) + intersect_intervals(
-        list_direct_override_obstacles(history), list_controller_obstacles(history))
+    controller_obstacles = merge_intervals(list_controller_obstacles(history))
+    obstacles = history.list_fault_intervals("relay", 1, 0, LEASE_END_SECONDS) + intersect_intervals(
+        list_direct_override_obstacles(history), controller_obstacles)
+    # docs/administration.md: a relay that is gone stays in the rosters until controllers end its lease.
+    losses = [(fault["time"], fault["end_time"] + LEASE_END_SECONDS * (fault["fault"] in KILL_FAULTS))
+              for fault in history.faults["relay"] if fault["fault"] in IDENTITY_LOSING_FAULTS]
+    obstacles += [(max(start, loss[0]), end) for start, end in controller_obstacles for loss in losses
+                  if has_overlap([loss], start, end)]
     for fault in history.faults["creator"]:
         if not has_overlap(obstacles, fault["time"], fault["time"] + MAX_FORCE_BLACK_SECONDS):
             is_in_outage = has_overlap(history.list_fault_intervals("controller", 2), *[fault["time"]] * 2)

@@ -19,6 +19,13 @@ def test_refusal_needs_a_full_pool():
     assert not has_failed("P5 refusals", stream, faults, create_refusal_events(15, "NO_CAPACITY"))
 
 
+def test_canaries_of_an_added_relay_lower_the_refusal_limit():
+    """One worker serves 4.2 frames/s at these settings, of which one more relay's canaries take 1.7."""
+    refusal = create_refusal_events(15, "NO_CAPACITY")
+    assert has_failed("P5 refusals", refusal)
+    assert not has_failed("P5 refusals", refusal, [create_event("node_added", 5, node="relay-4")])
+
+
 @pytest.mark.parametrize("log, time, is_violation", [
     ("NO_CAPACITY", 30, False), ("UNAVAILABLE", 8, False), ("UNAVAILABLE", 30, True),
     ("STREAM_REPLACED", 8, True), ("", 8, True)])

@@ -178,6 +178,16 @@ def test_partitioned_administrator_may_wait_only_without_both_paths(cut_nodes, i
     assert has_failed("force-black time", faults) == is_violation
 
 
+@pytest.mark.parametrize("fault, time, is_violation",
+                         [("kill_remove", 18, False), ("kill_remove", 10, True), ("drain_remove", 18, True)])
+def test_removed_relay_may_delay_force_black_only_while_it_is_in_the_rosters(fault, time, is_violation):
+    faults = create_fault_events("creator", "force-black", [1], 30, 50)
+    faults[1]["time"] = 40
+    faults += create_fault_events("controller", "outage", CONTROLLERS, 20, 40)
+    faults += create_fault_events("relay", fault, ["relay-0"], time, time + 1)
+    assert has_failed("force-black time", faults) == is_violation
+
+
 @pytest.mark.parametrize("check, role, fault", [
     ("client resets", "connection", "reset_publishers"), ("full disks", "disk", "full_relay_disk"),
     ("added nodes", "scaling", "add_relay"), ("relay drain", "relay", "drain_remove")])

@@ -44,6 +44,10 @@ wire::Error make_unavailable_error(const std::string& description) {
   return error;
 }
 
+wire::Error make_replaced_leader_error() {
+  return make_unavailable_error("the leader reaches neither the store nor a follower");
+}
+
 std::optional<wire::Error> find_request_error(const wire::AdmitRequest& request, FrameFormat format) {
   if (request.format() != static_cast<wire::FrameFormat>(format)) {
     return make_error(wire::MALFORMED,
@@ -146,6 +150,9 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
+  if (!error && election_.may_be_replaced()) {
+    error = make_replaced_leader_error();  // No subscriber could locate the stream.
+  }
   if (!error) {
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.
     error = leader_->find_pool_refusal(request);
@@ -210,7 +217,7 @@ void PlacementService::locate_stream(CreatorId creator, StreamId stream, const L
     reply(&assignment, nullptr);
   } else if (stream == StreamId{} && election_.may_be_replaced()) {
     // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
-    send_refusal(reply, make_unavailable_error("the leader reaches neither the store nor a follower"));
+    send_refusal(reply, make_replaced_leader_error());
   } else if (leader_) {
     leader_->locate_stream(creator, stream, reply);
   } else {

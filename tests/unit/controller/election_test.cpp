@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "unit/controller/control_plane.h"
@@ -121,6 +122,9 @@ TEST(Election, ReplacedLeaderOnAMinoritySideGivesNewViewersNoOutdatedAnswer) {
     ASSERT_TRUE(plane.send_admit_request(plane.create_admit_request(creator_id)).has_placement());
     EXPECT_EQ(locate_creator(plane, first_leader, creator_id).error().code(), wire::UNAVAILABLE);
   }
+  const auto responses = plane.send_requests(first_leader, MessageType::kAdmitRequest,
+                                             std::vector{plane.create_admit_request(earlier_creator)});
+  EXPECT_THAT(responses.at(0).error().description(), testing::HasSubstr("neither the store nor a follower"));
 }
 
 TEST(Election, LeaderWithFollowersLocatesStreamsWithoutTheStore) {
