@@ -50,11 +50,9 @@ void WorkerDirectory::record_disconnection(std::size_t controller_index) {
 void WorkerDirectory::apply_entries(std::size_t controller_index,
                                     const google::protobuf::RepeatedPtrField<wire::DirectoryEntry>& entries,
                                     TimePoint now) {
-  // The workers of the first list are new only to this relay.
-  const TimePoint listing_time = workers_.empty() ? TimePoint::min() : now;
   bool has_changed = false;
   for (const wire::DirectoryEntry& entry : entries) {
-    has_changed |= apply_entry(controller_index, entry, listing_time);
+    has_changed |= apply_entry(controller_index, entry, now);
   }
   const auto settled_count = std::ranges::count_if(
       connection_times_, [&](TimePoint connection_time) { return connection_time <= now - kListSettleTime; });
@@ -72,7 +70,7 @@ void WorkerDirectory::apply_entries(std::size_t controller_index,
 
 // Returns true if the ranking may have changed.
 bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry,
-                                  TimePoint listing_time) {
+                                  TimePoint now) {
   if (entry.has_worker() && entry.is_removed()) {
     const auto worker = workers_.find(entry.worker().incarnation());
     if (worker != workers_.end() && worker->second.listing_controllers.reset(controller_index).none()) {
@@ -84,7 +82,7 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
     const wire::WorkerHello& hello = entry.worker();
     const auto [worker, is_new] = workers_.try_emplace(hello.incarnation());
     if (is_new) {
-      worker->second = {hello, hash_text(hello.name()), hash_text(hello.failure_domain()), listing_time};
+      worker->second = {hello, hash_text(hello.name()), hash_text(hello.failure_domain()), now};
     }
     worker->second.listing_controllers.set(controller_index);
     unlisted_workers_.erase(worker->first);

@@ -77,7 +77,7 @@ class WorkerDirectory {
   };
 
   [[nodiscard]] bool apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry,
-                                 TimePoint listing_time);
+                                 TimePoint now);
   [[nodiscard]] bool remove_unlisted_workers();
   void remove_unlisted_relays(TimePoint now);
   void rank_workers();

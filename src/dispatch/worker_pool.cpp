@@ -133,7 +133,7 @@ void WorkerPool::select_members(TimePoint now) {
     const State state = member == nullptr ? State::kUnavailable : member->state;
     // A worker that is new only to this subset stays extrapolated, so that a change of members sheds no
     // stream.
-    if (state != State::kNew || now < candidate.worker->first_listing_time + WorkerHealth::kPassValidity) {
+    if (state != State::kNew || now - candidate.worker->first_listing_time < WorkerHealth::kPassValidity) {
       sample.add_worker(hello, state);
     }
     if (member == nullptr) {

@@ -128,13 +128,6 @@ TEST_F(SubsetTest, PoolSizeDoesNotFallWhileNewMembersConnect) {
   EXPECT_NE(observe_subset(0), subset);
 }
 
-TEST_F(SubsetTest, NewRelayCountsTheWorkersThatItHasNotTestedYet) {
-  start_cluster(1, 16);
-  const TestRelay& relay = relays.emplace_back(network.add_node("relay-1", Role::kRelay), config, Metrics());
-  ASSERT_TRUE(network.run_until([&] { return relay.dispatcher->get_pool_size().worker_count > 0; }, 1s));
-  EXPECT_EQ(relay.dispatcher->get_pool_size().worker_count, 16);
-}
-
 TEST_F(SubsetTest, NewWorkerIsNoCapacityBeforeItPassesACanary) {
   start_cluster(1, 6);
   add_worker("domain");
