@@ -87,6 +87,51 @@ The low counts show overlapping defenses: a relay that is cut off hands over its
 long before a 5 s lease ends, and a relay blocks a corrupt worker on its own evidence. So the 12 seeds of the test
 suite would miss these three mutations, and a change to leases or health needs thousands of seeds.
 
+## Lost disks, reused addresses and scaling
+
+Release 0.3.0 passed its sweeps and still lost streams and reported false successes. The schedule lacked the faults, and the checks
+looked only at frames. It now draws resets that a relay notices late, replacements with empty disks, reused addresses, added relays,
+full disks and a partitioned administrator. After the faults it asks each standby for its stream, and times a write.
+
+On 0.3.0, 356 of seeds 1 to 500 fail. That build has no state files and no exemption for lost relays, so the first row also
+counts waits that safety requires.
+
+| Violation on 0.3.0 | Seeds |
+| --- | --- |
+| A write takes longer than one lease | 298 |
+| A standby does not hold its stream | 44 |
+| A frame is visible after `force-black` succeeded | 4, and one more in which every relay with the override was lost |
+
+My first version waited 180 s after every lost disk, which hid bugs 12 and 13. The run now waits only in the states that
+`docs/simulator.md` lists, and all waits share one deadline.
+
+| | Found by | Cause | Fix |
+| --- | --- | --- | --- |
+| 11. Live stream replaced | 1 of 48 seeds | A slow follower passed on its copy of a request that had been refused for capacity. | The leader remembers refusals too |
+| 12. **Writes blocked for a second 180 s** | Up to 18 of 150 | The first grant after the loss of all relays named the lost group. | `relay-roster.md` |
+| 13. **No relay could join** | About 20 of 1,000 | A pending direct override blocked every roster change. | `relay-roster.md` |
+| 14. **481 frames/s admitted to a pool of 458** | 1 of 1,000 | After a stall a relay sent an early report with a burst of results. The leader applied that rate for 200 ms, and the capacity rose 30 times. | A report covers at least 100 ms |
+| 15. Streams refused by an empty pool | 1 of 1,000 | Each resume restarted the 180 s reservation for a lost relay's load. | It runs from the disconnection |
+| 16. Two late frames in a drain | 1 of 1,788 | The subscriber's watch reached a new standby before its assignment, and was repeated only after 200 ms. | A new placement repeats it |
+| 17. Standby without its stream | 1 of 4,000 | The leader adopted an ended stream again with an older generation. The released standby ignored the assignment, but answered it. | Any assignment revokes a release |
+| 18. Direct `force-black` fails for 180 s | 1 of 4,000 | A relay that stopped before its first lease stayed listed, because no write had to fence it. | Only a granted lease needs a fence |
+
+**A fix that I reverted.** When three relays join two, each new one first reports only the workers that it has tested. The median
+halves for 50 ms, and the leader sheds 13 frames (1 of 4,000 seeds). I let a new relay extrapolate its untested workers. It then counted
+dead ones, and 4 of 2,400 seeds admitted above the capacity; all four pass after the revert. The leader should ignore young relays instead.
+
+### Still open
+
+Of 8,188 seeds in three sweeps, on successive versions:
+
+| Seeds | Failure |
+| --- | --- |
+| 1 (12052) | **A leak under `witness`** with the opaque transform: 7 of 10 workers began to skip faces within 30 ms, and a wrong frame left 70 ms after the first. An onset is a documented residual, but I have not traced why the hold missed this one. |
+| 5 | A new stream is replaced within 0.4 s. In each, the creator's previous request had timed out or its application had crashed just before, so that request is probably served late. The leader has no order for requests that it has not answered; their arrival times would give one. |
+| 20 | `witness` on 6 to 12 workers of 2 or 3 slots: the pool is full with the steady load. In the two that I traced, canaries took about a quarter of it and the slot time was overestimated by 17 to 40%. The refusals are safe. The drawn load ignores both costs, and I left it unchanged. |
+| 1 | One `unverified` frame under `witness`, 100 ms after a face write of its creator. Not traced. |
+| 1 | The shedding after a scale-up, above. |
+
 ## Full scale
 
 `full_scale.toml` as written has 93 million frames. I stopped it early, because it would have taken more than an
