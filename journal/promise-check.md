@@ -44,7 +44,7 @@ All four kinds, on the same cores. None had a wrong frame, a lost write or a fai
 | `34478e5`, pictures, no scaling | 715108031 | 90, 1 | P3 for `wrong_reference`, which is no fault now that detectors get no reference. It is no longer drawn for pictures. |
 | `34478e5`, `witness`, opaque | 1718087191 | 420, 0.7 | 9 subscribers were told that a live stream is unknown; false quarantines; P5 refusals; `force-black time`, where the check was wrong |
 | `34478e5` | 2528345650 | 330, 0.6 | None |
-| `6614cb0` | 3648327970 | 240, 0.6 | One refusal at 65% of the configured capacity of 10 workers, where `P5 refusals` requires two thirds. The leader allowed 62%; canaries take about 14%. Open; the limit was not changed. |
+| `6614cb0` | 3648327970 | 240, 0.6 | One refusal at 65% of the configured capacity of 10 workers, where `P5 refusals` requires two thirds. The leader measured 79% of it, and allowed 62%. Open; the limit was not changed. |
 
 | Finding | Cause | Outcome |
 | --- | --- | --- |
