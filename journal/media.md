@@ -117,6 +117,10 @@ of two slots would have brought the fault back on small machines, so the tests k
 At 25 ms, one of three later runs admitted a third stream at 100% of the limit, and shed 37 of its frames. Those streams and their
 clients take about 7 of the 8 cores, and the slot time drifts by 15% with the host's load.
 
+Four of five last runs of the test with four streams also shed frames: 88 to 253 of one stream. Only one of them recorded the load.
+It had 10% steal and about 2 cores of other processes, and the measured capacity fell from 211 to 99. Admission's reserve does
+not cover such a loss.
+
 A refusal on an idle cluster had one more cause. A detector builds its networks for its first picture, and the first canaries are
 nearly the whole sample. In 3 of 8 starts the limit was under one stream at first, and took over 3 s to recover. A worker now runs
 each slot's detector once before it registers: 0 of 16 starts.
