@@ -1,8 +1,9 @@
 """Compares the audit log with what subscribers received. Only a complete record has the audit log."""
 import functools
+import math
 import re
 
-from history import BLACK_HASHES, KILL_FAULTS
+from history import BLACK_HASHES, KILL_FAULTS, OUTAGES, PLACEMENT_LAG_SECONDS
 from intervals import has_overlap
 from record_format import (create_black_frame, create_input_frame, get_dimensions, get_written_identity,
                            hash_frame)
@@ -96,17 +97,34 @@ def check_visible_deadline(checker):
                                  f"{len(late_frames)} of {len(frames)} visible frames left their relay late")
 
 
-def list_full_disk_intervals(history, stream):
+def list_possible_emitters(history, stream, previous_record, output_time):
+    """The relays that may have emitted a frame without a record, which follows that of `previous_record`.
+
+    A standby counts only after a fault of the emitting relay, because no leader may have listed the failover.
+    """
+    start_time = previous_record.time if previous_record else -math.inf
+    relays = {relay for time, relay in stream.primaries
+              if start_time < time < output_time + PLACEMENT_LAG_SECONDS}
+    if previous_record:
+        relays.add(previous_record.relay)
+    start_time = max(start_time, stream.request_time)
+    if any(relays.intersection(fault["nodes"]) and
+           has_overlap([(fault["time"], fault["end_time"] + OUTAGES["relay"][1])], start_time, output_time)
+           for fault in history.list_node_faults("relay") + history.faults["connection"]):
+        relays.update(*stream.list_placements(start_time, output_time))
+    return relays or history.list_nodes("relay", start_time, output_time)
+
+
+def has_full_disk(history, relays, start_time, end_time):
     """docs/audit.md: a relay with a full disk drops its records."""
-    return [(fault["time"] - UNWRITTEN_SECONDS, fault["end_time"]) for fault in history.faults["disk"]
-            if fault["fault"] == "full_relay_disk" and
-            any(relays.intersection(fault["nodes"])
-                for relays in stream.list_placements(fault["time"], fault["end_time"]) or
-                [set(fault["nodes"])])]
+    return has_overlap([(fault["time"] - UNWRITTEN_SECONDS, fault["end_time"])
+                        for fault in history.faults["disk"]
+                        if fault["fault"] == "full_relay_disk" and relays.intersection(fault["nodes"])],
+                       start_time, end_time)
 
 
 def check_stream(checker, stream, kill_intervals, relay_intervals):
-    full_disk_intervals = list_full_disk_intervals(checker.history, stream)
+    previous_record = None
     unretained_count = count_unretained_frames(stream)
     for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
         output_time, _, visible, output_hash = output
@@ -117,7 +135,8 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
         if not records:
             if has_overlap(kill_intervals, input_time, output_time):
                 continue
-            if has_overlap(full_disk_intervals, input_time, output_time):
+            relays = list_possible_emitters(checker.history, stream, previous_record, output_time)
+            if has_full_disk(checker.history, relays, input_time, output_time):
                 checker.counts["audit: frames without a record on a full disk"] += 1
                 continue
             if is_black and is_forced_after_emission(checker.history, stream, sequence, output_time):
@@ -132,7 +151,7 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
                                      f"{stream.audit_records.get(sequence, [])}")
             continue
         checker.counts["audit: matched frames"] += 1
-        record = min(records, key=lambda record: record.time)
+        previous_record = record = min(records, key=lambda record: record.time)
         is_late = (record.time > output_time + TIME_TOLERANCE_SECONDS and
                    not has_overlap(relay_intervals, input_time, output_time))
         if is_late or record.time < input_time - TIME_TOLERANCE_SECONDS:

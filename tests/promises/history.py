@@ -58,6 +58,7 @@ class Stream:
     exits: dict = field(default_factory=dict)
     audit_records: dict = field(default_factory=dict)  # From a sequence number to a list of AuditRecord.
     placements: list = field(default_factory=list)  # The time of each change, and the set of relays.
+    primaries: list = field(default_factory=list)  # The time of each placement, and its primary.
 
     @property
     def last_time(self):
@@ -124,6 +125,7 @@ class History:
         for event in sorted(self.events.pop("placement", ()), key=lambda event: event["time"]):
             if stream := streams.get(event["stream_id"]):
                 stream.placements.append((event["time"], set(event["relays"]) - {None}))
+                stream.primaries.append((event["time"], event["relays"][0]))
         for event in self.events.pop("audit", ()):
             if stream := streams.get(event["stream_id"]):
                 for record in map(AuditRecord._make, event["records"]):
@@ -249,6 +251,17 @@ class History:
                      for time in (fault["time"], fault["end_time"])]
         return elections + [interval for role in ("controller", "store")
                             for interval in self.list_fault_intervals(role, 2, 0, RESUMPTION_SECONDS)]
+
+    def list_leader_intervals(self, controller):
+        """The periods in which `controller` may lead the highest term. Without a status, any may lead."""
+        terms = []
+        for event in sorted(self.events["status"], key=lambda event: event["time"]):
+            if not terms or event["status"]["term"] > terms[-1]["status"]["term"]:
+                terms.append(event)
+        times = [-math.inf, *(event["time"] for event in terms[1:]), math.inf]
+        return [(start_time - PLACEMENT_LAG_SECONDS, end_time)
+                for node, start_time, end_time in zip([event["node"] for event in terms] or [controller],
+                                                      times, times[1:]) if node == controller]
 
     def list_shortage_intervals(self):
         return [(fault["time"] - 0.5, fault["end_time"] + OUTAGES["relay"][1])

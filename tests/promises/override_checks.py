@@ -1,9 +1,11 @@
 """Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
 import math
 
+from cut_links import CONTROLLERS
 from history import BLACK_HASHES, IDENTITY_LOSING_FAULTS, KILL_FAULTS
-from intervals import exclude_intervals, has_overlap, intersect_intervals, merge_intervals, select_interval
+from intervals import exclude_intervals, has_overlap, intersect_intervals, select_interval
 from record_format import ADMINISTRATOR_NAME
+from write_checks import list_write_outages
 
 # A drained node finishes its work, and frames are visible again, within this time.
 TRANSITION_SECONDS = 1
@@ -74,24 +76,31 @@ def list_direct_override_obstacles(history):
     return [(fault["time"], fault["end_time"] + TRANSITION_SECONDS) for fault in faults]
 
 
-def list_controller_obstacles(history):
-    """The periods in which the administrator may get no acknowledgment from a controller."""
-    return history.list_control_plane_outages() + [
-        (fault["time"], fault["end_time"] + TRANSITION_SECONDS) for fault in history.faults["network"]
-        if fault["cut_links"].list_cut_peers(ADMINISTRATOR_NAME, "controller")]
+def list_controller_obstacles(history, outages):
+    """The periods in which every controller is cut off from the administrator, or is in its `outages`."""
+    return intersect_intervals(*(
+        outages[node] + [(fault["time"], fault["end_time"] + TRANSITION_SECONDS)
+                         for fault in history.faults["network"]
+                         if fault["cut_links"].is_cut(ADMINISTRATOR_NAME, node)] for node in CONTROLLERS))
+
+
+def list_stale_roster_intervals(history, outages):
+    """docs/administration.md: a relay that is gone stays in the rosters until controllers end its lease."""
+    losses = [(fault["time"], fault["end_time"] + LEASE_END_SECONDS * (fault["fault"] in KILL_FAULTS))
+              for fault in history.faults["relay"] if fault["fault"] in IDENTITY_LOSING_FAULTS]
+    return [(max(start, loss[0]), end) for start, end in intersect_intervals(*outages.values())
+            for loss in losses if has_overlap([loss], start, end)]
 
 
 def check_force_black_time(checker):
-    """It needs the controllers or every relay's disk. A faulty relay delays it until its lease ends."""
+    """It needs one serving controller or every relay's disk. A faulty relay delays it for one lease."""
     history = checker.history
-    controller_obstacles = merge_intervals(list_controller_obstacles(history))
+    # A wait for a fence alone, without a fault of the control plane, is not exempt.
+    outages = {node: intersect_intervals(intervals, history.list_control_plane_outages())
+               for node, intervals in list_write_outages(history).items()}
     obstacles = history.list_fault_intervals("relay", 1, 0, LEASE_END_SECONDS) + intersect_intervals(
-        list_direct_override_obstacles(history), controller_obstacles)
-    # docs/administration.md: a relay that is gone stays in the rosters until controllers end its lease.
-    losses = [(fault["time"], fault["end_time"] + LEASE_END_SECONDS * (fault["fault"] in KILL_FAULTS))
-              for fault in history.faults["relay"] if fault["fault"] in IDENTITY_LOSING_FAULTS]
-    obstacles += [(max(start, loss[0]), end) for start, end in controller_obstacles for loss in losses
-                  if has_overlap([loss], start, end)]
+        list_direct_override_obstacles(history), list_controller_obstacles(history, outages))
+    obstacles += list_stale_roster_intervals(history, outages)
     for fault in history.faults["creator"]:
         if not has_overlap(obstacles, fault["time"], fault["time"] + MAX_FORCE_BLACK_SECONDS):
             is_in_outage = has_overlap(history.list_fault_intervals("controller", 2), *[fault["time"]] * 2)

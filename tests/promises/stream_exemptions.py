@@ -1,7 +1,8 @@
 """The periods in which the faults of one stream's own relays make a promise impossible for that stream."""
+from cut_links import CONTROLLERS
 from history import OUTAGES, RESUMPTION_SECONDS, STATE_LOSING_FAULTS
 from intervals import (exclude_intervals, exclude_stream_intervals, has_overlap, intersect_intervals,
-                       merge_intervals, widen_intervals)
+                       list_overlaps, merge_intervals, widen_intervals)
 
 RELAY_RECOVERY_SECONDS = OUTAGES["relay"][1]
 
@@ -44,15 +45,44 @@ def list_relay_absences(history, relay, outage):
              fault["end_time"] + RELAY_RECOVERY_SECONDS) for fault in faults]
 
 
+def list_controller_absences(history, controller):
+    """The periods in which `controller` has a fault, or is cut off from the store or all relays."""
+    faults = [fault for fault in history.faults["controller"] if controller in fault["nodes"]]
+    faults += [fault for fault in history.faults["network"]
+               if controller not in fault["cut_links"].candidates or
+               history.list_nodes("relay", fault["time"], fault["time"]) <=
+               fault["cut_links"].list_cut_peers(controller, "relay")]
+    return [(fault["time"], fault["end_time"]) for fault in faults]
+
+
+def list_unassignable_intervals(history, relay, leader, partition):
+    """The periods in which `relay` has a fault, or lacks `leader` or the leases of a majority.
+
+    `partition` is a fault. A cut from workers, or from one follower, does not prevent an assignment.
+    """
+    interval = (partition["time"], partition["end_time"])
+    cut_controllers = partition["cut_links"].list_cut_peers(relay, "controller")
+    if leader in cut_controllers:
+        return [interval]
+    faults = [(fault["time"] - 0.5, interval[1] if fault["fault"].endswith("_remove") else
+               fault["end_time"] + RELAY_RECOVERY_SECONDS) for fault in history.faults["relay"]
+              if relay in fault["nodes"] and
+              has_overlap([interval], fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)]
+    return faults + list_overlaps(([interval] if node in cut_controllers else
+                                   list_controller_absences(history, node) for node in CONTROLLERS), 2)
+
+
 def list_assignment_outages(history):
-    """The periods in which no stream can get a new relay: no controller serves, or it reaches no relay."""
-    outages = history.list_outage_intervals("controller")
+    """The periods in which no stream can get a new relay: no majority serves, or no relay is assignable."""
+    outages = widen_intervals(list_overlaps((list_controller_absences(history, node) for node in CONTROLLERS),
+                                            2), 0.5, RESUMPTION_SECONDS)
     for fault in history.list_impairing_partitions("relay"):
-        partition = (fault["time"], fault["end_time"])
-        other_relays = history.list_nodes("relay", *partition) - fault["nodes"]
-        outages += widen_intervals(intersect_intervals(
-            [partition], *(list_relay_absences(history, relay, partition) for relay in other_relays)),
-            0, RESUMPTION_SECONDS)
+        interval = (fault["time"], fault["end_time"])
+        for leader in fault["cut_links"].candidates:
+            outages += widen_intervals(intersect_intervals(
+                [interval], history.list_leader_intervals(leader),
+                *(list_unassignable_intervals(history, relay, leader, fault)
+                  for relay in history.list_nodes("relay", *interval))), 0, RESUMPTION_SECONDS)
     return merge_intervals(outages)
 
 

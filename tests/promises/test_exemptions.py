@@ -37,6 +37,28 @@ def test_delay_is_unbounded_while_the_controllers_reach_no_relay_for_the_stream(
     assert has_failed("P2 delay", cut_relays(*cut_indexes), events) == is_violation
 
 
+@pytest.mark.parametrize("cut_nodes, other_events, is_violation", [
+    (["worker-0"], [], True), (["controller-1"], [], True), (["controller-0"], [], False),
+    (CONTROLLERS[1:], [], False), (["controller-0"], [create_status_event(6, "controller-1", term=2)], True),
+    (["controller-1"], create_fault_events("controller", "kill", ["controller-2"], 5, 45), False)])
+def test_relay_is_assignable_while_it_reaches_the_leader_and_a_majority(cut_nodes, other_events,
+                                                                        is_violation):
+    """controller-0 leads the first term. The stream's only relay is removed, and all others have the cut."""
+    events = [*create_stream(), create_placement_event(1, 0), create_status_event(1), *other_events]
+    select_events(events, "output", 1)[-1]["time"] += 9
+    events += create_fault_events("relay", "kill_remove", ["relay-0"], 8, 9)
+    events += create_partition_events(list_names("relay", 1, 2, 3), cut_nodes, 5, 45)
+    assert has_failed("P2 delay", events) == is_violation
+
+
+@pytest.mark.parametrize("end_time, is_violation", [(20, False), (3.5, True)])
+def test_relay_is_assignable_after_its_restart(end_time, is_violation):
+    events = [*create_stream(), create_placement_event(1, 1, 2)]
+    select_events(events, "output", 1)[-1]["time"] += 9
+    events += create_fault_events("relay", "kill", ["relay-0"], 3, end_time)
+    assert has_failed("P2 delay", cut_relays(1, 2, 3), events) == is_violation
+
+
 @pytest.mark.parametrize("faults, is_violation", [
     (cut_relays(0), True), (cut_relays(0, 1), True), (cut_relays(0, 1, 2), False),
     (cut_relays(0, 1, 2, end_time=12), True), (MINORITY_SIDE, True),
@@ -163,9 +185,31 @@ def test_admission_limit_follows_the_removal_of_workers(removal_time, is_violati
 @pytest.mark.parametrize("relay_indexes, end_time, is_violation",
                          [((0, 1), 20, False), ((1, 2), 20, True), ((0, 1), 9, True)])
 def test_audit_record_may_be_missing_only_on_a_full_disk(relay_indexes, end_time, is_violation):
-    events = [*create_stream(), create_placement_event(1, *relay_indexes)]
+    events = [*create_stream(relay=f"relay-{relay_indexes[0]}"), create_placement_event(1, *relay_indexes)]
     del select_events(events, "audit")[0]["records"][5]
     faults = create_fault_events("disk", "full_relay_disk", ["relay-0"], 5, end_time)
+    assert has_failed("audit", faults, events) == is_violation
+
+
+@pytest.mark.parametrize("emitting_relay, other_events, is_violation", [
+    ("relay-1", [], True), ("relay-0", [], False),
+    ("relay-1", [{**create_placement_event(1, 0, 1), "time": 11}], False),
+    ("relay-1", create_fault_events("relay", "pause", ["relay-1"], 10.45, 10.6), False),
+    ("relay-1", create_fault_events("relay", "pause", ["relay-1"], 6, 7), True)])
+def test_full_disk_of_a_standby_exempts_records_only_after_a_failover(emitting_relay, other_events,
+                                                                      is_violation):
+    """The frame without a record is sent at second 10.5."""
+    events = [*create_stream(relay=emitting_relay), create_placement_event(1, 1, 0), *other_events]
+    del select_events(events, "audit")[0]["records"][5]
+    faults = create_fault_events("disk", "full_relay_disk", ["relay-0"], 5, 20)
+    assert has_failed("audit", faults, events) == is_violation
+
+
+@pytest.mark.parametrize("relay_indexes, is_violation", [((0, 1), False), ((1, 0), True)])
+def test_stream_without_audit_records_is_attributed_to_its_primary(relay_indexes, is_violation):
+    events = [*create_stream(), create_placement_event(1, *relay_indexes)]
+    select_events(events, "audit")[0]["records"].clear()
+    faults = create_fault_events("disk", "full_relay_disk", ["relay-0"], 5, 20)
     assert has_failed("audit", faults, events) == is_violation
 
 
@@ -186,6 +230,30 @@ def test_removed_relay_may_delay_force_black_only_while_it_is_in_the_rosters(fau
     faults += create_fault_events("controller", "outage", CONTROLLERS, 20, 40)
     faults += create_fault_events("relay", fault, ["relay-0"], time, time + 1)
     assert has_failed("force-black time", faults) == is_violation
+
+
+@pytest.mark.parametrize("cut_controllers, killed_controllers, is_violation", [
+    (CONTROLLERS[:1], [], True), (CONTROLLERS[:2], [], True), ([], CONTROLLERS[:1], True),
+    ([], CONTROLLERS[:2], False), (CONTROLLERS[:2], CONTROLLERS[:1], True),
+    (CONTROLLERS[:2], CONTROLLERS[2:], False)])
+def test_force_black_may_wait_only_if_no_reachable_controller_serves(cut_controllers, killed_controllers,
+                                                                     is_violation):
+    faults = create_fault_events("creator", "force-black", [1], 10, 20)
+    faults[1]["time"] = 15
+    faults += create_partition_events(["administrator"], [*cut_controllers, "relay-0"], 5, 20)
+    faults += create_fault_events("controller", "kill", killed_controllers, 5, 20)
+    assert has_failed("force-black time", faults) == is_violation
+
+
+@pytest.mark.parametrize("controller_faults", [
+    create_fault_events("controller", "kill", CONTROLLERS[:1], 20, 40),
+    create_partition_events(["administrator"], CONTROLLERS[:1], 20, 40),
+    create_partition_events(["administrator"], CONTROLLERS, 20, 40)])
+def test_removed_relay_leaves_the_rosters_while_two_controllers_serve(controller_faults):
+    faults = create_fault_events("creator", "force-black", [1], 30, 50)
+    faults[1]["time"] = 40
+    faults += create_fault_events("relay", "kill_remove", ["relay-0"], 18, 19)
+    assert has_failed("force-black time", faults, controller_faults)
 
 
 @pytest.mark.parametrize("check, role, fault", [
