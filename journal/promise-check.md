@@ -50,9 +50,9 @@ All four kinds, on the same cores. None had a wrong frame, a lost write or a fai
 | --- | --- | --- |
 | A new subscriber got the creator's previous stream, as black frames, and exited with 0 | A replaced leader on a minority side still had a relay, so it kept answering | Fixed: a leader that has heard from neither the store nor a follower for 1.4 s refuses |
 | Subscribers of live streams got `UNKNOWN_STREAM` | That first fix refused only lookups. The old leader still admitted streams, which its successor did not know. | It now refuses admissions too. The same answer remains possible for an older stream whose relays the successor cannot reach. |
-| Writes waited from about 83 s to 438 s | Two of three group members had lost their disks, which allows 180 s. Each restart of a controller began that wait again. | Open. With `max_outage_ms` of 30 s and a rolling restart after 25 s, a write took 56 s. |
-| One paused worker of 10 shed 3 streams for 1 s | Workers that were removed on purpose count as failed for an hour, so the limit was 87% of the capacity | Open |
-| The whole healthy pool was quarantined | Relays that started while every worker was wrong published their deferred verdicts 10 s later, after a pause | Open |
+| Writes waited from about 83 s to 438 s | Two of three group members had lost their disks, which allows 180 s. Each restart of a controller began that wait again. | With `max_outage_ms` of 30 s and a rolling restart after 25 s, a write took 56 s. Fixed in `2127a1c`: the store has each earlier group's remaining time. |
+| One paused worker of 10 shed 3 streams for 1 s | Workers that were removed on purpose count as failed for an hour, so the limit was 87% of the capacity | Fixed in `a4a9480`: a planned scale-down keeps the reserve |
+| The whole healthy pool was quarantined | Relays that started while every worker was wrong published their deferred verdicts 10 s later, after a pause | Fixed: a deferred wrong canary expires |
 | Refusals at 55% of the configured capacity | With 12 relay loops and `witness`, the leader measured 1,250 dispatches/s of about 1,730 | Open; the cause was not found |
 
 After the run with blocked writes, the recorder waits for the previous lease group's fence before it removes another relay. Otherwise
@@ -74,6 +74,21 @@ a documented wait of 180 s takes much of a run.
 
 New exemptions, each from a documented limit: audit records on a full disk; `force-black` time for an administrator without both
 paths, or while a removed relay is still in the rosters; the canaries of added relays in `P5 refusals`.
+
+A review found three exemptions that were still too broad. All three reused a set that was built for another question: a placement
+without its order, "any controller has a fault", and "impaired". The earlier checker accepted 14 new records in `test_exemptions.py` that
+this one fails.
+
+| Before | Now |
+| --- | --- |
+| A standby's full disk exempted the missing audit records of a healthy primary | Only a relay that may have emitted the frame counts: that of the preceding record, a primary listed since, or the standby after their fault. The listed primary alone would not do, because no leader lists a failover during a controller outage. |
+| One faulty or unreachable controller counted as none for `force-black time`, and kept a removed relay in the rosters | Every controller must be cut off from the administrator or unable to write. Writes involve no leader, so an election is not exempt. The rosters depend on the controllers alone, not on the administrator's links. |
+| A relay that was cut off from one worker or one follower, or had restarted, could not be assigned | It must be down, or lack the recorded leader or a majority. A cut from one follower also counted as an outage of all controllers, so that term had to be narrowed too. |
+
+The eight synthetic-frame records of the fixed product (the seven above, and 25 s of `--cpu-shortage`) have the same violations as
+before. In the seven, the exempt time without an assignment fell by 3 to 14 s each, and 6 more `force-black` commands are timed. One frame
+lost the exemption for a full disk; it was forced to black while retained. A stream's *own* relay still counts as absent during
+such an outage if a partition impairs it in any way.
 
 ## Release 0.3.0
 
