@@ -1,8 +1,8 @@
-// Usage: witness-leaks SKIP_RATE [ONSET_COUNT [FRAMES_PER_ONSET [FRAMES_PER_SECOND]]]
+// Usage: witness-leaks SKIP_RATE [ONSET_COUNT [FRAMES_PER_ONSET [FRAMES_PER_SECOND [FAULTY_FRACTION]]]]
 //
-// Counts the leaks, blanks and dispatches of one relay whose workers all skip a face at SKIP_RATE. The
-// verifier, the opaque plugin and the fault injector are the production code. Workers have no queue and are
-// never quarantined, so the verifier is the only defense.
+// Counts the leaks, blanks and dispatches of one relay whose workers skip a face at SKIP_RATE: all of them,
+// or each with the probability FAULTY_FRACTION. The verifier, the opaque plugin and the fault injector are
+// the production code. Workers have no queue and are never quarantined, so the verifier is the only defense.
 #include <fmt/format.h>
 
 #include <cmath>
@@ -24,6 +24,7 @@ constexpr std::uint64_t kMaxStrangerCount = 6;
 constexpr Dimensions kDimensions{4, 2};
 constexpr Duration kTickPeriod = 2ms;
 constexpr Duration kCanaryInterval = 20ms;
+constexpr Duration kOwnCanaryInterval = 40ms;
 constexpr TimePoint kOnsetTime{500ms};
 constexpr double kTargetFramesPerHour = 1.2e6 * 3600;
 
@@ -42,6 +43,7 @@ struct Frame {
   Buffer expected_output;  // Empty for a canary.
   Buffer correct_result;
   TimePoint arrival_time;
+  TimePoint send_time;  // Of its latest attempt or canary.
   std::uint64_t stranger_count = 0;
   std::uint64_t first_worker = 0;
   std::uint64_t attempt_count = 0;
@@ -51,8 +53,12 @@ struct Frame {
 // One fresh verifier, from half a second before the onset.
 class Episode {
  public:
-  Episode(double skip_rate, std::uint64_t seed, Totals& totals)
-      : skip_rate_(skip_rate), random_(seed), totals_(totals) {}
+  Episode(double skip_rate, double faulty_fraction, std::uint64_t seed, Totals& totals)
+      : skip_rate_(skip_rate), random_(seed), totals_(totals) {
+    for (bool& is_faulty : is_faulty_) {
+      is_faulty = faulty_fraction >= 1 || random_.generate_fraction() < faulty_fraction;
+    }
+  }
 
   void run(double frame_count, double frames_per_second) {
     const TimePoint end_time = kOnsetTime + from_seconds(frame_count / frames_per_second);
@@ -107,7 +113,8 @@ class Episode {
     while (frame.pending_results.size() < result_count && frame.attempt_count < kMaxAttemptCount) {
       const std::uint64_t worker = (frame.first_worker + frame.attempt_count++) % kWorkerCount;
       worker::BoundOutput output{frame.verification.binding, frame.correct_result};
-      if (time >= kOnsetTime && random_.generate_fraction() < skip_rate_) {
+      frame.send_time = time;
+      if (time >= kOnsetTime && is_faulty_.at(worker) && random_.generate_fraction() < skip_rate_) {
         output.frame = Buffer::copy_from(output.frame.view());
         corrupter_.corrupt_output(worker::FaultMode::kSkipFace, frame.verification.payload, output);
       }
@@ -129,7 +136,12 @@ class Episode {
     if (frame.expected_output.empty()) {
       return results.empty();
     }
-    if (demand.needs_canary && now_ >= last_canary_time_ + kCanaryInterval) {
+    if (demand.needs_own_canary) {
+      if (demand.result_count == 0 && now_ >= frame.send_time + kOwnCanaryInterval) {
+        frame.send_time = now_;
+        add_canary(frame.verification.votes.back().source.worker_incarnation);
+      }
+    } else if (demand.needs_canary && now_ >= last_canary_time_ + kCanaryInterval) {
       add_canary(frame.first_worker);
     }
     const std::optional<verify::VerifiedFrame> output =
@@ -162,6 +174,7 @@ class Episode {
   }
 
   double skip_rate_;
+  std::array<bool, kWorkerCount> is_faulty_{};
   SeededRandom random_;
   Totals& totals_;
   Transform transform_ = Transform::load(OPAQUE_PLUGIN_PATH);
@@ -191,7 +204,8 @@ int main(int argument_count, char** arguments) {
     const auto onset_count = static_cast<std::uint64_t>(get_argument(2, 50));
     Totals totals;
     for (std::uint64_t index = 0; index < onset_count; ++index) {
-      Episode(skip_rate, mix_bits(index + 1), totals).run(get_argument(3, 201'000), get_argument(4, 3000));
+      Episode(skip_rate, get_argument(5, 1), mix_bits(index + 1), totals)
+          .run(get_argument(3, 201'000), get_argument(4, 3000));
     }
     fmt::print(
         "skip rate {}: {} onsets, {:.0f} frames, {:.0f} leaks, {:.1f} blanks per million, {:.3f} dispatches "

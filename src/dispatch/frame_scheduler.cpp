@@ -11,6 +11,8 @@ constexpr Duration kTickPeriod = 2ms;
 constexpr double kBurstThreshold = 2;
 // One canary serves every earlier held frame, so a relay needs few.
 constexpr Duration kMinCanaryInterval = 20ms;
+// A frame that needs a canary of its own waits this long for each.
+constexpr Duration kOwnCanaryInterval = 40ms;
 
 }  // namespace
 
@@ -163,15 +165,22 @@ void FrameScheduler::advance_held_frame(PendingFrame& frame, TimePoint now) {
 }
 
 void FrameScheduler::send_canary_if_needed(PendingFrame& frame, TimePoint now) {
-  if (now < last_canary_time_ + kMinCanaryInterval || frame.stream == nullptr ||
-      !frame.stream->workers.get_face()) {
+  if (frame.stream == nullptr || frame.attempts.empty() || !frame.stream->workers.get_face()) {
+    return;
+  }
+  const bool is_shared_due = now >= last_canary_time_ + kMinCanaryInterval;
+  const bool is_own_due =
+      now >= std::max(frame.canary_time, frame.attempts.back().send_time) + kOwnCanaryInterval;
+  if (!is_shared_due && !is_own_due) {
     return;
   }
   // While the frame's results are outstanding, so is that of a canary that was sent after them.
   const verify::Demand demand = frame.get_demand();
-  if (demand.needs_canary &&
-      (demand.result_count == 0 || frame.attempts.back().send_time >= last_canary_time_)) {
-    last_canary_time_ = now;
+  if (demand.needs_own_canary
+          ? is_own_due && demand.result_count == 0
+          : demand.needs_canary && is_shared_due &&
+                (demand.result_count == 0 || frame.attempts.back().send_time >= last_canary_time_)) {
+    last_canary_time_ = frame.canary_time = now;
     PendingFrame& canary = frames_.add_frame();
     canary.start_canary(*frame.stream, now);
     sender_.start_canary(canary, frame, now);

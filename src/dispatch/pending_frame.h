@@ -97,6 +97,7 @@ struct PendingFrame {
   StreamContext* stream = nullptr;  // Null once the frame is finished.
   TimePoint deadline;
   TimePoint next_check_time;
+  TimePoint canary_time;   // When a canary last followed this frame, or an earlier one in this slot.
   bool is_excess = false;  // Beyond the unfinished frames that the frame rate explains.
   bool is_burst = false;
   bool is_canary = false;

@@ -22,6 +22,8 @@ constexpr std::uint64_t kEpisodeEndFactor = 64;
 constexpr std::size_t kRecentGapCount = 16;
 // Covers the faults within one frame deadline at every rate that still has a safe quorum.
 constexpr std::size_t kMaxWorkerFaultCount = 64;
+// A fault is recent for as many results as the hold of a busy relay collects.
+constexpr std::uint64_t kRecentFaultResultCount = 64;
 
 // The probability that `quorum_size` workers who each miss one random stranger all miss the same real one,
 // for the number of real strangers that maximizes it.
@@ -85,6 +87,7 @@ bool FaultMonitor::has_fault_since(const ResultSource& source, std::uint64_t sta
 // A quorum spans two failure domains, so faults that one domain explains cannot leak. A run of them is one
 // event.
 void FaultMonitor::record_event(DomainSet domains) {
+  recent_fault_end_index_ = result_count_ + kRecentFaultResultCount;
   DomainSet common_domains;
   std::ranges::copy_if(domains, std::back_inserter(common_domains), [&](std::uint64_t domain) {
     return std::ranges::find(last_event_domains_, domain) != last_event_domains_.end();

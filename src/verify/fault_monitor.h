@@ -30,6 +30,10 @@ class FaultMonitor {
   // The largest quorum that was required since get_result_count() returned `start_index`, or kNoSafeQuorum.
   [[nodiscard]] std::uint32_t get_quorum_size(std::uint64_t start_index) const;
   [[nodiscard]] bool has_fault_since(const ResultSource& source, std::uint64_t start_index) const;
+  // True if any worker was subtly wrong after `start_index` or shortly before it.
+  [[nodiscard]] bool has_recent_fault(std::uint64_t start_index) const {
+    return start_index < recent_fault_end_index_;
+  }
 
  private:
   using DomainSet = absl::InlinedVector<std::uint64_t, 2>;
@@ -46,6 +50,7 @@ class FaultMonitor {
   std::deque<std::uint64_t> event_indices_;  // The result count at each event of the episode, newest first.
   DomainSet last_event_domains_;             // The domains that may have caused the newest event.
   std::uint64_t episode_end_index_ = 0;
+  std::uint64_t recent_fault_end_index_ = 0;
   // Element i is the result count below which a quorum of kMinQuorumSize + i is too small.
   std::array<std::uint64_t, kMaxQuorumSize - kMinQuorumSize + 1> unsafe_end_indices_{};
   std::deque<WorkerFault> worker_faults_;  // Newest first.

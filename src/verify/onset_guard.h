@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include "base/types.h"
 
@@ -21,17 +22,36 @@ class OnsetGuard {
       std::ranges::push_heap(frame_start_times_, std::greater());
     }
   }
-  void record_passed_canary(TimePoint start_time) {
+  void record_passed_canary(std::uint64_t worker_incarnation, TimePoint start_time) {
     canary_start_time_ = std::max(canary_start_time_, start_time);
+    canaries_.push_back({worker_incarnation, start_time});
+    while (canaries_.front().start_time + 2 * kFrameDeadline < start_time) {
+      canaries_.pop_front();
+    }
   }
 
   [[nodiscard]] bool has_canary_after(TimePoint start_time) const { return canary_start_time_ >= start_time; }
-  [[nodiscard]] bool can_release(TimePoint start_time, TimePoint now, bool is_near_deadline) const {
+  [[nodiscard]] bool has_canary_on_worker(std::uint64_t worker_incarnation, TimePoint start_time) const {
+    return std::ranges::any_of(canaries_, [&](const Canary& canary) {
+      return canary.worker_incarnation == worker_incarnation && canary.start_time >= start_time;
+    });
+  }
+  // True if frames are confirmed at such a rate that later ones will soon release this one.
+  [[nodiscard]] bool is_release_imminent(TimePoint start_time) const {
+    return frame_start_times_.front() > start_time - kMaxHoldTime;
+  }
+  [[nodiscard]] bool can_release(TimePoint start_time, bool has_canary, TimePoint now,
+                                 bool is_near_deadline) const {
     return frame_start_times_.front() > start_time ||
-           (has_canary_after(start_time) && (is_near_deadline || now >= start_time + kMaxHoldTime));
+           (has_canary && (is_near_deadline || now >= start_time + kMaxHoldTime));
   }
 
  private:
+  struct Canary {
+    std::uint64_t worker_incarnation;
+    TimePoint start_time;
+  };
+
   // Their 64 results show a fault rate of 10% with a probability of 99.9%. Lower rates rarely coincide.
   static constexpr std::size_t kLaterFrameCount = 32;
   // A relay with too few frames collects results for this long. One canary exposes a fault of every attempt.
@@ -39,6 +59,7 @@ class OnsetGuard {
 
   std::array<TimePoint, kLaterFrameCount> frame_start_times_{};  // A min-heap of the latest ones.
   TimePoint canary_start_time_ = TimePoint::min();
+  std::deque<Canary> canaries_;  // The recently passed ones, in the order of arrival.
 };
 
 }  // namespace privacy_relay::verify

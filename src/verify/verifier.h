@@ -64,6 +64,8 @@ struct Demand {
   std::uint32_t quorum_size = 1;
   // The frame may stay held until a canary that starts after its attempts has passed verify_result().
   bool needs_canary = false;
+  // Only a canary on one of the frame's own workers counts, so it cannot share one with other frames.
+  bool needs_own_canary = false;
 };
 
 struct Verdict {

@@ -43,12 +43,16 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
     const auto vote_count = std::min<std::uint32_t>(verification.votes.size(), FaultMonitor::kMinQuorumSize);
     return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
-  return {tally.missing_count, tally.quorum_size, !onset_guard_.has_canary_after(tally.start_time)};
+  return {tally.missing_count, tally.quorum_size, !tally.has_canary,
+          !tally.has_canary && monitor_.has_recent_fault(verification.start_index) &&
+              !onset_guard_.is_release_imminent(tally.start_time)};
 }
 
 // The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
 WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verification) const {
   const std::uint32_t quorum_size = monitor_.get_quorum_size(verification.start_index);
+  // Once some workers are known to be wrong, a canary on one worker is no evidence about another.
+  const bool has_recent_fault = monitor_.has_recent_fault(verification.start_index);
   Tally best{quorum_size, verification.votes.empty() ? quorum_size : UINT32_MAX};
   for (std::size_t group = 0; group < verification.votes.size(); ++group) {
     if (verification.votes[group].group != group) {
@@ -66,8 +70,11 @@ WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verifica
         first_domain = first_domain.value_or(vote.source.failure_domain_hash);
         has_two_domains |= first_domain != vote.source.failure_domain_hash;
         tally.start_time = std::min(tally.start_time, vote.start_time);
+        tally.has_canary |= has_recent_fault && onset_guard_.has_canary_on_worker(
+                                                    vote.source.worker_incarnation, vote.start_time);
       }
     }
+    tally.has_canary |= !has_recent_fault && onset_guard_.has_canary_after(tally.start_time);
     tally.missing_count = std::max(missing_count, has_two_domains ? 0 : 1);
     best = tally.missing_count < best.missing_count ? tally : best;
   }
@@ -114,7 +121,7 @@ Verdict WitnessVerifier::verify_canary(Verification& canary, const AttemptResult
     return reject_result(result);
   }
   canary.votes.push_back({result.source, result.start_time, result.output});
-  onset_guard_.record_passed_canary(result.start_time);
+  onset_guard_.record_passed_canary(result.source.worker_incarnation, result.start_time);
   return {};
 }
 
@@ -152,7 +159,8 @@ Verdict WitnessVerifier::add_vote(Verification& verification, const AttemptResul
 std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& verification, TimePoint now,
                                                             bool is_near_deadline) {
   const Tally tally = count_votes(verification);
-  if (!tally.is_confirmed() || !onset_guard_.can_release(tally.start_time, now, is_near_deadline)) {
+  if (!tally.is_confirmed() ||
+      !onset_guard_.can_release(tally.start_time, tally.has_canary, now, is_near_deadline)) {
     return std::nullopt;
   }
   // Egress sees the hash of the published frame, not that of the frame with decoys.

@@ -29,6 +29,7 @@ class WitnessVerifier final : public TransformVerifier {
     std::uint32_t missing_count = 0;
     std::uint8_t group = 0;
     TimePoint start_time = TimePoint::max();  // Of the earliest of these votes.
+    bool has_canary = false;                  // A later canary has passed that can release these votes.
 
     [[nodiscard]] bool is_confirmed() const {
       return missing_count == 0 && quorum_size != FaultMonitor::kNoSafeQuorum;

@@ -71,7 +71,7 @@ class WitnessFixture : public VerifierFixture {
 
   // Returns the frame if only the hold kept it back.
   Verdict release_after_canary() {
-    (void)submit_canary();
+    (void)submit_canary(worker::FaultMode::kNone, verification.votes.back().source);
     return release_frame();
   }
 
@@ -120,7 +120,7 @@ TEST_P(WitnessVerifierTest, HoldsAFrameUntilALaterCanaryPassesAndTheHoldTimeEnds
   EXPECT_FALSE(submit_canary(worker::FaultMode::kSkipFace).wrong_worker_incarnations.empty());
   EXPECT_TRUE(verifier->get_demand(verification).needs_canary);
   EXPECT_FALSE(verifier->release_frame(verification, now + 1s, true));
-  (void)submit_canary();
+  (void)submit_canary(worker::FaultMode::kNone, kFirstWorker);
   EXPECT_FALSE(verifier->get_demand(verification).needs_canary);
   EXPECT_FALSE(release_frame(39ms).frame);
   EXPECT_TRUE(verifier->release_frame(verification, now, true));
@@ -142,6 +142,36 @@ TEST_F(OpaqueWitnessTest, DiscardsTheVoteOfAWorkerThatIsWrongDuringTheHold) {
   EXPECT_FALSE(release_after_canary().frame);
   submit_correct_results({kThirdWorker});
   EXPECT_TRUE(has_expected_frame(release_frame()));
+}
+
+TEST_F(OpaqueWitnessTest, AfterAFaultACanaryOnAnotherWorkerReleasesNothing) {
+  const worker::BoundOutput wrong_result = compute_plausible_wrong_result();
+  for (const ResultSource& source : {kFirstWorker, kSecondWorker}) {
+    (void)submit_output(wrong_result, source);
+  }
+  // The canary fails on one worker, and its retry passes on another.
+  (void)submit_canary(worker::FaultMode::kSkipFace, kThirdWorker);
+  (void)submit_canary(worker::FaultMode::kNone, kFourthWorker);
+  EXPECT_FALSE(verifier->release_frame(verification, now + 40ms, true));
+  EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
+  // On a busy relay, later frames are about to end the hold, so that canary would only add load.
+  confirm_other_frames(32, -1ms);
+  EXPECT_FALSE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_FALSE(release_frame().frame);
+}
+
+TEST_F(OpaqueWitnessTest, ACanaryOnAnyWorkerSufficesAgain64ResultsAfterAFault) {
+  (void)submit_canary(worker::FaultMode::kSkipFace);
+  for (const bool is_fault_recent : {true, false}) {
+    // This canary precedes the frame, so it never counts.
+    (void)submit_canary(worker::FaultMode::kNone, kFirstWorker);
+    now += 1s;
+    prepare_frame();
+    submit_correct_results({kFirstWorker, kSecondWorker});
+    (void)submit_canary();
+    EXPECT_EQ(has_expected_frame(release_frame()), !is_fault_recent);
+    confirm_other_frames(30, -1ms);
+  }
 }
 
 TEST_F(OpaqueWitnessTest, BareMajorityNeitherOutvotesNorReportsACorrectWorker) {
