@@ -34,7 +34,8 @@ struct StreamRecord {
   std::uint32_t rebalanced_epoch = 0;
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
-  bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
+  bool is_deferred = false;                 // Counted and placed, but not sent to its relays yet.
+  TimePoint grant_time = TimePoint::min();  // Unknown for a stream that was adopted from a relay.
 
   [[nodiscard]] StreamId get_id() const { return StreamId{assignment.placement().stream_id()}; }
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }

@@ -44,7 +44,7 @@ class Leader {
   // Returns the error with which admit_stream() would refuse the request now, if the pool is its cause.
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
   // The requests must be valid and authorized.
-  void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
+  void admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time, const Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const Reply& reply);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);

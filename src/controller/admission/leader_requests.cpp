@@ -99,7 +99,7 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
           get_admitted_frames_per_second(), added, limit));
 }
 
-void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply) {
+void Leader::admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time, const Reply& reply) {
   StreamRecord* previous = table_.find_creator_stream(CreatorId{request.creator_id()});
   if (rebuilt_at_ && previous != nullptr && request.request_id() != 0 &&
       previous->assignment.request_id() == request.request_id()) {
@@ -108,6 +108,12 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   }
   if (previous != nullptr && answered_requests_.is_outdated(request, previous->get_id())) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
+    return;
+  }
+  // The sender may have abandoned this request and started `previous` since. One that still waits retries.
+  if (previous != nullptr && arrival_time < previous->grant_time) {
+    send_refusal(reply,
+                 make_retry_error(wire::UNAVAILABLE, "the request is older than the creator's stream"));
     return;
   }
   if (const std::optional<wire::Error> error = find_pool_refusal(request)) {
@@ -279,6 +285,7 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
   assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
   StreamRecord& stream = table_.insert(assignment);
   stream.is_deferred = is_deferred;
+  stream.grant_time = runtime_.now();
   installer_.place_stream(stream, pair);
   reply_when_installed(stream, reply);
 }
