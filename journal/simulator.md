@@ -115,6 +115,8 @@ My first version waited 180 s after every lost disk, which hid bugs 12 and 13. T
 | 16. Two late frames in a drain | 1 of 1,788 | The subscriber's watch reached a new standby before its assignment, and was repeated only after 200 ms. | A new placement repeats it |
 | 17. Standby without its stream | 1 of 4,000 | The leader adopted an ended stream again with an older generation. The released standby ignored the assignment, but answered it. | Any assignment revokes a release |
 | 18. Direct `force-black` fails for 180 s | 1 of 4,000 | A relay that stopped before its first lease stayed listed, because no write had to fence it. | Only a granted lease needs a fence |
+| 19. **A leak under `witness`** | 1 of 8,188 (12052) | A canary on a healthy worker released a frame of two faulty ones. | `witness-quorum.md` |
+| 20. Live stream replaced | Seed 11791 | A split between controllers delayed a forwarded request, whose publisher was restarted meanwhile. | A request that reached its first controller before the stream's grant gets `UNAVAILABLE`, so only a live client's retry replaces the stream |
 
 **A fix that I reverted.** When three relays join two, each new one first reports only the workers that it has tested. The median
 halves for 50 ms, and the leader sheds 13 frames (1 of 4,000 seeds). I let a new relay extrapolate its untested workers. It then counted
@@ -126,8 +128,7 @@ Of 8,188 seeds in three sweeps, on successive versions:
 
 | Seeds | Failure |
 | --- | --- |
-| 1 (12052) | **A leak under `witness`** with the opaque transform: 7 of 10 workers began to skip faces within 30 ms, and a wrong frame left 70 ms after the first. An onset is a documented residual, but I have not traced why the hold missed this one. |
-| 5 | A new stream is replaced within 0.4 s. In each, the creator's previous request had timed out or its application had crashed just before, so that request is probably served late. The leader has no order for requests that it has not answered; their arrival times would give one. |
+| 5, before fix 20 | A new stream is replaced within 0.4 s by an abandoned request. In seed 11105 a partition held that request in the *publisher's* socket, so it arrived last and no controller can know its age. A fix needs a start time in `AdmitRequest`, or a replacement that takes effect only when the publisher opens the new stream. |
 | 20 | `witness` on 6 to 12 workers of 2 or 3 slots: the pool is full with the steady load. In the two that I traced, canaries took about a quarter of it and the slot time was overestimated by 17 to 40%. The refusals are safe. The drawn load ignores both costs, and I left it unchanged. |
 | 1 | One `unverified` frame under `witness`, 100 ms after a face write of its creator. Not traced. |
 | 1 | The shedding after a scale-up, above. |

@@ -46,6 +46,41 @@ stand-in pays about 2.6 KB.
 
 The canary is a frame without an outcome inside the scheduler, so it is hedged and retried like one.
 
+## An onset on only some workers
+
+Simulator seed 12052 leaked: 7 of 10 workers began to skip faces within 30 ms, and the relay had about 130 frames/s. A log of every
+result in that relay's verifier showed, in ms after the first fault:
+
+| Time | Event |
+| --- | --- |
+| 2 to 22 | Two frames and one canary start on worker X. All three results are wrong, but one failure domain is one event, so the quorum stays 2. |
+| 17, 22 | The frame starts on A and B. Both miss the same real face and no decoy. |
+| 44 | The failed canary, which belongs to another stream's frame, is retried on a healthy worker and passes. |
+| 68 | That pass releases all three held frames. Neither A nor B has processed a canary. |
+
+The canary was *sent* to a worker of the frame that triggered it, but any passed canary *released* every earlier frame. "Certain at
+p = 1" above held only with all workers faulty, which was also the only case in `witness-leaks`. It now takes a faulty fraction.
+
+| Option | Outcome |
+| --- | --- |
+| A canary on an own worker for every frame of a quiet relay | Not built. In a large pool few frames share a worker, so this approaches 3 dispatches per frame without any fault, and admission counts 2. |
+| The same, but only from a subtle fault until 64 results later, sent after 40 ms of hold | Free without faults. But busy relays sent these canaries too, just before 32 later frames would have released the frame. In `raised_quorum.toml` canaries rose from 2.2% to 3.8%, mean blanks from 4,083 to 14,540 per million (10 seeds), and a scenario test failed. |
+| The same, but not sent while the 32 latest confirmed frames started less than 40 ms before the frame (chosen) | Canaries stay at 2.2%. Mean blanks of 24 seeds: 2,444 before, 1,829 after; worst 18,456 and 26,512. Seeds with any blank rose from 6 to 12, the new ones by up to 7 frames. |
+
+Observed leaks in `witness-leaks` at a skip rate of 1, before and after:
+
+| Frames/s | Onsets | 10% faulty | 30% | 70% |
+| --- | --- | --- | --- | --- |
+| 30 | 10,000 | | 7, 3 | |
+| 100 | 10,000 | 10, 0 | 14, 5 | 1, 0 |
+| 300 | 5,000 | 6, 2 | 4, 0 | 0, 0 |
+
+That is 42 and 10 in 55,000 onsets, so 1.8 × 10⁻⁴ each, and 5 × 10⁻⁴ in the worst cell, against the design's 10⁻⁴. With a fraction f
+faulty, a frame's pair coincides with probability 0.025 f², and each of the m other results of its hold shows a fault with probability
+about 0.7 f. The rule cannot act if none does: 0.025 f² (1 − 0.7 f)^m is 2 × 10⁻⁴ at f = 0.3 and m = 10. Only the first option removes that.
+
+Still unused as evidence: the prober's canaries, and a quarantine on the word of other relays. Both discard no vote.
+
 ## Results
 
 [docs/verifiers.md](../docs/verifiers.md#what-can-still-leak) has the table by skip rate: no leak in 60 million frames.
