@@ -134,7 +134,8 @@ class ScheduleGenerator {
     if (action == FaultAction::kReplace) {
       return select_element(std::array{NodeKind::kWorker, NodeKind::kRelay, NodeKind::kRelay});
     }
-    if (action >= FaultAction::kReuseAddress && action <= FaultAction::kResetClients) {
+    if ((action >= FaultAction::kReuseAddress && action <= FaultAction::kResetClients) ||
+        action == FaultAction::kGrayLink) {
       return NodeKind::kRelay;
     }
     return action == FaultAction::kWorkerFault ? NodeKind::kWorker : select_kind();
@@ -188,6 +189,10 @@ class ScheduleGenerator {
     }
     fault.cpu_slowdown = draw_cpu_slowdown();
     fault.latency = draw_log_uniform(random_, 1ms, 400ms);
+    fault.link = select_element(std::to_array<LinkConditions>(
+        {{.delay = fault.latency},
+         {.loss_probability = random_.generate_fraction() / 3},
+         {.bytes_per_second = 1e5 * std::pow(30, random_.generate_fraction())}}));
     const bool is_client =
         action >= FaultAction::kPause && action <= FaultAction::kLatency && random_.generate_below(3) == 0;
     if (is_client) {

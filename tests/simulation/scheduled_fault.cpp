@@ -5,10 +5,26 @@
 namespace privacy_relay::simulation {
 namespace {
 
-constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "lose_host", "drain", "replace", "reuse_address", "add_relay", "full_disk", "reset_clients",
-     "fault", "slow_cpu", "pause", "partition", "one_way_partition", "reset_connections", "latency",
-     "isolate", "store_outage", "store_unreliable", "split"});
+constexpr auto kActionNames = std::to_array<std::string_view>({"kill",
+                                                               "lose_host",
+                                                               "drain",
+                                                               "replace",
+                                                               "reuse_address",
+                                                               "add_relay",
+                                                               "full_disk",
+                                                               "reset_clients",
+                                                               "fault",
+                                                               "slow_cpu",
+                                                               "pause",
+                                                               "partition",
+                                                               "one_way_partition",
+                                                               "reset_connections",
+                                                               "latency",
+                                                               "gray_link",
+                                                               "isolate",
+                                                               "store_outage",
+                                                               "store_unreliable",
+                                                               "split"});
 static_assert(kActionNames.size() == kFaultActionCount);
 
 void set_store_unreliable(MemoryStoreFaults& faults, bool is_unreliable) {
@@ -70,6 +86,9 @@ std::string format_fault(const ScheduledFault& fault) {
                         to_seconds(worker_fault.delay), to_seconds(worker_fault.period));
   } else if (fault.action == FaultAction::kSlowCpu) {
     text += fmt::format(" factor={:.0f}", fault.cpu_slowdown);
+  } else if (fault.action == FaultAction::kGrayLink) {
+    text += fmt::format(" delay_s={:.3f} loss={:.2f} bytes_per_second={:.0f}", to_seconds(fault.link.delay),
+                        fault.link.loss_probability, fault.link.bytes_per_second);
   } else if (fault.action == FaultAction::kLatency) {
     text += fmt::format(" latency_s={:.3f}", to_seconds(fault.latency));
   }
@@ -99,6 +118,8 @@ void apply_fault(const ScheduledFault& fault, bool is_active, SimulatedNetwork& 
       return fault.host->get_processor().set_slowdown(is_active ? fault.cpu_slowdown : 1);
     case FaultAction::kLatency:
       return fault.host->set_extra_latency(is_active ? fault.latency : Duration::zero());
+    case FaultAction::kGrayLink:
+      return fault.host->set_link_conditions(is_active ? fault.link : LinkConditions{});
     case FaultAction::kIsolate:
       return network.set_isolated(*fault.host, is_active);
     case FaultAction::kStoreOutage:

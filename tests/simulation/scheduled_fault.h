@@ -28,6 +28,8 @@ enum class FaultAction : std::uint8_t {
   kOneWayPartition,
   kResetConnections,
   kLatency,
+  // Delay, loss or a bandwidth cap on what a node sends.
+  kGrayLink,
   // From all nodes except clients.
   kIsolate,
   kStoreOutage,
@@ -46,6 +48,7 @@ struct ScheduledFault {
   SimulatedRuntime* host = nullptr;  // Null if the target is the store or the network.
   SimulatedRuntime* peer = nullptr;  // For partitions: `host` cannot send to it.
   Duration latency{};
+  LinkConditions link;
   double cpu_slowdown = 1;
   worker::Fault worker_fault;
   std::vector<std::pair<SimulatedRuntime*, SimulatedRuntime*>> cut_links;  // For kSplit: sender and receiver.

@@ -14,6 +14,13 @@ namespace privacy_relay {
 class SimulatedNetwork;
 class SimulatedSocket;
 
+// Faults of what one host sends.
+struct LinkConditions {
+  Duration delay{};
+  double loss_probability = 0;  // Of each message.
+  double bytes_per_second = 0;  // 0 is unlimited.
+};
+
 // One host of a SimulatedNetwork, which runs one process at a time. Use SimulatedNetwork::add_node().
 class SimulatedRuntime : public Runtime {
  public:
@@ -49,6 +56,10 @@ class SimulatedRuntime : public Runtime {
   void reset_client_connections(Duration own_delay);
   // Adds `latency` to each message to or from this node.
   void set_extra_latency(Duration latency) { extra_latency_ = latency; }
+  void set_link_conditions(const LinkConditions& conditions) {
+    link_ = conditions;
+    link_idle_time_ = {};
+  }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Role get_role() const { return role_; }
@@ -88,6 +99,8 @@ class SimulatedRuntime : public Runtime {
   std::size_t index_;
   Duration clock_offset_;
   Duration extra_latency_{};
+  LinkConditions link_;
+  TimePoint link_idle_time_;  // On the network's clock: when a capped link has sent its queue.
   TimePoint pause_time_;
   Duration paused_duration_{};
   CpuCosts costs_;

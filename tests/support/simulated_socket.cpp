@@ -7,6 +7,13 @@
 #include "support/simulated_network.h"
 
 namespace privacy_relay {
+namespace {
+
+constexpr Duration kRetransmissionTimeout = 200ms;
+constexpr Duration kLinkQueueDuration = 50ms;
+constexpr std::size_t kSmallMessageBytes = 500;
+
+}  // namespace
 
 class SimulatedSocket::Handle : public Connection {
  public:
@@ -91,16 +98,21 @@ void SimulatedSocket::schedule_event(TimePoint time) {
   network_.events_.schedule(time, EventPriority::kInputOutput, *this);
 }
 
-void SimulatedSocket::enqueue_packet(PacketKind kind, Message message, Duration latency) {
+void SimulatedSocket::enqueue_packet(PacketKind kind, Message message, Duration latency, bool is_lost) {
   if (state_ == State::kClosed) {
     return;
   }
-  TimePoint arrival_time = network_.now() + latency;
+  TimePoint arrival_time = network_.now() + latency + (is_lost ? kRetransmissionTimeout : Duration());
   if (!incoming_.empty()) {
+    // The acknowledgment of a later packet causes a fast retransmission.
+    for (auto packet = incoming_.rbegin(); !is_lost && packet != incoming_.rend() && packet->is_lost;
+         ++packet) {
+      packet->arrival_time = std::min(packet->arrival_time, network_.now() + 3 * latency);
+    }
     arrival_time = std::max(arrival_time, incoming_.back().arrival_time);
   }
   incoming_bytes_ += sizeof(MessageHeader) + message.body.size();
-  incoming_.push_back({arrival_time, kind, std::move(message)});
+  incoming_.push_back({arrival_time, kind, std::move(message), is_lost});
   schedule_event(arrival_time);
 }
 
@@ -109,11 +121,28 @@ void SimulatedSocket::send_packet(PacketKind kind, Message message) {
     return;
   }
   Duration latency = network_.options_.latency + network_.draw_duration(network_.options_.latency_jitter);
+  bool is_lost = false;
   if (node_ != nullptr && peer_node_ != nullptr) {
-    latency += node_->extra_latency_ + peer_node_->extra_latency_ + node_->processor_->get_backlog();
+    latency += node_->extra_latency_ + peer_node_->extra_latency_ + node_->processor_->get_backlog() +
+               node_->link_.delay + reserve_link(message.body.size());
+    is_lost = node_->link_.loss_probability > 0 &&
+              std::bernoulli_distribution(node_->link_.loss_probability)(network_.random_);
   }
-  peer_->enqueue_packet(kind, std::move(message), latency);
+  peer_->enqueue_packet(kind, std::move(message), latency, is_lost);
   ++later_packet_count_;
+}
+
+// Returns the wait for a capped link. The backlog beyond the link's own queue is in the sockets of large
+// messages.
+Duration SimulatedSocket::reserve_link(std::size_t byte_count) {
+  if (node_->link_.bytes_per_second == 0) {
+    return {};
+  }
+  TimePoint& idle_time = node_->link_idle_time_;
+  idle_time = std::max(idle_time, network_.now()) +
+              from_seconds(static_cast<double>(byte_count) / node_->link_.bytes_per_second);
+  return std::min(idle_time - network_.now(),
+                  byte_count < kSmallMessageBytes ? kLinkQueueDuration : Duration::max());
 }
 
 void SimulatedSocket::schedule_delivery_check() {

@@ -42,12 +42,14 @@ class SimulatedSocket : public EventTarget {
     TimePoint arrival_time;
     PacketKind kind = PacketKind::kMessage;
     Message message;
+    bool is_lost = false;  // It arrives by a retransmission.
   };
 
   [[nodiscard]] std::unique_ptr<Connection> attach_to_node(SimulatedRuntime& node);
   [[nodiscard]] std::size_t get_queued_bytes() const;
   void schedule_event(TimePoint time);
-  void enqueue_packet(PacketKind kind, Message message, Duration latency);
+  void enqueue_packet(PacketKind kind, Message message, Duration latency, bool is_lost = false);
+  [[nodiscard]] Duration reserve_link(std::size_t byte_count);
   void send_packet(PacketKind kind, Message message = {});
   void send_message(MessageType type, ByteView head, const Buffer& payload);
   void charge_message(MessageType type, std::size_t byte_count, bool is_received);
