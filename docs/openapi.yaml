@@ -489,13 +489,15 @@ components:
       additionalProperties: false
       required: [node_name, address, failure_domain, is_ready, is_draining, primary_stream_count,
         standby_stream_count, subscriber_count, verified_frame_count, black_frame_count, p50_delay_ms,
-        p99_delay_ms]
+        p99_delay_ms, is_ejected, canary_delay_ms]
       properties:
         node_name: {type: string}
         address: {type: string}
         failure_domain: {type: string}
         is_ready: {type: boolean}
         is_draining: {type: boolean, description: This controller has asked it to drain}
+        is_ejected: {type: boolean, description: The leader has found it gray}
+        canary_delay_ms: {type: number, description: The 85th percentile over the last 1.5 s}
         primary_stream_count: {type: integer, description: 0 on a follower}
         standby_stream_count: {type: integer, description: 0 on a follower}
         subscriber_count: {type: integer}

@@ -39,7 +39,8 @@ are concentrated on the worst ten.
 
 Three runs of d52c38a gave 276, 187 and 109 blanks per million, against 1,649 and 2,696 late round trips of the bare load. The
 blanks recur with the keyframes' period of 2 s, on the same few hosts, where the retry budget was also exhausted (31,000 to 97,000
-denials). I think that bursts of keyframes queue in those hosts' tunnels, but did not measure the queue. A relay whose own
+denials). I think that bursts of keyframes queue in those hosts' tunnels, but did not measure the queue. (That was wrong: the period stayed 2 s with keyframes 1.57 s apart, and one host sent
+3,500 packets every 2 s with no node running.) A relay whose own
 network path is slow does not hand over streams, because only a CPU backlog counts as overload.
 
 Run 1 refused 10 streams. The admission limit had been lowered from 80% to 78.5% for two surge scenarios, which leaves this load

@@ -7,7 +7,8 @@ All figures are from real clusters on one 8-core virtual machine, with `bench/me
 core and shares it with busy processes for 10 s of 18. The machine's own speed varied by about 20% between runs, so only
 alternating runs compare.
 
-The sections before [One rule](#one-rule) describe release 0.2.0.
+The sections before [One rule](#one-rule) describe release 0.2.0. [gray-relays.md](gray-relays.md) has since replaced the rule
+for shared stalls, and extended the limit to the workers.
 
 ## Result
 

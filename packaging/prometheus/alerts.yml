@@ -66,7 +66,12 @@ groups:
         expr: privacy_relay_relay_shed_frames_per_second > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "Streams on {{ $labels.instance }} are black for lack of CPU time"}
+        annotations: {summary: "Streams on {{ $labels.instance }} are black for lack of CPU time or workers"}
+      - alert: RelayEjected
+        expr: privacy_relay_relay_ejected == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} gets no streams because it is slow: {{ $labels.cause }}"}
       - alert: CertificateExpiresSoon
         expr: min(privacy_relay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

@@ -67,9 +67,9 @@ using namespace std::chrono_literals;
 
 // Time from a frame's arrival at the relay until its output slot becomes black.
 inline constexpr Duration kFrameDeadline = 140ms;
-// A relay whose event loop has work for this share of the time gets no further streams from other relays, and
-// restores none that it has shed.
-inline constexpr double kBusyLoopUtilization = 0.85;
+// A relay whose event loop or workers are busy for this share of the time gets no further streams from other
+// relays, and restores the ones that it has shed only slowly.
+inline constexpr double kBusyUtilization = 0.85;
 
 using ByteView = std::span<const std::uint8_t>;
 using MutableByteView = std::span<std::uint8_t>;

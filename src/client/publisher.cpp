@@ -145,7 +145,6 @@ class Publisher::Session : private ConnectionHandler {
     adopt_newer_placement(grant_.placement, update.placement());
     redirect_ = update.redirect();
     frames_.set_omits_payloads(update.omit_payloads());
-    silence_.set_stall_allowance(std::chrono::milliseconds(update.stall_allowance_ms()));
     schedule_update();
     if (update.is_ended()) {
       stop(std::nullopt);

@@ -15,8 +15,7 @@ namespace privacy_relay {
 //
 // Each silence doubles the timeout for a while. Otherwise every publisher of an overloaded relay would start
 // a TLS handshake several times a second, and the handshakes would sustain the overload.
-// The timeout is never below 1.5 times the shortest round trip of the connection, nor below the relay's
-// stall allowance.
+// The timeout is never below 1.5 times the shortest round trip of the connection.
 class SilenceDetector {
  public:
   static constexpr Duration kAcknowledgmentTimeout = 110ms;
@@ -41,7 +40,6 @@ class SilenceDetector {
   }
   // `latency` is the time that the relay took to answer some request, which bounds the round trip.
   void record_latency(Duration latency) { round_trip_ = std::min(round_trip_, latency); }
-  void set_stall_allowance(Duration allowance) { stall_allowance_ = std::min(allowance, kMaxPongTimeout); }
   void record_answer(TimePoint now) {
     if (open_time_) {
       round_trip_ = std::min(now - *open_time_, kMaxPongTimeout);
@@ -76,13 +74,10 @@ class SilenceDetector {
   }
 
  private:
-  [[nodiscard]] Duration get_pong_timeout() const {
-    return std::max({pong_timeout_, round_trip_ * 3 / 2, stall_allowance_});
-  }
+  [[nodiscard]] Duration get_pong_timeout() const { return std::max(pong_timeout_, round_trip_ * 3 / 2); }
 
   std::optional<TimePoint> open_time_;  // Until the first answer on the connection.
   Duration round_trip_{};
-  Duration stall_allowance_{};
   std::optional<TimePoint> unanswered_since_;
   std::optional<TimePoint> ping_time_;
   TimePoint answer_time_;

@@ -110,8 +110,12 @@ bool Session::handle_relay_message(const Message& message) {
         context_.health.handle_report(*relay_, report, message.arrival_time);
       });
     case MessageType::kRelayLoad:
-      return handle_proto<wire::RelayLoad>(
-          message, [this](const auto& load) { context_.health.handle_load(*relay_, load); });
+      return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
+        context_.health.handle_load(*relay_, load);
+        if (context_.leader) {
+          context_.leader->handle_load(*relay_);
+        }
+      });
     case MessageType::kStreamEnds:
       return handle_proto<wire::StreamEnds>(message, [this](const auto& ends) { record_ends(ends); });
     case MessageType::kRelayInventory:

@@ -47,6 +47,7 @@ struct RelaySummary {
   bool is_draining = false;
   std::size_t primary_stream_count = 0;
   std::size_t standby_stream_count = 0;
+  std::string ejection_reason;  // Only on the leader, while the relay is ejected.
 };
 
 struct StreamSummary {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/pool_parameters.h"
+
 namespace privacy_relay::dispatch {
 namespace {
 
@@ -34,14 +36,36 @@ void CanaryProber::run_maintenance() {
   for (const auto& [incarnation, member] : pool_.get_members()) {
     Probe& probe = get_probe(*member.link);
     if (probe.canary && now - probe.send_time >= WorkerHealth::kCanaryTimeout) {
+      if (is_silence_evidence(probe)) {
+        // The canary's result is later than its age, by an unknown time.
+        delays_.add_sample(now, {now - probe.due_time + kFrameDeadline, 2 * kFrameDeadline});
+      }
       handle_timeout(*member.link, probe);
     }
-    if (probe.awaits_self_test && probe.source->has_known_answer()) {
-      probe.awaits_self_test = false;
+    if (now < probe.self_test_deadline && probe.source->has_known_answer()) {
+      probe.self_test_deadline = TimePoint::min();
       exchange_.publish_verdict(*member.link, true);
     }
-    send_canary_if_due(*member.link, probe);
+    send_canary_if_due(*member.link, probe, maintenance_time_);
   }
+  maintenance_time_ = now;
+}
+
+// A worker that has stopped answering gets more canaries, so only the first tells anything about this relay.
+bool CanaryProber::is_silence_evidence(const Probe& probe) {
+  const WorkerHealth& health = probe.link->get_health();
+  return health.get_state() == WorkerHealth::State::kHealthy && health.get_timeout_count() == 0;
+}
+
+wire::CanaryDelay CanaryProber::measure_delay() {
+  const TimePoint now = runtime_.now();
+  std::vector<CanaryDelays::Sample> outstanding_samples;
+  for (const auto& [incarnation, probe] : probes_) {
+    if (probe.canary && is_silence_evidence(probe)) {
+      outstanding_samples.push_back({now - probe.due_time, now - probe.send_time});
+    }
+  }
+  return delays_.compute_percentiles(now, std::move(outstanding_samples), pool_.get_usable_count() > 0);
 }
 
 CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
@@ -58,7 +82,7 @@ CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {
   return entry->second;
 }
 
-void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe) {
+void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe, TimePoint last_check_time) {
   const TimePoint now = runtime_.now();
   if (probe.canary || now < link.get_health().get_next_canary_time() || !link.is_ready() ||
       link.is_congested()) {
@@ -66,7 +90,9 @@ void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe) {
   }
   probe.attempt_id = kCanaryIdBit | ++canary_count_;
   probe.canary = probe.source->create_canary(SequenceNumber{canary_count_}, runtime_.generate_random());
+  probe.due_time = std::max(link.get_health().get_next_canary_time(), last_check_time);
   probe.send_time = now;
+  probe.is_cold = probe.hold->get_state(probe.source->get_face()) != FaceHold::State::kLoaded;
   link.load_face(*probe.hold, probe.source->get_face());
   link.send_canary(probe.attempt_id, probe.canary->verification, kCanaryBudget);
 }
@@ -80,26 +106,34 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
   }
   Probe& probe = entry->second;
   const Duration latency = std::max(arrival_time - probe.send_time, Duration::zero());
+  const Duration wait = std::min<Duration>(header.wait_microseconds * 1us, latency);
+  const TimePoint now = runtime_.now();
+  bool is_sample = !probe.is_cold;
   if (header.status != ResultStatus::kOk && header.status != ResultStatus::kInvalidInput) {
     refused_counter_.Increment();
     if (header.status == ResultStatus::kFaceMissing) {
       probe.hold->mark_absent();
     }
-    link.get_health().record_refusal(probe.send_time, runtime_.now());
+    link.get_health().record_refusal(probe.send_time, now);
   } else if (header.status != ResultStatus::kOk ||
              !probe.source->check_answer(*probe.canary, header.binding, output)) {
-    handle_wrong_answer(link, probe, probe.source->run_self_test(*probe.canary, header.binding, output));
+    const bool has_passed_self_test = probe.source->run_self_test(*probe.canary, header.binding, output);
+    is_sample = is_sample && has_passed_self_test;
+    handle_wrong_answer(link, probe, has_passed_self_test);
   } else if (latency > WorkerHealth::kCanaryTimeout) {
     handle_timeout(link, probe);
   } else {
     passed_counter_.Increment();
-    link.record_service(arrival_time, latency - std::min<Duration>(header.wait_microseconds * 1us, latency));
-    pool_.get_meter().record_result(header, latency, true);
-    link.get_health().record_pass(probe.send_time,
+    link.record_service(arrival_time, latency - wait);
+    pool_.get_meter().record_result(header, latency, link.get_slot_count(), true);
+    link.get_health().record_pass(probe.due_time, probe.send_time,
                                   static_cast<double>(runtime_.generate_random() % 256) / 256);
   }
+  if (is_sample) {
+    delays_.add_sample(now, {now - probe.due_time - wait, latency - wait});
+  }
   probe.canary.reset();
-  send_canary_if_due(link, probe);
+  send_canary_if_due(link, probe, now);
 }
 
 void CanaryProber::on_link_failed(const WorkerLink& link) {
@@ -109,19 +143,28 @@ void CanaryProber::on_link_failed(const WorkerLink& link) {
   }
 }
 
-// The cause of timeouts may be this relay's path, so they become a quarantine only if other workers answer or
-// another relay has them too. The worker gets no frames from this relay either way.
+// The cause of timeouts may be this relay's path, so they become a quarantine only if other workers answer in
+// time or another relay has them too, and never on a gray relay. The worker gets no frames from this relay
+// either way.
 void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
   timeout_counter_.Increment();
   probe.canary.reset();
   WorkerHealth& health = link.get_health();
-  health.record_timeout(probe.send_time,
-                        probe.hold->get_state(probe.source->get_face()) == FaceHold::State::kLoaded);
+  // A timeout that is noticed much later fell into a stall of this relay, which the worker's host may have
+  // shared.
+  const bool is_noticed_in_time = runtime_.now() - probe.send_time < 2 * WorkerHealth::kCanaryTimeout;
+  health.record_timeout(
+      probe.send_time,
+      is_noticed_in_time && probe.hold->get_state(probe.source->get_face()) == FaceHold::State::kLoaded);
+  if (relay_health_ == RelayHealth::kGray) {
+    return;
+  }
   if (health.get_timeout_count() >= WorkerHealth::kFailureTimeoutCount) {
     exchange_.publish_verdict(link, false);
   }
   if (health.get_timeout_count() > WorkerHealth::kFailureTimeoutCount &&
-      (pool_.get_usable_count() > 0 || exchange_.is_failure_confirmed(link))) {
+      ((pool_.get_usable_count() > 0 && relay_health_ == RelayHealth::kHealthy) ||
+       exchange_.is_failure_confirmed(link))) {
     health.quarantine(runtime_.now(), wire::CAUSE_CANARY_TIMEOUTS);
   }
 }
@@ -129,8 +172,12 @@ void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
 // A faulty relay would find every answer wrong, so its binding verdicts would empty the pool.
 void CanaryProber::handle_wrong_answer(WorkerLink& link, Probe& probe, bool has_passed_self_test) {
   wrong_counter_.Increment();
-  probe.awaits_self_test = !probe.source->has_known_answer();
-  self_test_failure_counter_.Increment(has_passed_self_test || probe.awaits_self_test ? 0 : 1);
+  const bool awaits_self_test = !probe.source->has_known_answer();
+  // A faulty worker fails its next canary within that time. An older failure would quarantine a recovered
+  // one.
+  probe.self_test_deadline =
+      awaits_self_test ? runtime_.now() + kQuarantineDuration + kHealthyCanaryPeriod : TimePoint::min();
+  self_test_failure_counter_.Increment(has_passed_self_test || awaits_self_test ? 0 : 1);
   exchange_.publish_verdict(link, has_passed_self_test);
   link.get_health().quarantine(runtime_.now() + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
 }

@@ -3,8 +3,10 @@
 #include <map>
 #include <optional>
 
+#include "dispatch/canary_delays.h"
 #include "dispatch/canary_source.h"
 #include "dispatch/verdict_exchange.h"
+#include "protocol/gray_relay.h"
 
 namespace privacy_relay::dispatch {
 
@@ -20,6 +22,8 @@ class CanaryProber {
   void on_link_failed(const WorkerLink& link);
   // Call it after each WorkerPool::run_maintenance(), which may destroy links.
   void run_maintenance();
+  [[nodiscard]] wire::CanaryDelay measure_delay();
+  void set_relay_health(RelayHealth health) { relay_health_ = health; }
 
  private:
   struct Probe {
@@ -28,12 +32,16 @@ class CanaryProber {
     FaceHold* hold = nullptr;
     std::optional<Canary> canary;  // The outstanding one.
     std::uint64_t attempt_id = 0;
+    TimePoint due_time;
     TimePoint send_time;
-    bool awaits_self_test = false;  // A wrong answer arrived before `source` had a known answer.
+    bool is_cold = false;  // The canary waits for its face.
+    // Until then a wrong answer may still bind, which arrived before `source` had a known answer.
+    TimePoint self_test_deadline = TimePoint::min();
   };
 
   Probe& get_probe(WorkerLink& link);
-  void send_canary_if_due(WorkerLink& link, Probe& probe);
+  void send_canary_if_due(WorkerLink& link, Probe& probe, TimePoint last_check_time);
+  [[nodiscard]] static bool is_silence_evidence(const Probe& probe);
   void handle_timeout(WorkerLink& link, Probe& probe);
   void handle_wrong_answer(WorkerLink& link, Probe& probe, bool has_passed_self_test);
 
@@ -43,6 +51,9 @@ class CanaryProber {
   std::map<TransformVersion, CanarySource> sources_;
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
+  TimePoint maintenance_time_ = runtime_.now();
+  CanaryDelays delays_{runtime_.now()};
+  RelayHealth relay_health_ = RelayHealth::kHealthy;
   prometheus::Counter& passed_counter_;
   prometheus::Counter& wrong_counter_;
   prometheus::Counter& timeout_counter_;

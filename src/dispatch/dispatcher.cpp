@@ -4,7 +4,6 @@
 
 #include "dispatch/canary_prober.h"
 #include "dispatch/frame_scheduler.h"
-#include "dispatch/isolation_detector.h"
 
 namespace privacy_relay::dispatch {
 namespace {
@@ -40,7 +39,8 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     return std::make_unique<StreamRoute>(*this, stream, creator, frames_per_second, sink);
   }
 
-  [[nodiscard]] bool is_isolated() const override { return isolation_detector_.is_isolated(); }
+  [[nodiscard]] wire::CanaryDelay measure_canary_delay() override { return prober_.measure_delay(); }
+  void set_relay_health(RelayHealth health) override { prober_.set_relay_health(health); }
 
   void set_excluded_workers(std::set<std::string> worker_names) override {
     pool_.set_excluded_workers(std::move(worker_names));
@@ -48,9 +48,10 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 
+  [[nodiscard]] PoolLoad get_pool_load() override { return pool_.get_meter().get_load(); }
+
   void fill_pool_report(wire::PoolReport& report) override {
     pool_.get_meter().fill_report(runtime_.now(), report);
-    scheduler_.get_shedder().fill_report(report);
     report.set_face_load_seconds(to_seconds(pool_.get_cold_load_latency()));
   }
 
@@ -98,31 +99,16 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   void run_maintenance() {
     const TimePoint now = runtime_.now();
-    if (exchange_.get_last_update_time() >= maintenance_time_) {
-      isolation_detector_.record_answer();
-    }
     const Duration elapsed = now - std::exchange(maintenance_time_, now);
     const std::size_t stream_count = refresh_order_.size();
-    const std::uint32_t frame_count = pool_.run_maintenance(elapsed);
+    pool_.run_maintenance(elapsed);
     prober_.run_maintenance();
-    isolation_detector_.record_period(frame_count, has_local_outage());
-    if (isolation_detector_.should_contact_controllers()) {
-      exchange_.send_health_report();
-    }
     pool_.get_face_load_pacer().refill_tokens(elapsed, stream_count);
     scheduler_.run_maintenance(elapsed, stream_count);
     for (std::size_t count = 0; count * kRefreshPeriodCount < stream_count; ++count) {
       refresh_order_.front()->refresh(now);
       refresh_order_.splice(refresh_order_.end(), refresh_order_, refresh_order_.begin());
     }
-  }
-
-  [[nodiscard]] bool has_local_outage() const {
-    const auto is_unconfirmed = [&](const auto& entry) {
-      return !exchange_.is_failure_confirmed(*entry.second.link);
-    };
-    return pool_.get_usable_count() == 0 &&
-           std::ranges::count_if(pool_.get_members(), is_unconfirmed) > std::ssize(pool_.get_members()) / 2;
   }
 
   void on_link_failed(WorkerLink& link) override {
@@ -134,7 +120,6 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output,
                  TimePoint arrival_time) override {
-    isolation_detector_.record_answer();
     if (CanaryProber::is_canary_attempt(header.attempt_id)) {
       prober_.on_result(link, header, output, arrival_time);
     } else {
@@ -154,7 +139,6 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
   std::list<AffinitySet*> refresh_order_;
   PeriodicTimer maintenance_timer_;
   TimePoint maintenance_time_;
-  IsolationDetector isolation_detector_{kMaintenancePeriod};
 };
 
 }  // namespace

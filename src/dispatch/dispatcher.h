@@ -10,6 +10,7 @@
 #include "base/metrics.h"
 #include "dispatch/pool_meter.h"
 #include "protocol/controller_links.h"
+#include "protocol/gray_relay.h"
 #include "protocol/relay_links.h"
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
@@ -47,13 +48,13 @@ class Dispatcher {
   // For primary and standby streams alike. Every Route must be destroyed before the Dispatcher.
   [[nodiscard]] virtual std::unique_ptr<Route> open_route(StreamId stream, CreatorId creator,
                                                           double frames_per_second, OutcomeSink& sink) = 0;
-  // True if this relay reaches no usable worker for a reason that other relays do not appear to share, so its
-  // streams should move to their standbys. The loss of the controllers alone never causes this.
-  [[nodiscard]] virtual bool is_isolated() const = 0;
+  [[nodiscard]] virtual wire::CanaryDelay measure_canary_delay() = 0;
+  virtual void set_relay_health(RelayHealth health) = 0;
   // Replaces the names of the workers that an override keeps out of use. It takes effect before it returns.
   virtual void set_excluded_workers(std::set<std::string> worker_names) = 0;
   // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
+  [[nodiscard]] virtual PoolLoad get_pool_load() = 0;
   // Sets the sums since the previous call.
   virtual void fill_pool_report(wire::PoolReport& report) = 0;
 };

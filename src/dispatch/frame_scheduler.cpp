@@ -23,10 +23,6 @@ FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
                                   TimePoint deadline) {
   const TimePoint now = context_.runtime.now();
-  if (shedder_.should_shed_frame(stream.id, now)) {
-    stream.sink.on_frame_failed(sequence, BlackReason::kShed);
-    return;
-  }
   if (frames_.empty()) {
     schedule_tick(now);
   }
@@ -37,7 +33,6 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
 }
 
 void FrameScheduler::cancel_frames(const StreamContext& stream) {
-  shedder_.remove_stream(stream.id);
   frames_.visit_frames([&](PendingFrame& frame) {
     if (frame.stream == &stream) {
       frame.finish();
@@ -76,7 +71,6 @@ void FrameScheduler::on_link_failed(const WorkerLink& link) {
 
 void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count) {
   sender_.run_maintenance(elapsed, stream_count);
-  shedder_.update_selection(context_.runtime.now(), elapsed, context_.pool_wait.get_wait());
 }
 
 void FrameScheduler::schedule_tick(TimePoint now) {
@@ -111,9 +105,7 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
     return;
   }
   verify::Demand demand = frame.get_demand();
-  if (demand.quorum_size > context_.pool.get_quorum_size()) {
-    shedder_.record_raised_quorum(now, demand.quorum_size);
-  }
+  context_.pool.get_meter().record_quorum(demand.quorum_size);
   if (demand.result_count == 0) {
     advance_held_frame(frame, now);
     return;

@@ -2,7 +2,6 @@
 
 #include "dispatch/attempt_sender.h"
 #include "dispatch/frame_table.h"
-#include "dispatch/quorum_shedder.h"
 #include "dispatch/result_handler.h"
 
 namespace privacy_relay::dispatch {
@@ -17,7 +16,6 @@ class FrameScheduler {
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body, TimePoint arrival_time);
   void on_link_failed(const WorkerLink& link);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
-  [[nodiscard]] const QuorumShedder& get_shedder() const { return shedder_; }
 
  private:
   void schedule_tick(TimePoint now);
@@ -33,7 +31,6 @@ class FrameScheduler {
   FrameTable frames_;
   AttemptSender sender_{context_};
   ResultHandler result_handler_{context_};
-  QuorumShedder shedder_;
   TimePoint last_canary_time_ = TimePoint::min();
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -14,12 +14,19 @@ struct PoolSize {
   std::uint32_t slot_count = 0;
 };
 
+// Sums over the results since the start.
+struct PoolLoad {
+  double result_count = 0;
+  double utilization = 0;  // The share of its worker's slots that each result left busy.
+  Duration queue_wait{};
+};
+
 // Sums what one relay's results show of the workers' speed and load. PoolCapacity evaluates the sums.
 class PoolMeter {
  public:
   // Call it for each correct result, of a frame or a canary. `latency` is from the dispatch until the
   // result's Message::arrival_time, so that it excludes the time for which this relay did not read.
-  void record_result(const ResultHeader& header, Duration latency, bool is_canary) {
+  void record_result(const ResultHeader& header, Duration latency, double slot_count, bool is_canary) {
     const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
     ++sums_.result_count;
     sums_.canary_count += is_canary ? 1 : 0;
@@ -27,12 +34,21 @@ class PoolMeter {
         wait > kBacklogWait && header.queued_count + header.queued_burst_count == 0 ? 1 : 0;
     const double service_seconds =
         std::min(to_seconds(latency - wait), kMaxMeanRatio * std::max(mean_seconds_, kMinMeanSeconds));
-    mean_seconds_ += (service_seconds - mean_seconds_) * std::max(1.0 / ++total_count_, kMeanGain);
+    mean_seconds_ += (service_seconds - mean_seconds_) * std::max(1.0 / ++load_.result_count, kMeanGain);
     sums_.service_seconds += service_seconds;
     sums_.squared_service_seconds += service_seconds * service_seconds;
-    sums_.queue_wait += header.queued_count > 0 ? wait : Duration{};
+    const Duration queue_wait = header.queued_count > 0 ? wait : Duration{};
+    sums_.queue_wait += queue_wait;
+    load_.queue_wait += queue_wait;
+    load_.utilization +=
+        std::min((header.busy_slot_count + static_cast<double>(header.queued_count)) / slot_count, 1.0);
     sums_.worker_share += 1 / (header.busy_slot_count + 1.0);
   }
+
+  void record_quorum(std::uint32_t quorum_size) {
+    sums_.quorum_size = std::max(sums_.quorum_size, quorum_size);
+  }
+  [[nodiscard]] const PoolLoad& get_load() const { return load_; }
 
   // Sets the interval and the sums since the previous report. An early call leaves `report` unchanged: the
   // leader applies a report's rates until the next one, so a burst in 1 ms would count 200 times.
@@ -48,6 +64,7 @@ class PoolMeter {
     report.set_service_seconds(sums.service_seconds);
     report.set_squared_service_seconds(sums.squared_service_seconds);
     report.set_queue_wait_seconds(to_seconds(sums.queue_wait));
+    report.set_quorum_size(sums.quorum_size);
     report.set_worker_share(sums.worker_share);
   }
 
@@ -64,6 +81,7 @@ class PoolMeter {
     std::uint32_t result_count = 0;
     std::uint32_t canary_count = 0;
     std::uint32_t backlogged_count = 0;
+    std::uint32_t quorum_size = 0;
     double service_seconds = 0;
     double squared_service_seconds = 0;
     Duration queue_wait{};
@@ -72,7 +90,7 @@ class PoolMeter {
 
   Sums sums_;
   double mean_seconds_ = to_seconds(kFrameDeadline) / kMaxMeanRatio;
-  double total_count_ = 0;
+  PoolLoad load_;
   TimePoint report_time_;
 };
 

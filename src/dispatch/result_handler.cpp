@@ -53,7 +53,7 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
   if (!attempt.is_wrong()) {
     link.record_service(arrival_time, service);
     link.get_health().record_correct_frame();
-    context_.pool.get_meter().record_result(header, latency, frame.is_canary);
+    context_.pool.get_meter().record_result(header, latency, link.get_slot_count(), frame.is_canary);
     if (!attempt.is_cold && !frame.is_burst) {
       context_.pool_wait.record_wait(wait);
       context_.timing.record_latency(latency);

@@ -80,9 +80,8 @@ void VerdictExchange::on_link_message(std::size_t controller_index, const Messag
     return;
   }
   is_report_unanswered_[controller_index] = false;
-  last_update_time_ = runtime_.now();
   receive_verdicts(update->verdicts(), message.arrival_time);
-  directory_.apply_entries(controller_index, update->entries(), last_update_time_);
+  directory_.apply_entries(controller_index, update->entries(), runtime_.now());
 }
 
 void VerdictExchange::on_relay_message(const std::string& sender_address, const Message& message) {

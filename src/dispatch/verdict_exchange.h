@@ -22,9 +22,6 @@ class VerdictExchange : ControllerLinks::Observer, RelayLinks::Observer {
   void apply_verdicts(WorkerLink& link) const;
   // True if another relay process has recently seen the worker fail, or if there is no other relay.
   [[nodiscard]] bool is_failure_confirmed(const WorkerLink& link) const;
-  // Also runs periodically. Each controller that is reachable answers it.
-  void send_health_report();
-  [[nodiscard]] TimePoint get_last_update_time() const { return last_update_time_; }
 
  private:
   void on_link_up(std::size_t controller_index) override;
@@ -33,6 +30,7 @@ class VerdictExchange : ControllerLinks::Observer, RelayLinks::Observer {
   void on_relay_message(const std::string& sender_address, const Message& message) override;
   void receive_verdicts(const VerdictTable::WireVerdicts& verdicts, TimePoint arrival_time);
   void send_reports();
+  void send_health_report();
   void send_peer_reports();
 
   Runtime& runtime_;
@@ -46,7 +44,6 @@ class VerdictExchange : ControllerLinks::Observer, RelayLinks::Observer {
   // The expiry of each subscription, by the subscriber's address and the worker's incarnation.
   std::map<std::pair<std::string, std::uint64_t>, TimePoint> subscriptions_;
   std::vector<bool> is_report_unanswered_;  // By controller index.
-  TimePoint last_update_time_ = TimePoint::min();
   std::uint64_t tick_count_ = 0;
   PeriodicTimer report_timer_;  // In phase with the relay's load reports, so that both share a write.
 };

@@ -17,7 +17,7 @@ constexpr double kMaxErrorScore = 4;
 
 }  // namespace
 
-void WorkerHealth::record_pass(TimePoint send_time, double jitter) {
+void WorkerHealth::record_pass(TimePoint due_time, TimePoint send_time, double jitter) {
   timeout_count_ = 0;
   first_miss_time_.reset();
   if (send_time < release_time_) {
@@ -27,12 +27,12 @@ void WorkerHealth::record_pass(TimePoint send_time, double jitter) {
   required_pass_count_ -= std::min(required_pass_count_, 1U);
   if (required_pass_count_ == 0) {
     state_ = State::kHealthy;
-    next_canary_time_ = send_time + from_seconds(to_seconds(kHealthyCanaryPeriod) * (0.9 + 0.2 * jitter));
+    next_canary_time_ = due_time + from_seconds(to_seconds(kHealthyCanaryPeriod) * (0.9 + 0.2 * jitter));
   }
 }
 
-void WorkerHealth::record_timeout(TimePoint send_time, bool is_face_loaded) {
-  timeout_count_ += is_face_loaded ? 1 : 0;
+void WorkerHealth::record_timeout(TimePoint send_time, bool is_evidence) {
+  timeout_count_ += is_evidence ? 1 : 0;
   block_frames(send_time, 1);
   record_missed_canary(send_time, send_time);
 }

@@ -37,10 +37,12 @@ class WorkerHealth {
   [[nodiscard]] std::uint32_t get_timeout_count() const { return timeout_count_; }
   [[nodiscard]] TimePoint get_next_canary_time() const { return std::max(next_canary_time_, release_time_); }
 
-  // `jitter` is a random number from 0 to 1.
-  void record_pass(TimePoint send_time, double jitter);
-  // `is_face_loaded` is false if the canary was still waiting for its face, which a busy worker postpones.
-  void record_timeout(TimePoint send_time, bool is_face_loaded);
+  // The next canary follows `due_time`, so that the schedule is independent of the relay's stalls. `jitter`
+  // is a random number from 0 to 1.
+  void record_pass(TimePoint due_time, TimePoint send_time, double jitter);
+  // `is_evidence` is false if, for example, the canary was still waiting for its face, which a busy worker
+  // postpones.
+  void record_timeout(TimePoint send_time, bool is_evidence);
   void record_refusal(TimePoint send_time, TimePoint now);
   void record_disconnection(TimePoint now);
 

@@ -73,10 +73,9 @@ void WorkerPool::set_excluded_workers(std::set<std::string> worker_names) {
   selected_directory_version_.reset();
 }
 
-std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
+void WorkerPool::run_maintenance(Duration elapsed) {
   const TimePoint now = link_context_.runtime.now();
   bool has_changed = selected_directory_version_ != directory_.get_version() || now >= next_retry_time_;
-  std::uint32_t frame_count = 0;
   std::uint32_t healthy_count = 0;
   SubsetSize::Load load{.service_seconds = averages_.service_sample_count >= kMinServiceSampleCount
                                                ? averages_.service_seconds
@@ -87,9 +86,7 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
     has_changed |= refresh_state(member, now);
     usable_count_ += member.link->get_health().is_usable(now) ? 1 : 0;
     healthy_count += member.state == State::kHealthy ? 1 : 0;
-    const std::uint32_t count = member.link->take_frame_count();
-    frame_count += count;
-    load.frames_per_slot += count / member.link->get_slot_count();
+    load.frames_per_slot += member.link->take_frame_count() / member.link->get_slot_count();
   }
   healthy_gauge_.Set(healthy_count);
   if (subset_size_.record_load(elapsed, load) || has_changed) {
@@ -97,7 +94,6 @@ std::uint32_t WorkerPool::run_maintenance(Duration elapsed) {
   }
   close_links([](const Member& member) { return !member.is_selected && !member.link->has_creators(); });
   maintain_connections(now);
-  return frame_count;
 }
 
 // Returns true if the member's state has changed.

@@ -33,8 +33,7 @@ class WorkerPool {
   // Returns null unless the worker is a member.
   [[nodiscard]] WorkerLink* find_link(std::uint64_t worker_incarnation) const;
   void set_excluded_workers(std::set<std::string> worker_names);
-  // Returns the number of real frames sent since the previous call.
-  std::uint32_t run_maintenance(Duration elapsed);
+  void run_maintenance(Duration elapsed);
 
   // Changes whenever get_affinity_candidates() does.
   [[nodiscard]] std::uint64_t get_eligibility_version() const { return eligibility_version_; }

@@ -145,7 +145,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
     idle_duration_ = {};
   }
   wire::Pong pong;
-  pong.set_is_ready(context_.redirect == wire::REDIRECT_NONE && !context_.is_readiness_unstable);
+  pong.set_is_ready(context_.accepts_moves);
   pong.set_has_stream(stream != nullptr && stream->can_open());
   send_proto(*connection_, MessageType::kPong, pong);
   send_acknowledgment(context_.runtime.now());

@@ -92,7 +92,7 @@ void FramePipeline::list_outcome_working_set(WorkingSet& working_set) const {
 
 std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& slot, const Buffer& input,
                                                             TimePoint now) {
-  if (is_shed_for_cpu_ || (may_omit_payloads_ && input.empty())) {
+  if (is_shed_ || (may_omit_payloads_ && input.empty())) {
     return BlackReason::kShed;
   }
   if (slot.deadline <= now) {
@@ -110,9 +110,6 @@ std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& sl
   }
   if (!context_.faces.has_quorum_lease(now)) {
     return BlackReason::kNoLease;
-  }
-  if (context_.shed_from_stream != StreamId{} && stream_ >= context_.shed_from_stream) {
-    return BlackReason::kShed;
   }
   return route_ ? std::nullopt : std::optional(BlackReason::kNoWorker);
 }

@@ -40,11 +40,10 @@ class FramePipeline : private dispatch::OutcomeSink {
   void discard_unleased_output();
   // Evicts the output below `sent_end` whose retention has ended.
   void evict_output(SequenceNumber sent_end, TimePoint now);
-  void set_shed_for_cpu(bool is_shed) {
-    is_shed_for_cpu_ = is_shed;
+  void set_shed(bool is_shed) {
+    is_shed_ = is_shed;
     may_omit_payloads_ |= is_shed;
   }
-  [[nodiscard]] bool is_shed_for_cpu() const { return is_shed_for_cpu_; }
   // Resolves a frame whose outcome is overdue.
   void sweep(TimePoint now);
 
@@ -71,7 +70,7 @@ class FramePipeline : private dispatch::OutcomeSink {
   RateLimiter rate_limiter_;
   ArrivalEstimator arrival_estimator_;
   bool is_forced_black_ = false;
-  bool is_shed_for_cpu_ = false;
+  bool is_shed_ = false;
   // Never cleared: a publisher may obey omit_payloads after shedding has ended, even between whole frames.
   bool may_omit_payloads_ = false;
   OutputWindow window_;

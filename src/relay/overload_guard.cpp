@@ -6,6 +6,11 @@
 #include <utility>
 
 namespace privacy_relay::relay {
+namespace {
+
+constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+
+}  // namespace
 
 OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
     : context_(context),
@@ -15,41 +20,60 @@ OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
           "relay_loop_utilization", "The share of time in which the event loop had work.")),
       shed_gauge_(context.metrics.registry.add_gauge(
           "relay_shed_frames_per_second",
-          "Declared rate of the streams that are black for lack of CPU time.")),
+          "Declared rate of the streams that are black for lack of CPU time or workers.")),
       overload_counter_(context.metrics.registry.add_counter(
-          "relay_overloads_total",
-          "Times that the relay lowered its frame rate limit for lack of CPU time.")) {}
+          "relay_overloads_total", "Times that the relay lowered its frame rate limit.")) {}
 
-CpuLimiter::Sample OverloadGuard::read_totals(TimePoint now) const {
+OverloadGuard::Totals OverloadGuard::read_totals(TimePoint now) const {
   const OutputStatistics& output = context_.metrics.output;
-  return {now.time_since_epoch(), context_.runtime.get_idle_time(), output.get_attempted_frame_count(),
-          output.get_late_frame_count()};
+  return {now, context_.runtime.get_idle_time(), output.get_attempted_frame_count(),
+          output.get_late_frame_count(), context_.dispatcher.get_pool_load()};
 }
 
 void OverloadGuard::sweep(TimePoint now) {
-  constexpr double kNoLimit = std::numeric_limits<double>::infinity();
   const double previous_limit = limiter_.get_limit().value_or(kNoLimit);
-  const CpuLimiter::Sample previous = std::exchange(totals_, read_totals(now));
-  limiter_.record_sample(
-      {totals_.elapsed - previous.elapsed, totals_.idle - previous.idle,
-       totals_.frame_count - previous.frame_count, totals_.late_frame_count - previous.late_frame_count},
-      rates_);
-  const double limit = limiter_.get_limit().value_or(kNoLimit);
-  rates_ = streams_.shed_down_to(limit);
-  utilization_gauge_.Set(limiter_.get_utilization());
-  shed_gauge_.Set(rates_.offered_frames_per_second - rates_.kept_frames_per_second);
-  if (limit < previous_limit) {
+  const Totals previous = std::exchange(totals_, read_totals(now));
+  const Duration elapsed = now - previous.time;
+  const double loop_utilization = 1 - to_seconds(totals_.idle - previous.idle) / to_seconds(elapsed);
+  const double result_count = std::max(totals_.pool.result_count - previous.pool.result_count, 1.0);
+  const double pool_utilization = (totals_.pool.utilization - previous.pool.utilization) / result_count;
+  limiter_.record_sample({.elapsed = elapsed,
+                          .utilization = std::max(loop_utilization, pool_utilization),
+                          .queue_wait = from_seconds(
+                              to_seconds(totals_.pool.queue_wait - previous.pool.queue_wait) / result_count),
+                          .frame_count = totals_.frame_count - previous.frame_count,
+                          .late_frame_count = totals_.late_frame_count - previous.late_frame_count},
+                         rates_);
+  shed_streams();
+  utilization_gauge_.Set(
+      std::lerp(utilization_gauge_.Value(), loop_utilization, LoadLimiter::kUtilizationGain));
+  if (limiter_.get_limit().value_or(kNoLimit) < previous_limit) {
     overload_counter_.Increment();
-    spdlog::warn(
-        "relay {} lacks CPU time: it processes {:.0f} of {:.0f} frames/s and sheds its newest streams",
-        context_.options.endpoint.address(), rates_.kept_frames_per_second, rates_.offered_frames_per_second);
+    spdlog::warn("relay {} lacks {}: it processes {:.0f} of {:.0f} frames/s and sheds its newest streams",
+                 context_.options.endpoint.address(),
+                 loop_utilization > pool_utilization ? "CPU time" : "workers", rates_.kept_frames_per_second,
+                 rates_.offered_frames_per_second);
   }
+}
+
+void OverloadGuard::set_cluster_cutoff(StreamId first_shed_id) {
+  if (std::exchange(cluster_cutoff_, first_shed_id) != first_shed_id) {
+    shed_streams();
+  }
+}
+
+void OverloadGuard::shed_streams() {
+  rates_ = streams_.shed_down_to(limiter_.get_limit().value_or(kNoLimit), cluster_cutoff_);
+  shed_gauge_.Set(limiter_.get_limit() ? rates_.offered_frames_per_second - rates_.kept_frames_per_second
+                                       : 0);
 }
 
 void OverloadGuard::fill_load(wire::RelayLoad& load) const {
   load.set_is_saturated(limiter_.has_backlog());
-  load.set_loop_utilization(limiter_.get_utilization());
+  load.set_utilization(limiter_.get_utilization());
   load.set_frames_per_second_limit(limiter_.get_limit().value_or(0));
+  load.set_first_shed_stream_id(to_integer(rates_.first_shed_id));
+  load.set_shed_stream_count(rates_.shed_count);
 }
 
 }  // namespace privacy_relay::relay

@@ -1,26 +1,38 @@
 #pragma once
 
-#include "relay/cpu_limiter.h"
+#include "relay/load_limiter.h"
 #include "relay/stream_table.h"
 
 namespace privacy_relay::relay {
 
-// Sheds the newest streams of a relay that lacks CPU time, so that the others meet their deadlines (P5).
+// Sheds the newest streams of an overloaded relay, so that the others meet their deadlines (P5).
 class OverloadGuard {
  public:
   OverloadGuard(RelayContext& context, StreamTable& streams);
 
   void sweep(TimePoint now);
+  // The leader sheds the streams from this ID on for the whole pool. 0 sheds none.
+  void set_cluster_cutoff(StreamId first_shed_id);
   void fill_load(wire::RelayLoad& load) const;
 
  private:
-  [[nodiscard]] CpuLimiter::Sample read_totals(TimePoint now) const;
+  struct Totals {
+    TimePoint time;
+    Duration idle{};
+    std::uint64_t frame_count = 0;
+    std::uint64_t late_frame_count = 0;
+    dispatch::PoolLoad pool;
+  };
+
+  [[nodiscard]] Totals read_totals(TimePoint now) const;
+  void shed_streams();
 
   RelayContext& context_;
   StreamTable& streams_;
-  CpuLimiter limiter_;
-  CpuLimiter::StreamRates rates_;
-  CpuLimiter::Sample totals_;  // At the last sweep.
+  LoadLimiter limiter_;
+  LoadLimiter::StreamRates rates_;
+  StreamId cluster_cutoff_{};
+  Totals totals_;  // At the last sweep.
   prometheus::Gauge& utilization_gauge_;
   prometheus::Gauge& shed_gauge_;
   prometheus::Counter& overload_counter_;

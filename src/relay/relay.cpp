@@ -10,8 +10,8 @@
 #include "protocol/health.pb.h"
 #include "protocol/relay_links.h"
 #include "relay/client_session.h"
+#include "relay/ejection.h"
 #include "relay/overload_guard.h"
-#include "relay/stall_monitor.h"
 #include "verify/create_verifiers.h"
 
 namespace privacy_relay::relay {
@@ -34,6 +34,12 @@ Message create_hello(Runtime& runtime, const RelayOptions& options) {
   hello.set_max_frames_per_second(options.config.max_frames_per_second);
   hello.set_max_bytes_per_second(options.config.max_ingress_bytes_per_second);
   return {MessageType::kRelayHello, serialize_proto(hello)};
+}
+
+prometheus::Gauge& add_ejection_gauge(const Metrics& metrics, const std::string& cause) {
+  return metrics.add_gauge("relay_ejected",
+                           "1 while the relay gets no streams because its canaries were late.",
+                           {{"cause", cause}});
 }
 
 // The arguments must outlive the result.
@@ -64,7 +70,8 @@ class Relay::Server : private ControllerLinks::Observer {
         dispatcher_(backend.create_dispatcher(links_, relay_links_)),
         faces_(backend.create_face_directory(links_, relay_links_)),
         context_{runtime, options_, authorizer, *dispatcher_, *faces_, RelayMetrics(metrics)},
-        streams_(context_, links_),
+        streams_(context_, links_, [this](const auto& announcement) { apply_announcement(announcement); }),
+        ejection_gauges_{&add_ejection_gauge(metrics, "network"), &add_ejection_gauge(metrics, "cpu")},
         overload_guard_(context_, streams_),
         listener_(runtime.listen(
             options.listen_address,
@@ -119,8 +126,27 @@ class Relay::Server : private ControllerLinks::Observer {
     }
   }
 
-  [[nodiscard]] wire::Redirect select_redirect() const {
-    if (!faces_->has_quorum_lease(context_.runtime.now()) || dispatcher_->is_isolated()) {
+  void apply_announcement(const wire::LeaderAnnouncement& announcement) {
+    ejection_.record_announcement(announcement);
+    if (!announcement.keeps_shedding()) {
+      overload_guard_.set_cluster_cutoff(StreamId{announcement.shed_from_stream_id()});
+    }
+  }
+
+  void measure_delay() {
+    const wire::CanaryDelay& delay = *load_.mutable_canary_delay() = dispatcher_->measure_canary_delay();
+    ejection_.record_delay(delay);
+    dispatcher_->set_relay_health(ejection_.get_health());
+    const bool is_ejected = ejection_.get_redirect() != wire::REDIRECT_NONE;
+    // A relay that is proving its health keeps the cause of its ejection.
+    if (ejection_.is_gray() || !is_ejected) {
+      ejection_gauges_[0]->Set(is_ejected && !delay.is_spent_in_relay() ? 1 : 0);
+      ejection_gauges_[1]->Set(is_ejected && delay.is_spent_in_relay() ? 1 : 0);
+    }
+  }
+
+  [[nodiscard]] wire::Redirect select_drain_redirect() const {
+    if (!faces_->has_quorum_lease(context_.runtime.now())) {
       return wire::REDIRECT_IMMEDIATE;
     }
     const bool is_drained = faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
@@ -133,16 +159,23 @@ class Relay::Server : private ControllerLinks::Observer {
   // Relays notice the loss or return of a majority of controllers at different times. Streams that followed
   // those differences would gather on the last relays to notice the loss, and the first to recover.
   void update_readiness() {
-    const wire::Redirect redirect = select_redirect();
+    const bool was_gray = ejection_.is_gray();
+    measure_delay();
+    const wire::Redirect drain_redirect = select_drain_redirect();
+    const wire::Redirect redirect = std::max(drain_redirect, ejection_.get_redirect());
     const TimePoint now = context_.runtime.now();
-    stall_monitor_.record_gap(now, now - std::exchange(context_.poll_time, now));
+    context_.poll_time = now;
     has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
-    if (has_been_ready_ && redirect == wire::REDIRECT_IMMEDIATE) {
+    if (has_been_ready_ && (redirect == wire::REDIRECT_IMMEDIATE || ejection_.is_suspect_without_leader())) {
       recovery_end_time_ = now + kRecoveryDuration;
     }
-    context_.is_readiness_unstable = now < recovery_end_time_;
+    is_readiness_unstable_ = now < recovery_end_time_;
+    // An ejected relay that is no longer gray accepts the publishers that have no other.
+    context_.accepts_moves = drain_redirect == wire::REDIRECT_NONE && !is_readiness_unstable_ &&
+                             !(ejection_.is_ejected() && ejection_.is_gray());
     if (std::exchange(context_.redirect, redirect) == redirect) {
-      if (load_.is_readiness_unstable() != context_.is_readiness_unstable ||
+      if (load_.is_readiness_unstable() != is_readiness_unstable_ || (ejection_.is_gray() && !was_gray) ||
+          (ejection_.is_suspect() && !load_.is_suspect()) ||
           dispatcher_->get_pool_size().slot_count < (1 - kUrgentSlotLoss) * load_.pool().slot_count()) {
         report_load();
       }
@@ -181,9 +214,11 @@ class Relay::Server : private ControllerLinks::Observer {
 
   void report_load() {
     load_.set_is_ready(is_ready());
-    load_.set_is_readiness_unstable(context_.is_readiness_unstable);
+    load_.set_is_readiness_unstable(is_readiness_unstable_);
     load_.set_subscriber_count(context_.receiver_count);
-    load_.set_has_stalled_recently(stall_monitor_.has_stalled_recently(context_.runtime.now()));
+    load_.set_is_ejected(ejection_.is_ejected());
+    load_.set_is_suspect(ejection_.is_suspect());
+    ejection_.record_report();
     overload_guard_.fill_load(load_);
     const dispatch::PoolSize pool_size = dispatcher_->get_pool_size();
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);
@@ -200,6 +235,7 @@ class Relay::Server : private ControllerLinks::Observer {
   std::unique_ptr<directory::FaceDirectory> faces_;
   RelayContext context_;
   StreamTable streams_;
+  std::array<prometheus::Gauge*, 2> ejection_gauges_;  // By CanaryDelay::is_spent_in_relay.
   OverloadGuard overload_guard_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;
   std::unique_ptr<Listener> listener_;
@@ -207,10 +243,11 @@ class Relay::Server : private ControllerLinks::Observer {
   PeriodicTimer sweep_timer_;
   PeriodicTimer load_timer_;
 
-  StallMonitor stall_monitor_;
+  Ejection ejection_{kReadinessPeriod};
   wire::RelayLoad load_;
   std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
   bool has_been_ready_ = false;
+  bool is_readiness_unstable_ = false;  // See wire::RelayLoad.
   TimePoint recovery_end_time_ = TimePoint::min();
   bool is_stopping_ = false;
   std::function<void()> on_drained_;

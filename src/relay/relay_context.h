@@ -30,9 +30,7 @@ struct RelayContext {
 
   // REDIRECT_NONE if and only if the relay is ready.
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
-  bool is_readiness_unstable = false;  // See wire::RelayLoad.
-  bool are_stalls_common = false;      // See wire::LeaderAnnouncement.
-  StreamId shed_from_stream{};         // 0 sheds none.
+  bool accepts_moves = false;  // Pong::is_ready.
   double reserved_egress_bytes_per_second = 0;
   std::uint32_t receiver_count = 0;
   std::uint32_t subscription_count = 0;  // Receivers and watches.

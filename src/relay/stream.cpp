@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "protocol/codec.h"
-#include "relay/stall_monitor.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -271,16 +270,13 @@ void Stream::update_publisher() {
   update.set_redirect(is_moved_by_leader ? wire::REDIRECT_GRACEFUL : context_.redirect);
   update.set_is_ended(phase_ == Phase::kEnded);
   update.set_is_end_recorded(phase_ == Phase::kEnded);
-  update.set_omit_payloads(pipeline_.is_shed_for_cpu());
-  if (context_.are_stalls_common) {
-    update.set_stall_allowance_ms(StallMonitor::kMaxStall / 1ms);
-  }
+  update.set_omit_payloads(omits_payloads_);
   publisher_->send_publish_update(update);
 }
 
-void Stream::set_shed_for_cpu(bool is_shed) {
-  if (is_shed != pipeline_.is_shed_for_cpu()) {
-    pipeline_.set_shed_for_cpu(is_shed);
+void Stream::set_shed(bool is_shed, bool omits_payloads) {
+  pipeline_.set_shed(is_shed);
+  if (std::exchange(omits_payloads_, omits_payloads) != omits_payloads) {
     update_publisher();
   }
 }

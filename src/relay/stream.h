@@ -57,7 +57,7 @@ class Stream : private FramePipeline::Delegate {
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
   void update_publisher();
   void apply_overrides() { pipeline_.apply_overrides(); }
-  void set_shed_for_cpu(bool is_shed);
+  void set_shed(bool is_shed, bool omits_payloads);
   // Numbers the publisher's standby connections. Only the newest few are kept open.
   [[nodiscard]] std::uint64_t add_standby_connection() { return ++standby_connection_count_; }
   [[nodiscard]] bool keeps_standby_connection(std::uint64_t number) const;
@@ -130,6 +130,7 @@ class Stream : private FramePipeline::Delegate {
   Epoch epoch_{};
   SequenceNumber epoch_first_sequence_{};
   bool is_handing_over_ = false;
+  bool omits_payloads_ = false;
   Duration stale_epoch_duration_{};  // Grows while has_stale_publisher(), and otherwise decays slowly.
   TimePoint first_open_time_;
   std::uint64_t skipped_count_ = 0;

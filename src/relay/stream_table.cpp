@@ -29,9 +29,10 @@ wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t cre
                     fmt::format("stream {} of creator {} is not on this relay", stream_id, creator_id));
 }
 
-StreamTable::StreamTable(RelayContext& context, ControllerLinks& links)
+StreamTable::StreamTable(RelayContext& context, ControllerLinks& links, AnnouncementCallback on_announcement)
     : context_(context),
       links_(links),
+      on_announcement_(std::move(on_announcement)),
       pending_ends_(context.runtime, links, create_end_file(context.options), [this](StreamId id) {
         if (Stream* stream = find_stream(id)) {
           stream->confirm_end();
@@ -73,17 +74,21 @@ void StreamTable::sweep() {
   context_.metrics.reserved_streams.Set(reserved_count);
 }
 
-CpuLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second) {
-  CpuLimiter::StreamRates rates;
+LoadLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second, StreamId cutoff) {
+  LoadLimiter::StreamRates rates;
   for (auto& [id, stream] : streams_) {
     if (stream.has_publisher()) {
       rates.offered_frames_per_second += stream.get_assignment().frames_per_second();
     }
-    const bool is_shed =
+    const bool is_over_limit =
         rates.offered_frames_per_second > frames_per_second && rates.kept_frames_per_second > 0;
-    stream.set_shed_for_cpu(is_shed);
+    const bool is_shed = is_over_limit || (cutoff != StreamId{} && id >= cutoff);
+    // Omitted payloads save CPU time, but delay a stream's return.
+    stream.set_shed(is_shed, /*omits_payloads=*/is_over_limit);
     if (!is_shed) {
       rates.kept_frames_per_second = rates.offered_frames_per_second;
+    } else if (stream.has_publisher() && ++rates.shed_count == 1) {
+      rates.first_shed_id = id;
     }
   }
   return rates;
@@ -104,13 +109,7 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
   if (message.type == MessageType::kLeaderAnnouncement) {
     if (const auto announcement =
             accept_leader_message<wire::LeaderAnnouncement>(controller_index, message)) {
-      if (std::exchange(context_.are_stalls_common, announcement->are_stalls_common()) !=
-          announcement->are_stalls_common()) {
-        update_publishers();
-      }
-      if (!announcement->keeps_shedding()) {
-        context_.shed_from_stream = StreamId{announcement->shed_from_stream_id()};
-      }
+      on_announcement_(*announcement);
     }
   } else if (message.type == MessageType::kAssignStream) {
     if (const auto request = accept_leader_message<wire::AssignStream>(controller_index, message)) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "relay/cpu_limiter.h"
+#include "relay/load_limiter.h"
 #include "relay/pending_ends.h"
 #include "relay/stream.h"
 
@@ -14,14 +14,17 @@ namespace privacy_relay::relay {
 // The streams that the admission leader has assigned to this relay. It obeys only the highest term.
 class StreamTable : private ControllerLinks::Observer, private Stream::Delegate {
  public:
-  StreamTable(RelayContext& context, ControllerLinks& links);
+  using AnnouncementCallback = std::function<void(const wire::LeaderAnnouncement&)>;
+
+  StreamTable(RelayContext& context, ControllerLinks& links, AnnouncementCallback on_announcement);
 
   // Returns null if the relay does not have the stream.
   [[nodiscard]] Stream* find_stream(StreamId stream);
   void update_publishers();
   void sweep();
   // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.
-  CpuLimiter::StreamRates shed_down_to(double frames_per_second);
+  // It also sheds those from `cutoff` on, unless that is 0.
+  LoadLimiter::StreamRates shed_down_to(double frames_per_second, StreamId cutoff);
   [[nodiscard]] bool is_drained() const;
 
  private:
@@ -39,6 +42,7 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
 
   RelayContext& context_;
   ControllerLinks& links_;
+  AnnouncementCallback on_announcement_;
   std::uint64_t term_ = 0;
   // The controller whose current connection has received the inventory for term_.
   std::optional<std::size_t> leader_index_;

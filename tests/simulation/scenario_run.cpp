@@ -90,7 +90,8 @@ void ScenarioRun::start_load() {
   const auto get_token = [](CreatorId /*creator*/) { return "token"; };
   const auto shard_count = static_cast<std::uint32_t>(plan_.streams.size() / kStreamsPerShard + 1);
   for (std::uint32_t index = 0; index < shard_count; ++index) {
-    Runtime& runtime = cluster_.add_host(fmt::format("load-{}", index), Role::kClient);
+    Runtime& runtime =
+        *load_hosts_.emplace_back(&cluster_.add_host(fmt::format("load-{}", index), Role::kClient));
     loads_.emplace_back(
         runtime, scenario_, plan_,
         bench::LoadOptions{.start_time = runtime.now(),

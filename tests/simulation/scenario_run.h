@@ -30,6 +30,8 @@ class ScenarioRun {
   [[nodiscard]] bench::PartialReport run_scenario();
 
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
+  [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
+  [[nodiscard]] const std::vector<SimulatedRuntime*>& get_load_hosts() const { return load_hosts_; }
   [[nodiscard]] const Metrics& get_metrics() const { return cluster_.get_metrics(); }
 
  private:
@@ -51,6 +53,7 @@ class ScenarioRun {
   SimulatedCluster cluster_{network_, scenario_, options_.config};
   SimulatedFaceClient faces_{cluster_};
   std::unique_ptr<ClusterProbe> probe_;
+  std::vector<SimulatedRuntime*> load_hosts_;
   std::list<bench::Load> loads_;
   int missing_store_vote_count_ = 0;
 };

@@ -63,7 +63,14 @@ class FakeDispatcher : public dispatch::Dispatcher {
                                               dispatch::OutcomeSink& sink) override {
     return std::make_unique<FakeRoute>(runtime_, state_, *verifiers_.front(), stream, sink);
   }
-  [[nodiscard]] bool is_isolated() const override { return state_.is_isolated; }
+  [[nodiscard]] wire::CanaryDelay measure_canary_delay() override {
+    wire::CanaryDelay delay;
+    delay.set_p85_microseconds(state_.is_isolated ? 1'000'000 : 15'000);
+    delay.set_p95_microseconds(state_.has_late_canaries ? 1'000'000 : delay.p85_microseconds());
+    return delay;
+  }
+  [[nodiscard]] dispatch::PoolLoad get_pool_load() override { return {}; }
+  void set_relay_health(RelayHealth /*health*/) override {}
   void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
   [[nodiscard]] dispatch::PoolSize get_pool_size() const override { return {}; }
   void fill_pool_report(wire::PoolReport& /*report*/) override {}

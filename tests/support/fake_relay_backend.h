@@ -14,6 +14,7 @@ struct FakeBackendState {
   std::function<Duration(SequenceNumber)> get_service_time = [](SequenceNumber) { return 15ms; };
   bool has_lease = true;
   bool is_lease_ending = false;
+  bool has_late_canaries = false;  // A few are late, as when an isolation begins.
   bool is_isolated = false;
   bool reports_deadline = true;      // If false, a late frame is verified late instead of failing.
   OverrideSet* overrides = nullptr;  // Set when the relay is created.

@@ -228,7 +228,6 @@ class Publisher:
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
-            self._link.stall_allowance = message.stall_allowance_ms / 1000
             self._is_ended |= message.is_ended and self._is_ending
             self._opened.set()
 

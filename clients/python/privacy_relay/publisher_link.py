@@ -23,7 +23,6 @@ class PublisherLink:
         self._open_time: float | None = clock.now
         self.redirect = REDIRECT_NONE
         self.omits_payloads = False
-        self.stall_allowance = 0.0
         self.silence_start_time = math.inf
         self._clock = clock
         self._on_message = on_message
@@ -54,7 +53,7 @@ class PublisherLink:
             self.pong_timeout = max(self.pong_timeout / 2, _MIN_PONG_TIMEOUT)
 
     def _get_pong_timeout(self) -> float:
-        return max(self.pong_timeout, 1.5 * self.round_trip, min(self.stall_allowance, _MAX_PONG_TIMEOUT))
+        return max(self.pong_timeout, 1.5 * self.round_trip)
 
     def _receive_message(self, message: object) -> None:
         self._receive_time = self._clock.now

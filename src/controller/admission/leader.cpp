@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kTickPeriod = 10ms;
 constexpr Duration kSlowTickPeriod = 1s;
-// That of the relays' load reports.
-constexpr Duration kQuorumPeriod = 200ms;
 // Relays reconnect to a restarted controller within this time.
 constexpr Duration kRelayDiscoveryDuration = 1s;
 constexpr Duration kInventoryTimeout = 1s;
@@ -24,9 +22,8 @@ constexpr Duration kReservationDuration = 5s;
 // Each new stream brings a burst allowance and face loads, so one creator cannot start them without limit.
 constexpr double kGrantsPerCreatorPerSecond = 1;
 constexpr Duration kGrantBurst = 20s;
-// Stalls are common once this many relays, and this share of them, have had one recently.
-constexpr std::size_t kMinStalledRelayCount = 3;
-constexpr double kMinStalledRelayFraction = 0.02;
+// Relays learn the peers' delay again once it has changed by this much.
+constexpr Duration kPeerDelayTolerance = 5ms;
 // Stands for the mean stream while there is none.
 constexpr StreamLoad kTypicalLoad{30, 375'000, 1};
 
@@ -46,14 +43,16 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       installer_(runtime_, term.number, table_),
       reconciler_(runtime_, term.number, table_, allocations_, installer_, ends_, metrics),
       rebalancer_(runtime_, table_, allocations_, installer_, metrics),
-      migrator_(table_, allocations_, installer_, metrics),
+      outliers_(
+          allocations_, [this](const RelayMember& node) { announce_to(node); }, metrics),
       grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
       tick_timer_(runtime_, kTickPeriod, [this] { on_tick(); }),
       slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }),
-      quorum_timer_(
-          runtime_, kQuorumPeriod,
-          [this] { quorum_load_ = measure_quorum_load(table_, allocations_, dispatches_per_frame_); }),
-      migrator_timer_(runtime_, OverloadMigrator::kRoundPeriod, [this] { migrator_.run_round(); }) {
+      outlier_timer_(runtime_, OutlierDetector::kRoundPeriod, [this] {
+        if (rebuilt_at_) {
+          outliers_.run_round(runtime_.now());
+        }
+      }) {
   for (auto& [address, node] : health_.get_membership().relays) {
     register_relay(node);
     unannounced_relays_.push_back(address);
@@ -67,6 +66,9 @@ Leader::~Leader() {
 
 void Leader::register_relay(const RelayMember& node) {
   reconciler_.handle_connection(node);
+  if (node.load.is_ejected()) {
+    allocations_.get_allocation(node.hello.endpoint()).ejection.set_ejected(runtime_.now(), true);
+  }
   // While a change of verifier rolls out, relays may need more dispatches than this controller's file says.
   dispatches_per_frame_ = std::max<double>(dispatches_per_frame_, node.hello.dispatches_per_frame());
 }
@@ -78,6 +80,12 @@ void Leader::add_relay(const RelayMember& node) {
 
 void Leader::remove_relay(const RelayMember& node) {
   reconciler_.handle_disconnection(allocations_.get_allocation(node.hello.endpoint()));
+}
+
+void Leader::handle_load(const RelayMember& node) {
+  if (node.load.is_suspect() || node.load.is_ejected()) {
+    announce_to(node);
+  }
 }
 
 void Leader::handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory) {
@@ -117,8 +125,11 @@ StreamRoom Leader::estimate_room() const {
 void Leader::fill_status(ControllerStatus& status) const {
   status.is_leader = true;
   status.stream_count = table_.get_streams().size();
+  for (const auto& [address, relay] : health_.get_membership().relays) {
+    status.shed_stream_count += relay.is_live ? relay.load.shed_stream_count() : 0;
+  }
   status.shed_stream_count =
-      static_cast<std::size_t>(table_.get_shed_load().stream_count) + quorum_load_.shed_stream_count;
+      std::max(status.shed_stream_count, static_cast<std::size_t>(table_.get_shed_load().stream_count));
   status.admitted_load = get_admitted_frames_per_second() * get_mean_quorum_size();
   const StreamRoom room = rebuilt_at_ ? estimate_room() : StreamRoom{0, "election"};
   status.room_stream_count = static_cast<std::size_t>(room.stream_count);
@@ -129,6 +140,7 @@ void Leader::fill_status(ControllerStatus& status) const {
 void Leader::fill_status(RelaySummary& status) {
   const RelayAllocation& allocation = allocations_.get_allocation(status.endpoint);
   status.primary_stream_count = static_cast<std::size_t>(allocation.primary_load.stream_count);
+  status.ejection_reason = outliers_.describe_ejection(allocation);
   status.standby_stream_count = static_cast<std::size_t>(allocation.standby_load.stream_count);
 }
 
@@ -136,8 +148,11 @@ std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limi
   std::vector<StreamSummary> streams;
   const auto& records = table_.get_streams();
   for (auto entry = records.upper_bound(after); entry != records.end() && streams.size() < limit; ++entry) {
-    streams.push_back({entry->second.assignment, entry->second.epoch > 0,
-                       table_.is_shed(entry->first) || is_shed_for_quorum(entry->second)});
+    const auto& [id, stream] = *entry;
+    const RelayMember* primary = stream.relays.primary->node;
+    const StreamId first_shed_id{primary != nullptr ? primary->load.first_shed_stream_id() : 0};
+    streams.push_back({stream.assignment, stream.epoch > 0,
+                       table_.is_shed(id) || (first_shed_id != StreamId{} && id >= first_shed_id)});
   }
   return streams;
 }
@@ -182,25 +197,14 @@ void Leader::on_slow_tick() {
   reconciler_.get_ended_streams().expire_streams(runtime_.now());
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
-    update_stall_state();
   }
-}
-
-void Leader::update_stall_state() {
-  const auto& relays = health_.get_membership().relays;
-  const std::size_t count = std::ranges::count_if(
-      relays, [](const auto& entry) { return entry.second.load.has_stalled_recently(); });
-  const bool are_common =
-      count >= kMinStalledRelayCount &&
-      static_cast<double>(count) >= kMinStalledRelayFraction * static_cast<double>(relays.size());
-  if (std::exchange(are_stalls_common_, are_common) != are_common) {
-    spdlog::warn("{} of {} relays have stalled recently, so publishers wait {} for a silent relay", count,
-                 relays.size(), are_common ? "longer" : "only briefly again");
+  if (std::chrono::abs(outliers_.get_peer_delay() - announced_peer_delay_) > kPeerDelayTolerance) {
     announce_to_all();
   }
 }
 
-void Leader::announce_to_all() const {
+void Leader::announce_to_all() {
+  announced_peer_delay_ = outliers_.get_peer_delay();
   for (const auto& [address, node] : health_.get_membership().relays) {
     announce_to(node);
   }
@@ -229,12 +233,13 @@ bool Leader::is_capacity_known() const {
   return health_.get_contact_duration() >= kWorkerDiscoveryDuration && capacity_.is_known();
 }
 
-void Leader::announce_to(const RelayMember& node) const {
+void Leader::announce_to(const RelayMember& node) {
   wire::LeaderAnnouncement announcement;
   announcement.set_term(term_.number);
   announcement.set_shed_from_stream_id(to_integer(table_.get_first_shed_id().value_or(StreamId{0})));
   announcement.set_keeps_shedding(!shedder_.has_decided());
-  announcement.set_are_stalls_common(are_stalls_common_);
+  announcement.set_peer_delay_microseconds(to_wire_microseconds(outliers_.get_peer_delay()));
+  announcement.set_is_ejected(allocations_.get_allocation(node.hello.endpoint()).ejection.is_ejected());
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);
 }
 

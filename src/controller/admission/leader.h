@@ -6,9 +6,8 @@
 #include "controller/admission/answered_requests.h"
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
-#include "controller/admission/overload_migrator.h"
+#include "controller/admission/outlier_detector.h"
 #include "controller/admission/placement_reconciler.h"
-#include "controller/admission/quorum_load.h"
 #include "controller/admission/rebalancer.h"
 #include "controller/election.h"
 #include "controller/health/health_monitor.h"
@@ -38,6 +37,7 @@ class Leader {
 
   void add_relay(const RelayMember& node);
   void remove_relay(const RelayMember& node);
+  void handle_load(const RelayMember& node);
   void handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory);
   void handle_status(const RelayMember& node, const wire::StreamStatus& status);
 
@@ -68,27 +68,26 @@ class Leader {
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
-  // True if the stream, which is not admitted, would be admitted again for its ticket.
   // Returns the final refusal of `request`, and records it.
   [[nodiscard]] wire::Error refuse_for_capacity(const wire::AdmitRequest& request,
                                                 const std::string& description);
+  // True if the stream, which is not admitted, would be admitted again for its ticket.
   [[nodiscard]] bool may_resume(StreamId id) const;
   // The load of the previous leader that no inventory has listed yet.
   [[nodiscard]] double get_unreported_frames_per_second() const;
   [[nodiscard]] double get_frame_capacity() const { return capacity_.get_total() / dispatches_per_frame_; }
   [[nodiscard]] double get_mean_quorum_size() const {
-    return dispatches_per_frame_ + quorum_load_.extra_dispatches_per_frame;
+    return std::max(dispatches_per_frame_, capacity_.get_quorum_size());
   }
   [[nodiscard]] double get_frame_limit() const {
-    return quorum_load_.shed_stream_count > 0 ? 0 : get_admission_limit(capacity_) / get_mean_quorum_size();
+    return get_admission_limit(capacity_) / get_mean_quorum_size();
   }
   [[nodiscard]] double get_frame_shedding_capacity() const {
-    return get_shedding_capacity(capacity_) / dispatches_per_frame_;
+    return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
   [[nodiscard]] StreamRoom estimate_room() const;
-  void update_stall_state();
-  void announce_to_all() const;
-  void announce_to(const RelayMember& node) const;
+  void announce_to_all();
+  void announce_to(const RelayMember& node);
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
   void reply_when_installed(StreamRecord& stream, const Reply& reply);
 
@@ -103,23 +102,21 @@ class Leader {
   TimePoint announced_at_;
   std::optional<TimePoint> rebuilt_at_;
   std::uint64_t last_stream_id_;
-  bool are_stalls_common_ = false;
+  Duration announced_peer_delay_{};
 
   AdmittedStreams table_;
   RelayAllocations allocations_;
   StreamInstaller installer_;
   PlacementReconciler reconciler_;
   Rebalancer rebalancer_;
-  OverloadMigrator migrator_;
+  OutlierDetector outliers_;
   GrantPacer pacer_;
   LoadShedder shedder_;
-  QuorumLoad quorum_load_;
   AnsweredRequests answered_requests_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;
-  PeriodicTimer quorum_timer_;
-  PeriodicTimer migrator_timer_;
+  PeriodicTimer outlier_timer_;
 };
 
 }  // namespace privacy_relay::controller

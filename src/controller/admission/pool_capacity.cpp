@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/pool_parameters.h"
+
 namespace privacy_relay::controller {
 namespace {
 
@@ -26,8 +28,6 @@ constexpr double kBacklogDecayPerSecond = 0.03;
 // Little's law needs slot times that vary. With constant ones the reported occupancy is this much too low.
 constexpr double kConstantTimeBias = 0.09;
 constexpr double kMinUnbiasedVariation = 0.25;  // The deviation over the mean.
-// The mean wait for a slot of a pool that is within a few percent of its capacity.
-constexpr Duration kQueueTarget = kFrameDeadline / 10;
 constexpr Duration kPeakSlotMemory = 1h;
 // The utilization for which the thresholds of admission and shedding are chosen.
 constexpr double kReferenceUtilization = 0.867;
@@ -98,11 +98,15 @@ PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& 
   std::vector<double> face_load_seconds;
   for (const auto& [address, relay] : membership.relays) {
     const wire::PoolReport& report = relay.load.pool();
-    if (!relay.is_live || report.interval_seconds() <= 0) {
+    if (!relay.is_live || relay.load.is_ejected() || report.interval_seconds() <= 0) {
       continue;
     }
     const double frequency = now - relay.last_report_time > kMaxReportAge ? 0 : 1 / report.interval_seconds();
     rates.results += frequency * report.result_count();
+    if (report.quorum_size() > 0) {
+      rates.frame_results += frequency * report.result_count();
+      rates.frames += frequency * report.result_count() / report.quorum_size();
+    }
     rates.canaries += frequency * report.canary_count();
     rates.backlogged_results += frequency * report.backlogged_count();
     rates.service_seconds += frequency * report.service_seconds();

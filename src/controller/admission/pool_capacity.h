@@ -16,6 +16,10 @@ class PoolCapacity {
   // Without the share that canaries take.
   [[nodiscard]] double get_total() const;
   [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / get_slot_seconds() : 0; }
+  // The results that a frame needs on average, which a verifier may raise. 0 while there are no frames.
+  [[nodiscard]] double get_quorum_size() const {
+    return rates_.frames > 0 ? rates_.frame_results / rates_.frames : 0;
+  }
   // True if frames wait for slots, or for their workers' event loops. Shedding would cure that.
   [[nodiscard]] bool has_queue() const { return has_queue_; }
   // The share of the pool's recent slots that is usable.
@@ -36,6 +40,8 @@ class PoolCapacity {
   // Sums over the relays, per second.
   struct Rates {
     double results = 0;
+    double frame_results = 0;  // The results of the relays that had frames.
+    double frames = 0;
     double canaries = 0;
     double backlogged_results = 0;
     double service_seconds = 0;

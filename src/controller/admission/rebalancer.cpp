@@ -42,11 +42,16 @@ void Rebalancer::run_round() {
 }
 
 void Rebalancer::start_moves() {
-  absl::btree_map<std::uint32_t, StreamLoad> planned_changes;  // By relay index.
+  LoadChanges planned_changes;
   for (const Move& move : moves_) {
     if (const StreamRecord* stream = find_moving_stream(move)) {
       planned_changes[stream->relays.primary->index] += -stream->get_load();
       planned_changes[stream->relays.standby->index] += stream->get_load();
+    }
+  }
+  for (const auto& [address, relay] : allocations_.get_all()) {
+    if (relay.is_available() && relay.node->load.frames_per_second_limit() > 0) {
+      move_shed_streams(relay, planned_changes);
     }
   }
   ZoneCandidates zones;
@@ -64,6 +69,33 @@ void Rebalancer::start_moves() {
   }
   for (auto& [zone, candidates] : zones) {
     balance_zone(candidates, max_move_count);
+  }
+}
+
+// A standby has the face and the worker connections, so these moves need no warm-up.
+void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& changes) {
+  const auto get_utilization = [&changes](const RelayAllocation& target, const StreamLoad& added_load) {
+    return target.get_utilization(target.primary_load + changes[target.index] + added_load);
+  };
+  for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && get_utilization(relay, {}) > 1; ++id) {
+    StreamRecord& stream = *table_.find_stream(*id);
+    const RelayAllocation* standby = stream.relays.standby;
+    if (stream.relays.primary != &relay || stream.epoch == 0) {
+      continue;
+    }
+    if (stream.epoch > stream.rebalanced_epoch) {
+      if (standby == nullptr || stream.on_standby.confirmed_generation != stream.get_generation() ||
+          !standby->is_available() || !standby->has_idle_time() ||
+          changes[standby->index].stream_count >= std::int64_t{kMaxMoveCountPerRelay} ||
+          get_utilization(*standby, stream.get_load()) > 1) {
+        continue;  // Moving an older stream instead frees as much.
+      }
+      stream.rebalanced_epoch = stream.epoch;
+      changes[standby->index] += stream.get_load();
+      move_counter_.Increment();
+      installer_.request_hand_over(stream);
+    }
+    changes[relay.index] += -stream.get_load();
   }
 }
 

@@ -7,9 +7,10 @@
 
 namespace privacy_relay::controller {
 
-// Moves streams to a relay that carries far less than the others of its zone, typically after a restart, and
-// back into their publishers' zones. A move has two steps: the relay becomes the standby, and after it has
-// warmed up the primary hands the stream over.
+// Moves the streams that a relay sheds to their standbys. It also moves streams to a relay that carries far
+// less than the others of its zone, typically after a restart or an ejection, and back into their publishers'
+// zones. Such a move has two steps: the relay becomes the standby, and after it has warmed up the primary
+// hands the stream over.
 class Rebalancer {
  public:
   Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
@@ -33,8 +34,10 @@ class Rebalancer {
     [[nodiscard]] double get_utilization() const { return relay->get_utilization(load); }
   };
   using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
+  using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
 
   void start_moves();
+  void move_shed_streams(const RelayAllocation& relay, LoadChanges& changes);
   void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
   void start_move(StreamRecord& stream, Candidate& target);

@@ -6,7 +6,8 @@ namespace privacy_relay::controller {
 namespace {
 
 // Absorbs rounding in the sums of rates.
-constexpr double kMaxUtilization = 1 + 1e-9;
+constexpr double kMinUtilization = 1e-9;
+constexpr double kMaxUtilization = 1 + kMinUtilization;
 
 // Identifies the largest failure that takes `primary` and leaves `standby`.
 std::uint32_t get_failure_index(const RelayAllocation& primary, const RelayAllocation& standby) {
@@ -61,7 +62,8 @@ double RelayAllocation::get_utilization(const StreamLoad& load) const {
   const double configured = node->hello.max_frames_per_second();
   const double measured = node->load.frames_per_second_limit();
   return std::max(load.frames_per_second / (measured > 0 ? std::min(configured, measured) : configured),
-                  load.bytes_per_second / node->hello.max_bytes_per_second());
+                  load.bytes_per_second / node->hello.max_bytes_per_second()) /
+         ejection.get_load_fraction();
 }
 
 RelayAllocation& RelayAllocations::get_allocation(const wire::RelayEndpoint& endpoint) {
@@ -118,13 +120,14 @@ RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::strin
 }
 
 RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load) {
-  using Rank = std::tuple<bool, bool, std::int64_t, double>;
+  using Rank = std::tuple<bool, bool, bool, std::int64_t, double>;
   return select_best(allocations_, [&](const RelayAllocation& relay) -> std::optional<Rank> {
     if (relay.node_index == primary.node_index) {
       return std::nullopt;
     }
     const auto count = primary.standby_counts.find(relay.index);
-    return Rank(!has_standby_capacity(primary, relay, load), relay.domain_index == primary.domain_index,
+    return Rank(!has_standby_capacity(primary, relay, load), relay.ejection.is_gray(),
+                relay.domain_index == primary.domain_index,
                 count == primary.standby_counts.end() ? 0 : count->second,
                 relay.get_utilization(relay.primary_load + relay.standby_load));
   });
@@ -133,6 +136,42 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
 bool RelayAllocations::has_capacity(RelayPair pair, const StreamLoad& load) {
   return has_primary_capacity(*pair.primary, load) &&
          (pair.standby == nullptr || has_standby_capacity(*pair.primary, *pair.standby, load));
+}
+
+bool RelayAllocations::can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const {
+  StreamLoad total_load;
+  for (const auto& [address, relay] : allocations_) {
+    total_load += relay.primary_load;
+  }
+  // Capacities are multiples of the total load.
+  double capacity = 0;
+  absl::btree_map<std::uint32_t, double> domain_capacities;
+  absl::btree_map<std::uint32_t, double> node_capacities;
+  for (const auto& [address, relay] : allocations_) {
+    if (!relay_indexes.contains(relay.index) && relay.is_synchronized() && relay.node->is_live &&
+        (relay.node->can_take_streams() || relay.node->load.is_ejected())) {
+      const double relay_capacity =
+          1 /
+          std::max(relay.get_utilization(total_load) * relay.ejection.get_load_fraction(), kMinUtilization);
+      if (relay.ejection.is_gray()) {
+        // It keeps its streams, but takes no others.
+        capacity += relay.primary_load.frames_per_second / std::max(total_load.frames_per_second, 1.0);
+        continue;
+      }
+      capacity += relay_capacity;
+      domain_capacities[relay.domain_index] += relay_capacity;
+      node_capacities[relay.node_index] += relay_capacity;
+    }
+  }
+  // If one process remains, an ejected relay stays the standby.
+  const auto& failure_capacities = domain_capacities.size() > 1 ? domain_capacities : node_capacities;
+  const double reserve =
+      failure_capacities.size() > 1
+          ? std::max_element(failure_capacities.begin(), failure_capacities.end(),
+                             [](const auto& left, const auto& right) { return left.second < right.second; })
+                ->second
+          : 0;
+  return (capacity - reserve) * kMaxUtilization >= 1;
 }
 
 StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "controller/admission/ejection_state.h"
 #include "controller/health/membership.h"
 
 namespace privacy_relay::controller {
@@ -39,6 +40,7 @@ struct RelayAllocation {
   bool has_inventory = false;
   bool was_available = false;
   bool was_stable = false;
+  EjectionState ejection;
 
   absl::btree_set<StreamId> streams;  // As primary or standby.
   StreamLoad primary_load;
@@ -49,10 +51,14 @@ struct RelayAllocation {
   absl::btree_map<std::uint32_t, std::int64_t> standby_counts;
 
   [[nodiscard]] bool is_synchronized() const { return node != nullptr && has_inventory; }
-  [[nodiscard]] bool is_available() const { return is_synchronized() && node->can_take_streams(); }
+  [[nodiscard]] bool is_available() const {
+    return is_synchronized() && node->can_take_streams() && !ejection.is_ejected();
+  }
   [[nodiscard]] bool is_stable() const { return is_available() && !node->load.is_readiness_unstable(); }
   // These two require a connection.
-  [[nodiscard]] bool has_idle_time() const { return node->load.loop_utilization() < kBusyLoopUtilization; }
+  [[nodiscard]] bool has_idle_time() const {
+    return node->load.utilization() < kBusyUtilization && !ejection.is_gray();
+  }
   // The share of this relay's frame or byte capacity that `load` takes. After an overload, the frame
   // capacity is the one that the relay has measured.
   [[nodiscard]] double get_utilization(const StreamLoad& load) const;
@@ -84,6 +90,8 @@ class RelayAllocations {
 
   // True if both relays can add `load` and still take over their share of any one failure.
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);
+  // True if the other relays can carry all streams, and still survive the loss of a failure domain.
+  [[nodiscard]] bool can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const;
   // Estimates how many further streams of `load` has_capacity() would accept.
   [[nodiscard]] StreamRoom estimate_room(const StreamLoad& load) const;
 

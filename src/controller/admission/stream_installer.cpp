@@ -99,11 +99,13 @@ void StreamInstaller::notify_if_installed(StreamRecord& stream) {
     return;
   }
   bool is_usable = false;
-  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
+  for (const RelayAllocation* relay : {stream.relays.standby, stream.relays.primary}) {
     if (relay == nullptr || !relay->is_available()) {
       continue;
     }
-    if (stream.find_installation(*relay)->confirmed_generation != stream.get_generation()) {
+    // A publisher that asks again may have lost its primary, whose silence the leader notices a second later.
+    if (stream.find_installation(*relay)->confirmed_generation != stream.get_generation() &&
+        !(is_usable && stream.epoch > 0)) {
       return;
     }
     is_usable = true;

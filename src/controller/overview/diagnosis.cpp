@@ -98,7 +98,11 @@ void diagnose_pool(const ClusterView& view, Findings& findings) {
   }
   std::vector<std::string> unready_names;
   for (const RelaySummary& relay : view.relays) {
-    if (!relay.is_ready) {
+    if (!relay.ejection_reason.empty()) {
+      findings.push_back(
+          {Severity::kDegraded,
+           fmt::format("Relay {} is ejected: {}.", relay.endpoint.node_name(), relay.ejection_reason)});
+    } else if (!relay.is_ready) {
       unready_names.push_back(relay.endpoint.node_name() + (relay.is_draining ? " (draining)" : ""));
     }
   }

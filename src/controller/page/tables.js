@@ -105,7 +105,8 @@ function renderRelays(relays, overview, makeAction) {
   const rows = makeMissingRows(overview, "relay", 7).concat(relays.map((relay) => ({
     key: relay.address,
     needsAttention: !relay.is_ready && !relay.is_draining,
-    cells: [relay.node_name, relay.is_draining ? "draining" : relay.is_ready ? "ready" : "not ready",
+    cells: [relay.node_name, relay.is_draining ? "draining" : relay.is_ready ? "ready"
+      : relay.is_ejected ? "ejected" : "not ready",
       ...(overview.admission && overview.relay_streams[relay.address]) ?? ["–", "–"],
       relay.failure_domain, relay.subscriber_count, relay.p99_delay_ms.toFixed(1)],
     actions: [makeAction("drain-relay", relay.node_name)],

@@ -55,6 +55,14 @@ TEST(AdmissionScenario, KeptStreamsStayIntactAndShedOnesRecover) {
   EXPECT_GT(expect_scenario_passes(scenario).at("shed_recovery_ms"), 0);
 }
 
+TEST(AdmissionScenario, RelaysShedTheirNewestStreamsWithoutControllers) {
+  bench::Scenario scenario = load_extra_scenario("capacity_loss_without_controllers");
+  scale_scenario(scenario, 0.2);
+  const nlohmann::json report = expect_scenario_passes(scenario);
+  EXPECT_GT(report.at("streams").at("kept").at("count"), 100);
+  EXPECT_LT(report.at("kept_blank_frames"), 15 * report.at("streams").at("kept").at("count").get<int>());
+}
+
 TEST(AdmissionScenario, HiddenSlowdownCostsKeptStreamsUnderHalfASecond) {
   bench::Scenario scenario = load_extra_scenario("hidden_slowdown");
   scale_scenario(scenario, 0.4);

@@ -41,10 +41,19 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
   for (const std::uint32_t stream_count : {120, 4}) {
     load_scenario("witness_correlated.toml");
     scenario.stream_groups.at(0).count = stream_count;
-    const nlohmann::json report = run_scenario(kOpaqueV1Path);
-    EXPECT_EQ(report.at("wrong_frames"), 0);
-    EXPECT_GT(report.at("blank_by_cause").value("unverified", 0), 0);
-    EXPECT_LT(report.at("blank_ppm"), 500'000);
+    // One run in twelve quarantines every worker, and is black for over 2 s. Every run must recover.
+    constexpr int kSeedCount = 3;
+    scenario.duration = scenario.stream_groups.at(0).stop = 14s;
+    double blank_seconds = 0;
+    for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
+      const nlohmann::json report = run_scenario(kOpaqueV1Path);
+      EXPECT_EQ(report.at("wrong_frames"), 0);
+      EXPECT_GT(report.at("blank_by_cause").value("unverified", 0), 0);
+      EXPECT_LT(report.at("blank_ppm"), 500'000);
+      blank_seconds += report.at("blank_ppm").get<double>() / 1e6 *
+                       to_seconds(scenario.duration - scenario.warmup) / kSeedCount;
+    }
+    EXPECT_LT(blank_seconds, 2);
   }
 }
 

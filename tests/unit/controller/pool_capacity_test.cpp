@@ -31,7 +31,7 @@ class PoolCapacityTest : public testing::Test {
         meter.record_result({.wait_microseconds = to_wire_microseconds(traffic.wait),
                              .busy_slot_count = static_cast<std::uint16_t>(traffic.busy_slot_count - 1),
                              .queued_count = traffic.queued_count},
-                            traffic.wait + (is_stalled ? 130ms : traffic.service), false);
+                            traffic.wait + (is_stalled ? 130ms : traffic.service), 8, false);
       }
       now += 200ms;
       RelayMember& relay = membership.relays["relay"];
@@ -58,7 +58,7 @@ TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) 
   const double expected_capacity = capacity.get_total();
   // A relay reads these after a stall, and reports at once because its readiness changes.
   for (int index = 0; index < 50; ++index) {
-    meter.record_result({.busy_slot_count = 4}, 10ms, false);
+    meter.record_result({.busy_slot_count = 4}, 10ms, 8, false);
   }
   now += 1ms;
   meter.fill_report(now, *membership.relays["relay"].load.mutable_pool());

@@ -132,7 +132,7 @@ void ScriptedRelay::send_report() {
   load.set_frames_per_second_limit(frames_per_second_limit);
   load.set_is_readiness_unstable(is_readiness_unstable);
   load.set_is_saturated(is_saturated);
-  load.set_loop_utilization(loop_utilization);
+  load.set_utilization(loop_utilization);
   fill_pool_report(*load.mutable_pool());
   links_.broadcast(MessageType::kRelayLoad, load);
 }

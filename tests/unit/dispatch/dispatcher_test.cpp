@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/gray_relay.h"
 #include "unit/dispatch/dispatch_fixture.h"
 
 namespace privacy_relay::dispatch {
@@ -190,7 +191,7 @@ TEST_F(DispatchTest, DispatchesWithoutAnyController) {
   }
   stream_frames(1800);
   EXPECT_THAT(black_reasons, IsEmpty());
-  EXPECT_FALSE(dispatcher->is_isolated());
+  EXPECT_FALSE(is_gray(dispatcher->measure_canary_delay(), 0ms));
 }
 
 TEST_F(DispatchTest, FrameWaitsForTheNewFace) {

@@ -1,4 +1,5 @@
 // P3: what one relay's failed canary does to the other relays.
+#include "protocol/gray_relay.h"
 #include "unit/dispatch/relay_group_fixture.h"
 
 namespace privacy_relay::dispatch {
@@ -6,6 +7,11 @@ namespace {
 
 class VerdictTest : public RelayGroupTest {
  protected:
+  bool is_worse_than(std::size_t relay_index, std::size_t peer_index) {
+    return is_gray(relays[relay_index].dispatcher->measure_canary_delay(),
+                   relays[peer_index].dispatcher->measure_canary_delay().p95_microseconds() * 1us);
+  }
+
   void start_streaming_cluster(std::size_t relay_count, std::size_t worker_count) {
     start_cluster(relay_count, worker_count);
     for (std::size_t index = 0; index < relay_count; ++index) {
@@ -175,16 +181,26 @@ TEST_F(VerdictTest, WrongCanaryBeforeTheRelaysFirstCorrectOneBinds) {
   EXPECT_EQ(measure_min_healthy_count(2s), 0);
 }
 
-TEST_F(VerdictTest, RelayThatMiscalculatesEveryCanaryRemovesNoWorkerAndIsolatesItself) {
+TEST_F(VerdictTest, WrongCanaryLongBeforeTheRelaysFirstCorrectOneDoesNotBind) {
+  should_corrupt_canary = [](Path path) { return path.first == 0; };
+  start_cluster(2, 8);
+  relays[0].node.pause();
+  should_corrupt_canary = nullptr;
+  network.run_for(9s);
+  relays[0].node.resume();
+  EXPECT_EQ(measure_min_healthy_count(2s), 8);
+}
+
+TEST_F(VerdictTest, RelayThatMiscalculatesEveryCanaryRemovesNoWorkerAndIsGray) {
   start_cluster(3, 30);
   relays[0].should_corrupt_expected_output = [] { return true; };
   EXPECT_EQ(measure_min_healthy_count(8s), 30);
-  EXPECT_TRUE(relays[0].dispatcher->is_isolated());
-  EXPECT_FALSE(relays[1].dispatcher->is_isolated());
+  EXPECT_TRUE(is_worse_than(0, 1));
+  EXPECT_FALSE(is_worse_than(1, 2));
 
   relays[0].should_corrupt_expected_output = nullptr;
   network.run_for(1700ms);
-  EXPECT_FALSE(relays[0].dispatcher->is_isolated());
+  EXPECT_FALSE(is_worse_than(0, 1));
 }
 
 TEST_F(VerdictTest, RelayThatMiscalculatesMostCanariesLeavesHalfOfTheWorkers) {
@@ -194,13 +210,13 @@ TEST_F(VerdictTest, RelayThatMiscalculatesMostCanariesLeavesHalfOfTheWorkers) {
   EXPECT_GE(measure_min_healthy_count(10s), 14);
 }
 
-TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutIsolatingARelay) {
+TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutAGrayRelay) {
   start_streaming_cluster(3, 20);
   for (const worker::FaultMode mode : {worker::FaultMode::kEcho, worker::FaultMode::kStall}) {
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({.mode = mode});
     }
-    EXPECT_FALSE(network.run_until([&] { return relays[0].dispatcher->is_isolated(); }, 4s));
+    EXPECT_FALSE(network.run_until([&] { return is_worse_than(0, 1); }, 4s));
     EXPECT_EQ(controllers[0].controller->get_status().quarantined_worker_count, 20);
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({});
@@ -210,21 +226,30 @@ TEST_F(VerdictTest, EveryWorkerCanBeQuarantinedAndReadmittedWithoutIsolatingARel
   }
 }
 
-TEST_F(VerdictTest, SilenceOfEveryWorkerIsolatesNoRelayThatReachesAController) {
+TEST_F(VerdictTest, SilenceOfEveryWorkerMakesNoRelayGray) {
   start_streaming_cluster(2, 6);
   // The pauses start at different phases of the report period.
   for (int count = 0; count < 8; ++count) {
     std::ranges::for_each(workers, &SimulatedRuntime::pause, &TestWorker::node);
-    EXPECT_FALSE(network.run_until([&] { return relays[0].dispatcher->is_isolated(); }, 650ms));
+    EXPECT_FALSE(network.run_until([&] { return is_worse_than(0, 1); }, 650ms));
     std::ranges::for_each(workers, &SimulatedRuntime::resume, &TestWorker::node);
     network.run_for(2s);
   }
 }
 
-TEST_F(VerdictTest, PartitionedRelayIsIsolatedAtOnce) {
+TEST_F(VerdictTest, RelayWithLateCanariesQuarantinesNoWorkerForItsOwnTimeouts) {
+  start_streaming_cluster(2, 6);
+  relays[0].dispatcher->set_relay_health(RelayHealth::kSuspect);
+  network.partition(relays[0].node, *workers[0].node);
+  network.run_for(1400ms);
+  EXPECT_GE(relays[0].count_canaries("timeout"), 4);
+  EXPECT_EQ(count_all_quarantines(relays[0]), 0);
+}
+
+TEST_F(VerdictTest, PartitionedRelayIsGrayAtOnce) {
   start_streaming_cluster(2, 20);
   network.set_isolated(relays[0].node, true);
-  EXPECT_TRUE(network.run_until([&] { return relays[0].dispatcher->is_isolated(); }, 260ms));
+  EXPECT_TRUE(network.run_until([&] { return is_worse_than(0, 1); }, 260ms));
   EXPECT_EQ(measure_min_healthy_count(3s), 20);
 }
 

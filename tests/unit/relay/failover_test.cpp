@@ -108,6 +108,8 @@ TEST_P(FailoverTest, RollingRestartBlanksNothing) {
 }
 
 TEST_P(FailoverTest, IsolatedRelayHandsOverUnfinishedFrames) {
+  relays[0].backend.has_late_canaries = true;
+  network.run_for(60ms);
   relays[0].backend.get_service_time = [](SequenceNumber) { return 1h; };
   network.run_for(60ms);
   relays[0].backend.is_isolated = true;

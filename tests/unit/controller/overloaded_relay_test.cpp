@@ -5,9 +5,9 @@
 namespace privacy_relay::controller {
 namespace {
 
-class OverloadMigratorTest : public testing::Test {
+class OverloadedRelayTest : public testing::Test {
  protected:
-  OverloadMigratorTest() {
+  OverloadedRelayTest() {
     plane.network.run_for(2s);
     for (const wire::PlacementResponse& grant : plane.admit_streams(80)) {
       if (&plane.get_relay(grant.placement().primary()) == &overloaded_relay) {
@@ -21,7 +21,7 @@ class OverloadMigratorTest : public testing::Test {
   std::set<std::uint64_t> stream_ids;  // The 20 of which it is the primary.
 };
 
-TEST_F(OverloadMigratorTest, NewestStreamsAboveTheLimitAreHandedOver) {
+TEST_F(OverloadedRelayTest, NewestStreamsAboveTheLimitAreHandedOver) {
   overloaded_relay.frames_per_second_limit = 14 * 30;
   plane.network.run_for(900ms);
   ASSERT_EQ(stream_ids.size(), 20);
@@ -29,7 +29,7 @@ TEST_F(OverloadMigratorTest, NewestStreamsAboveTheLimitAreHandedOver) {
             std::set(std::next(stream_ids.begin(), 14), stream_ids.end()));
 }
 
-TEST_F(OverloadMigratorTest, BusyStandbysGetNoStreams) {
+TEST_F(OverloadedRelayTest, BusyStandbysGetNoStreams) {
   for (const auto& relay : plane.relays) {
     relay->loop_utilization = 0.9;
   }
@@ -38,7 +38,7 @@ TEST_F(OverloadMigratorTest, BusyStandbysGetNoStreams) {
   EXPECT_THAT(overloaded_relay.handed_over_streams, testing::IsEmpty());
 }
 
-TEST_F(OverloadMigratorTest, OverloadedRelayGetsNoNewStreams) {
+TEST_F(OverloadedRelayTest, OverloadedRelayGetsNoNewStreams) {
   overloaded_relay.frames_per_second_limit = 20 * 30;
   plane.network.run_for(200ms);
   const std::vector<wire::PlacementResponse> grants = plane.admit_streams(30);
@@ -49,7 +49,7 @@ TEST_F(OverloadMigratorTest, OverloadedRelayGetsNoNewStreams) {
   }
 }
 
-TEST_F(OverloadMigratorTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
+TEST_F(OverloadedRelayTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
   for (const auto& relay : plane.relays) {
     relay->is_saturated = true;
   }
@@ -60,7 +60,7 @@ TEST_F(OverloadMigratorTest, NewStreamsWaitWhileEveryRelayIsSaturated) {
   EXPECT_EQ(&plane.get_relay(plane.admit_streams(1).at(0).placement().primary()), &overloaded_relay);
 }
 
-TEST_F(OverloadMigratorTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
+TEST_F(OverloadedRelayTest, StreamsAreRefusedWhileEveryRelayIsOverloaded) {
   for (const auto& relay : plane.relays) {
     relay->frames_per_second_limit = 15 * 30;
     relay->loop_utilization = 0.9;

@@ -7,15 +7,18 @@
 
 namespace privacy_relay::relay {
 
-// Derives the frame rate that a relay's event loop can process, with CoDel's rule: a backlog that clears
+// Derives the frame rate that a relay and its workers can process, with CoDel's rule: a backlog that clears
 // within an interval is a burst or a stall, and only one that stands for longer is an overload. The rule
-// covers every cause of a CPU shortage. journal/relay-overload.md has the measurements.
-class CpuLimiter {
+// covers every cause of a shortage, and needs no controller. journal/relay-overload.md has the measurements.
+class LoadLimiter {
  public:
+  static constexpr double kUtilizationGain = 0.25;
+
   // All fields count from the previous sample.
   struct Sample {
     Duration elapsed{};
-    Duration idle{};
+    double utilization = 0;              // Of the event loop or of the workers' slots, whichever is higher.
+    Duration queue_wait{};               // The mean wait for a worker's slot.
     std::uint64_t frame_count = 0;       // Emitted frames that the relay meant to process.
     std::uint64_t late_frame_count = 0;  // Those that used most of their deadline, counted from arrival.
   };
@@ -24,16 +27,18 @@ class CpuLimiter {
   struct StreamRates {
     double offered_frames_per_second = 0;
     double kept_frames_per_second = 0;
+    std::uint32_t shed_count = 0;
+    StreamId first_shed_id{};  // 0 if no stream is shed.
   };
 
   // Call it every kSweepPeriod, or after each iteration of a loop that is slower.
   void record_sample(Sample sample, StreamRates rates);
 
-  // In frames per second. Absent unless the loop has been overloaded recently.
+  // In frames per second. Absent unless the relay has been overloaded recently.
   [[nodiscard]] std::optional<double> get_limit() const { return limit_; }
-  // True while frames are late and the loop is busy.
+  // True while frames are late and the loop or the workers are busy.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
-  // The recent share of time in which the loop had work.
+  // The recent mean of Sample::utilization.
   [[nodiscard]] double get_utilization() const { return utilization_; }
 
  private:

@@ -1,4 +1,4 @@
-#include "relay/cpu_limiter.h"
+#include "relay/load_limiter.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace {
 constexpr double kOfferedRate = 6000;
 
 // A loop that can process `capacity` frames per second, and whose frames are late above that.
-class CpuLimiterTest : public testing::Test {
+class LoadLimiterTest : public testing::Test {
  protected:
   [[nodiscard]] double get_kept_rate() const {
     return std::min(limiter.get_limit().value_or(kOfferedRate), kOfferedRate);
@@ -20,32 +20,31 @@ class CpuLimiterTest : public testing::Test {
     for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
       const double utilization = get_kept_rate() / capacity;
       late_duration += utilization > 1 ? 100ms : 0ms;
-      limiter.record_sample(
-          {100ms, from_seconds(0.1 * std::max(1 - utilization, 0.0)), 600, utilization > 1 ? 600U : 0U},
-          {kOfferedRate, get_kept_rate()});
+      limiter.record_sample({100ms, std::min(utilization, 1.0), 0ms, 600, utilization > 1 ? 600U : 0U},
+                            {kOfferedRate, get_kept_rate()});
     }
     return late_duration;
   }
 
-  CpuLimiter limiter;
+  LoadLimiter limiter;
 };
 
-TEST_F(CpuLimiterTest, LoopWithoutIdleTimeIsNotLimitedWhileItsFramesAreOnTime) {
+TEST_F(LoadLimiterTest, LoopWithoutIdleTimeIsNotLimitedWhileItsFramesAreOnTime) {
   run_loop(kOfferedRate, 60s);
   EXPECT_FALSE(limiter.get_limit());
   EXPECT_FALSE(limiter.has_backlog());
 }
 
-TEST_F(CpuLimiterTest, LateFramesOnALoopWithIdleTimeAreNoOverload) {
+TEST_F(LoadLimiterTest, LateFramesOnALoopWithIdleTimeAreNoOverload) {
   for (int index = 0; index < 100; ++index) {
-    limiter.record_sample({100ms, 20ms, 600, 600}, {kOfferedRate, kOfferedRate});
+    limiter.record_sample({100ms, 0.8, 0ms, 600, 600}, {kOfferedRate, kOfferedRate});
   }
   EXPECT_FALSE(limiter.get_limit());
 }
 
-TEST_F(CpuLimiterTest, StallsOfAnyLengthAndBurstsOfStealShedNothing) {
+TEST_F(LoadLimiterTest, StallsOfAnyLengthAndBurstsOfStealShedNothing) {
   for (const Duration stall : {Duration(70ms), Duration(700ms), Duration(30s)}) {
-    limiter.record_sample({stall, 0s, 600, 600}, {kOfferedRate, kOfferedRate});
+    limiter.record_sample({stall, 1, 0ms, 600, 600}, {kOfferedRate, kOfferedRate});
     run_loop(0.1 * kOfferedRate, 700ms);
     EXPECT_TRUE(limiter.has_backlog());
     EXPECT_FALSE(limiter.get_limit());
@@ -53,14 +52,14 @@ TEST_F(CpuLimiterTest, StallsOfAnyLengthAndBurstsOfStealShedNothing) {
   }
 }
 
-TEST_F(CpuLimiterTest, MomentsOfIdleTimeDoNotHideAnOverload) {
+TEST_F(LoadLimiterTest, MomentsOfIdleTimeDoNotHideAnOverload) {
   for (int index = 0; index < 15; ++index) {
-    limiter.record_sample({100ms, index % 4 == 3 ? 40ms : 5ms, 600, 600}, {kOfferedRate, kOfferedRate});
+    limiter.record_sample({100ms, index % 4 == 3 ? 0.6 : 0.95, 0ms, 600, 600}, {kOfferedRate, kOfferedRate});
   }
   EXPECT_EQ(limiter.get_limit(), kOfferedRate / 2);
 }
 
-TEST_F(CpuLimiterTest, ShortageIsFoundAndTheLimitStaysJustBelowTheCapacity) {
+TEST_F(LoadLimiterTest, ShortageIsFoundAndTheLimitStaysJustBelowTheCapacity) {
   for (const double share : {0.9, 0.5, 0.33, 0.2}) {
     SCOPED_TRACE(testing::Message() << "share " << share);
     limiter = {};
@@ -70,13 +69,33 @@ TEST_F(CpuLimiterTest, ShortageIsFoundAndTheLimitStaysJustBelowTheCapacity) {
   }
 }
 
-TEST_F(CpuLimiterTest, LimitIsRemovedSoonAfterTheShortage) {
+TEST_F(LoadLimiterTest, QueueAtTheWorkersLowersOnlyAnExistingLimit) {
+  const LoadLimiter::Sample queued_sample{100ms, 1, 30ms, 600, 0};
+  limiter.record_sample(queued_sample, {kOfferedRate, kOfferedRate});
+  EXPECT_FALSE(limiter.get_limit());
+  run_loop(0.5 * kOfferedRate, 5s);
+  const double kept_rate = get_kept_rate();
+  limiter.record_sample(queued_sample, {kOfferedRate, kept_rate});
+  EXPECT_LT(get_kept_rate(), 0.9 * kept_rate);
+}
+
+TEST_F(LoadLimiterTest, StreamThatWouldNotFitIsNotRestoredAtOnce) {
+  for (int index = 0; index < 10; ++index) {
+    limiter.record_sample({100ms, 1, 0ms, 6, 6}, {60, 60});
+  }
+  for (int index = 0; index < 100; ++index) {
+    limiter.record_sample({100ms, 0.6, 0ms, 3, 0}, {60, 30, 1});
+    ASSERT_LT(limiter.get_limit().value_or(60), 60);
+  }
+}
+
+TEST_F(LoadLimiterTest, LimitIsRemovedSoonAfterTheShortage) {
   run_loop(0.2 * kOfferedRate, 5s);
   run_loop(3 * kOfferedRate, 1500ms);
   EXPECT_FALSE(limiter.get_limit());
 }
 
-TEST_F(CpuLimiterTest, LoopThatWasNearItsCapacityGetsAllStreamsBack) {
+TEST_F(LoadLimiterTest, LoopThatWasNearItsCapacityGetsAllStreamsBack) {
   run_loop(0.5 * kOfferedRate, 5s);
   EXPECT_EQ(run_loop(kOfferedRate / 0.93, 10s), 0s);
   EXPECT_EQ(get_kept_rate(), kOfferedRate);

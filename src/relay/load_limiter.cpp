@@ -1,6 +1,8 @@
-#include "relay/cpu_limiter.h"
+#include "relay/load_limiter.h"
 
 #include <algorithm>
+
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -9,20 +11,18 @@ namespace {
 constexpr Duration kInterval = 1s;
 // One sample counts for at most this much, so that a single stall of any length is no overload.
 constexpr Duration kMaxSampleDuration = kInterval / 4;
-constexpr double kMinIdleFraction = 0.03;
+constexpr double kMaxUtilization = 0.97;
 constexpr double kMaxLateFraction = 0.25;
 // Until the backlog has cleared every stream loses frames, while a shed one returns within a second.
 constexpr double kDecreaseFactor = 0.5;
-// For each sample. A loop that once carried its load above kBusyLoopUtilization must get it back.
+// For each sample. A loop that once carried its load above kBusyUtilization must get it back.
 constexpr double kMinIncrease = 0.002;
-constexpr double kUtilizationGain = 0.25;
 
 }  // namespace
 
-void CpuLimiter::record_sample(Sample sample, StreamRates rates) {
-  const double idle_fraction = to_seconds(sample.idle) / to_seconds(sample.elapsed);
-  utilization_ += (1 - idle_fraction - utilization_) * kUtilizationGain;
-  const bool is_busy = 1 - idle_fraction > kBusyLoopUtilization;
+void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
+  utilization_ += (sample.utilization - utilization_) * kUtilizationGain;
+  const bool is_busy = sample.utilization > kBusyUtilization;
   const bool is_late = sample.frame_count == 0
                            ? is_busy
                            : static_cast<double>(sample.late_frame_count) >=
@@ -38,8 +38,14 @@ void CpuLimiter::record_sample(Sample sample, StreamRates rates) {
   if (backlog_duration_ >= (limit_ ? kInterval / 2 : kInterval) && rates.kept_frames_per_second > 0) {
     limit_ = kDecreaseFactor * rates.kept_frames_per_second;
     backlog_duration_ = {};
-  } else if (limit_ && !is_late && idle_fraction > kMinIdleFraction) {
-    *limit_ *= 1 + std::max(kBusyLoopUtilization - utilization_, kMinIncrease);
+  } else if (limit_ && is_busy && sample.queue_wait > kQueueTarget) {
+    // The last increase has filled the pool. Taking it back before frames are late spares the kept streams.
+    limit_ = std::min(*limit_, kBusyUtilization * std::max(rates.kept_frames_per_second, 1.0));
+  } else if (limit_ && !is_late && sample.utilization < kMaxUtilization) {
+    // With few streams, the limit is far above the kept rate before the next stream fits.
+    const double growth =
+        rates.shed_count > 0 && rates.kept_frames_per_second > 0 ? *limit_ / rates.kept_frames_per_second : 1;
+    *limit_ *= 1 + std::max(kBusyUtilization - utilization_ * growth, kMinIncrease);
     if (kDecreaseFactor * *limit_ > rates.offered_frames_per_second) {
       limit_.reset();
     }

@@ -1,0 +1,100 @@
+# Gray relays
+
+A slow relay lost frames for as long as it was slow. Three rules each covered one cause: a CPU backlog, stalls that many relays share, and
+isolation. None covered delay, loss or bandwidth, and the second turned failover off once three relays stalled.
+
+## What to measure
+
+| Option | Outcome |
+| --- | --- |
+| The share of a relay's frames that are late or black | Not built. A client decides the size, the burstiness and the claimed age of its frames, and may own every frame of a quiet relay. An empty relay has no frames, so it needs probes anyway. With 70 ms of delay the relay also sees only 84 ms of the 154. |
+| Pings between relays | Not built. They miss a relay that is cut from its workers, and a queue inside the worker connections. |
+| The age of the newest answered attempt | Not built. One good connection hides loss on all others. |
+| Canaries, from their due time until they are read (chosen) | About 65 samples a second, loaded or not. |
+
+The next canary used to follow the previous one's send time, which locks the schedule to the end of a periodic stall. It now follows the due time.
+
+A share of late canaries needs two baselines, what is late and which share is usual, and breaks when pictures put the usual delay near a fixed
+threshold. Percentiles need one. A relay's 85th is compared with its peers' 95th: when shared trouble begins, the first relay to cross finds the
+others already past the lower hurdle.
+
+Wrong first versions, all found by the simulator:
+
+- Only canaries of healthy workers counted. After a quarantine of the whole pool, the last relays to readmit a worker had no sample and were
+  ejected. Every answer now counts, and only repeated timeouts do not.
+- A new relay began with a sample of 0 ms. Three new relays of six made that the median, and the other three were ejected.
+- The slow return keeps the rebalancer busy for longer, which exposed an old race. A standby was replaced just as the primary was partitioned, and the
+  leader's answer to the publisher waited 1 s for that primary to confirm. The standby's confirmation is now enough.
+
+## Who decides
+
+Both are built, on one rule. The leader decides while it answers, because only it can keep the failover reserve and replace a gray standby. Otherwise
+the relay decides, which also replaces the isolation detector. Simulated `gray_relays.toml`, one run each:
+
+| Decided by | Blanks per million | Note |
+| --- | --- | --- |
+| Nobody | 16,518 | 254 streams shed |
+| The leader | 1,002 | |
+| The relay, after 250 ms | 2,702 | Shared stalls moved 5 of 100 streams at their onset |
+| The relay, after 750 ms (chosen) | 3,302 | They moved none. Streams with two gray relays stay. |
+
+A publisher that hedges to its standby was not built: it needs two emitters and new clients.
+
+An ejection is a drain that the leader orders, so it needed no new way to move streams.
+
+## Results
+
+Real clusters on one idle machine with 32 cores, alternating with release 0.3.0. Blanks per million, and the longest blank run in ms:
+
+| Scenario | Limits | 0.3.0 | With ejection |
+| --- | --- | --- | --- |
+| `gray_relays` | 2,000; 300 | 18,742 / 19,417 / 19,482 | 1,471 / **2,237** / 1,367; 266 / 233 / 100 |
+| `stalling_relays` | 6,500; 500 | 69,044 / 66,368 / 68,113 | 1,793 / 1,974 / 2,175; 466 / 433 / **733** |
+| `throttled_relay` | 1,500; 700 | 14,555 / 14,076 / 13,088 | **2,290 / 1,982 / 1,653; 766 / 933 / 866** |
+| `noisy_hosts` | 250; 140 | 31 / 44 / 31 | 24 / 42 / 234; 33 / 33 / **233**. No move. |
+
+The simulator has 631 for `throttled_relay`. Its relay costs 55 µs a frame and the real one 80, so the real backlog grows faster. I expect, but
+did not measure, that the redirect waits behind it. Untried: ending the 250 ms of confirmation once most peers have reported, and an immediate
+redirect that resends unfinished frames. The cause of the third `noisy_hosts` run is unknown; its generator lagged by 34 ms.
+
+`gray_links.toml` on 64 hosts had 1,078, 838 and 1,007 per million, and 0.3.0 had 15,976 in one run:
+
+| Fault | Blank frames of 0.3.0 | With ejection | Ejected after, s |
+| --- | --- | --- | --- |
+| 70 ms of delay | 59,819 | 2,052 / 1,918 / 1,965 | About 0.6 |
+| 5% loss | 1,147 | 1,192 / 882 / 1,307 | Never |
+| 400 Mbit/s | 8,050 | 1,412 / 822 / 1,075 | About 0.8, and again after one return |
+
+Loss delays about a tenth of the canaries, under the 15% that make a relay gray, and costs 2% of that relay's frames. In the third run that relay
+also quarantined a healthy worker. A relay whose 95th percentile is late now needs another relay's confirmation for that; the real run was not
+repeated.
+
+## Costs
+
+- One long pause ejects a relay for about 3.5 s after it has resumed. In the simulated `stream_ends.toml`, half of the relays pause and then the
+  other half are partitioned, so the streams find both their relays cut off: 223,870 blanks per million against 89,436.
+- When the rest cannot replace every gray relay, the one that stays can receive streams before it is known to be gray, and then sheds.
+  `gray_relays_beyond_reserve.toml` has 10,926 per million against 29,566, simulated. Making gray standbys refuse moves did not help, and kept
+  streams on a primary without a lease, so I removed it.
+
+## One overload rule
+
+The relay's limiter now takes the higher of its loop's and its workers' utilization, so it also sheds without controllers. The leader sheds for a
+raised quorum as for any other load, which replaced the third shedder. I then tried to remove the leader's shedding. Simulated, one run each:
+
+| Scenario | Blanks per million, and blank frames of kept streams: with the leader's cutoff | Only the relay's limit |
+| --- | --- | --- |
+| `capacity_loss` | 140,304; 0 | 122,477; 5,835 |
+| `capacity_loss_small` | 139,361; 0 | 122,016; 1,129 |
+| `hidden_slowdown` | 278,216; 2,200 | 295,433; 2,806 |
+| `witness_correlated` | 218,165; 0 | 208,431; 30,477 |
+
+Feedback must wait a second to tell a shortage from a stall, while the leader calculates it from the lost slots within milliseconds. So its cutoff
+stays, as a second input to the relay's one shedding pass. The variant is `no_cluster_cutoff` in `bench/ablation/controller_variants.toml`.
+
+| Lines / named constants | Before | After |
+| --- | --- | --- |
+| Overload, shedding and moving | 725 / 33 | 574 / 23 |
+| Judging relays | 82 / 6 | 375 / 9 |
+
+That is more code than it replaces.

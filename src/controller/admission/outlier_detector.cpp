@@ -1,0 +1,98 @@
+#include "controller/admission/outlier_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/gray_relay.h"
+
+namespace privacy_relay::controller {
+
+OutlierDetector::OutlierDetector(RelayAllocations& allocations,
+                                 std::function<void(const RelayMember&)> on_change, const Metrics& metrics)
+    : allocations_(allocations),
+      on_change_(std::move(on_change)),
+      ejection_counter_(
+          metrics.add_counter("relay_ejections_total", "Times that the leader ejected a gray relay.")) {}
+
+void OutlierDetector::run_round(TimePoint now) {
+  std::vector<RelayAllocation*> relays;
+  for (auto& [address, relay] : allocations_.get_all()) {
+    if (relay.node != nullptr && relay.node->is_live &&
+        relay.node->load.canary_delay().p95_microseconds() > 0) {
+      relays.push_back(&relay);
+    } else if (relay.node != nullptr && relay.node->is_live && relay.node->load.has_pool()) {
+      set_ejected(now, relay, false);  // It is a new process that has no measurement.
+    }
+  }
+  if (relays.empty()) {
+    return;
+  }
+  const auto get_delay = [](const RelayAllocation* relay) -> const wire::CanaryDelay& {
+    return relay->node->load.canary_delay();
+  };
+  const auto median = relays.begin() + (std::ssize(relays) - 1) / 2;
+  std::ranges::nth_element(relays, median, {},
+                           [&](auto* relay) { return get_delay(relay).p95_microseconds(); });
+  peer_delay_ = get_delay(*median).p95_microseconds() * 1us;
+
+  std::erase_if(relays, [&](RelayAllocation* relay) {
+    relay->ejection.record_judgment(now, is_gray(get_delay(relay), peer_delay_));
+    if (relay->ejection.should_be_ejected(now)) {
+      return false;
+    }
+    set_ejected(now, *relay, false);
+    return true;
+  });
+  // If not all can be replaced, the ejected ones keep their turn, so that streams do not move among gray
+  // relays.
+  std::ranges::sort(relays, std::greater(), [&](auto* relay) {
+    return std::tuple(relay->ejection.was_gray_recently(now), relay->ejection.is_ejected(),
+                      get_delay(relay).p85_microseconds(), relay->index);
+  });
+  absl::btree_set<std::uint32_t> ejected_indexes;
+  bool has_new_ejection = false;
+  for (RelayAllocation* relay : relays) {
+    ejected_indexes.insert(relay->index);
+    // Streams that get no frame lose nothing by using up the reserve.
+    const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker() &&
+                               get_delay(relay).p85_microseconds() * 1us > kFrameDeadline;
+    // One new ejection in each round bounds the rate of moves.
+    const bool is_ejected = (relay->ejection.is_ejected() || !has_new_ejection) &&
+                            (has_no_output || allocations_.can_replace(ejected_indexes));
+    has_new_ejection = has_new_ejection || (is_ejected && !relay->ejection.is_ejected());
+    set_ejected(now, *relay, is_ejected);
+    if (!is_ejected) {
+      ejected_indexes.erase(relay->index);
+    }
+  }
+}
+
+void OutlierDetector::set_ejected(TimePoint now, RelayAllocation& relay, bool is_ejected) {
+  if (is_ejected == relay.ejection.is_ejected()) {
+    return;
+  }
+  relay.ejection.set_ejected(now, is_ejected);
+  if (is_ejected) {
+    ejection_counter_.Increment();
+    spdlog::warn("ejecting relay {} at {}: {}", relay.endpoint.node_name(), relay.endpoint.address(),
+                 describe_ejection(relay));
+  } else {
+    spdlog::info("relay {} at {} is no longer ejected", relay.endpoint.node_name(), relay.endpoint.address());
+  }
+  on_change_(*relay.node);
+}
+
+std::string OutlierDetector::describe_ejection(const RelayAllocation& relay) const {
+  if (!relay.ejection.is_ejected()) {
+    return "";
+  }
+  if (!relay.ejection.is_gray()) {
+    return "its canaries are on time again, but not for long enough yet";
+  }
+  const wire::CanaryDelay& delay = relay.node->load.canary_delay();
+  return fmt::format(
+      "15% of its canaries take at least {} ms, against {} ms on other relays, because {}",
+      delay.p85_microseconds() / 1000, peer_delay_ / 1ms,
+      delay.is_spent_in_relay() ? "it stalls or lacks CPU time" : "its path to the workers is slow");
+}
+
+}  // namespace privacy_relay::controller

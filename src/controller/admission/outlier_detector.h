@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "base/metrics.h"
+#include "controller/admission/relay_allocations.h"
+
+namespace privacy_relay::controller {
+
+// Ejects the relays whose canaries are clearly slower than their peers', as far as the others can replace
+// them. An ejected relay redirects its publishers as in a drain, and PlacementReconciler replaces it as a
+// standby.
+class OutlierDetector {
+ public:
+  static constexpr Duration kRoundPeriod = 50ms;
+
+  // `on_change` is invoked for a relay that has been ejected or has returned.
+  OutlierDetector(RelayAllocations& allocations, std::function<void(const RelayMember&)> on_change,
+                  const Metrics& metrics);
+
+  void run_round(TimePoint now);
+  // The median of the relays' 95th percentiles, or 0 if none has reported.
+  [[nodiscard]] Duration get_peer_delay() const { return peer_delay_; }
+  // Why the relay is ejected. Empty if it is not.
+  [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) const;
+
+ private:
+  void set_ejected(TimePoint now, RelayAllocation& relay, bool is_ejected);
+
+  RelayAllocations& allocations_;
+  std::function<void(const RelayMember&)> on_change_;
+  Duration peer_delay_{};
+  prometheus::Counter& ejection_counter_;
+};
+
+}  // namespace privacy_relay::controller

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/types.h"
+#include "protocol/admission.pb.h"
+
+namespace privacy_relay::dispatch {
+
+// The recent delays of a relay's canaries, from when each was due until the relay read its result. Canaries
+// pass through the event loop, network link and worker connections of real frames, but no client controls
+// them, and a relay without streams has them too.
+class CanaryDelays {
+ public:
+  struct Sample {
+    Duration delay{};
+    Duration round_trip{};  // The part of `delay` that was spent outside this process.
+  };
+
+  explicit CanaryDelays(TimePoint now) : samples_{{now, {}}} {}
+
+  void add_sample(TimePoint now, Sample sample) { samples_.emplace_back(now, sample); }
+  // `samples` has the delays so far of the outstanding canaries.
+  [[nodiscard]] wire::CanaryDelay compute_percentiles(TimePoint now, std::vector<Sample> samples,
+                                                      bool has_usable_worker);
+
+ private:
+  std::deque<std::pair<TimePoint, Sample>> samples_;  // With their completion times.
+};
+
+}  // namespace privacy_relay::dispatch

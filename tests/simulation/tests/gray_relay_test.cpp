@@ -1,0 +1,227 @@
+// Ejection of gray relays, with every production component, on small copies of the scenarios.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "simulation/scenario_run.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+constexpr std::uint32_t kRelayCount = 5;
+constexpr std::uint32_t kStreamsPerRelay = 20;
+
+class GrayRelayTest : public testing::Test {
+ protected:
+  GrayRelayTest() {
+    spdlog::set_level(spdlog::level::off);
+    scenario.relay_count = kRelayCount;
+    scenario.worker_count = 30;
+    scenario.creator_count = 1000;
+    scenario.warmup = 3s;
+    scenario.duration = 12s;
+    scenario.limits.clear();
+    bench::StreamGroup& group = scenario.stream_groups.at(0);
+    group.count = kRelayCount * kStreamsPerRelay;
+    group.mean_frame_bytes = 1000;
+    group.ramp = 2s;
+    pauses = scenario.events.at(0);
+    pauses.start = 4s;
+    scenario.events.clear();
+  }
+
+  // Invokes `on_tick` every 100 ms, with the time since the start of the simulation.
+  void run_scenario(const std::function<void(Duration)>& on_tick = [](Duration) {}) {
+    scenario.stream_groups.at(0).stop = scenario.duration;
+    run.emplace(scenario, options);
+    const TimePoint start_time = run->get_network().now();
+    const PeriodicTimer timer(run->get_cluster().get_driver(), 100ms, [&] {
+      const Duration time = run->get_network().now() - start_time;
+      if (const controller::Controller* leader = run->get_cluster().find_leader();
+          leader != nullptr && time < scenario.duration) {
+        relays = leader->list_relays();
+        for (const controller::RelaySummary& relay : relays) {
+          if (!relay.ejection_reason.empty()) {
+            first_ejections.try_emplace(relay.endpoint.node_name(), time, relay.ejection_reason);
+          }
+        }
+      }
+      on_tick(time);
+    });
+    report = bench::create_report(scenario, run->run_scenario());
+    EXPECT_EQ(report.at("passed"), true) << bench::format_summary(report);
+  }
+
+  // Degrades the link of the first relay from 6 s until `end`.
+  void run_with_gray_link(const LinkConditions& conditions, Duration end = Duration::max()) {
+    run_scenario([&](Duration time) {
+      if (time / 100ms == 60 || time / 100ms == end / 100ms) {
+        run->get_cluster()
+            .get_node({NodeKind::kRelay, 0})
+            .runtime->set_link_conditions(time < end ? conditions : LinkConditions{});
+      }
+    });
+  }
+
+  void add_pauses(std::uint32_t relay_count) {
+    pauses.count = relay_count;
+    scenario.events.push_back(pauses);
+  }
+
+  void kill_controllers() {
+    bench::Event& event = scenario.events.emplace_back();
+    event.start = 3s;
+    event.end = scenario.duration - 1s;
+    event.target = NodeKind::kController;
+    event.action = bench::EventAction::kKill;
+    event.count = bench::kControllerCount;
+  }
+
+  [[nodiscard]] std::size_t count_empty_relays() const {
+    return std::ranges::count_if(relays, [](const auto& relay) {
+      return relay.primary_stream_count + relay.standby_stream_count == 0;
+    });
+  }
+  [[nodiscard]] double get_field(const std::string& name) const { return report.at(name); }
+  // The blank frames, in seconds of one relay's output.
+  [[nodiscard]] double get_blank_seconds() const {
+    return get_field("blank_ppm") * get_field("published_frames") / 1e6 / (30 * kStreamsPerRelay);
+  }
+
+  bench::Scenario scenario = bench::load_scenario(SOURCE_DIRECTORY "/scenarios/gray_relays.toml");
+  bench::Event pauses;  // 160 ms of every 400.
+  ScenarioOptions options;
+  std::optional<ScenarioRun> run;
+  nlohmann::json report;
+  std::vector<controller::RelaySummary> relays;                             // At the end of the load.
+  std::map<std::string, std::pair<Duration, std::string>> first_ejections;  // The time and reason, by relay.
+};
+
+TEST_F(GrayRelayTest, StreamsLeaveBothOfTheirRelaysIfThoseStall) {
+  add_pauses(2);
+  run_scenario();
+  ASSERT_EQ(first_ejections.size(), 2);
+  EXPECT_THAT(first_ejections.begin()->second.second, testing::HasSubstr("stalls or lacks CPU time"));
+  EXPECT_EQ(count_empty_relays(), 2);
+  EXPECT_EQ(get_field("moved_streams"), 2 * kStreamsPerRelay);
+  EXPECT_LT(get_blank_seconds(), 0.6);
+}
+
+class GrayLinkTest : public GrayRelayTest, public testing::WithParamInterface<LinkConditions> {};
+
+TEST_P(GrayLinkTest, RelayIsEjectedWithinTwoSecondsAndBlamesNoWorker) {
+  run_with_gray_link(GetParam());
+  ASSERT_EQ(first_ejections.size(), 1);
+  EXPECT_LT(first_ejections.at("relay-0").first, 8s);
+  EXPECT_THAT(first_ejections.at("relay-0").second, testing::HasSubstr("path to the workers"));
+  EXPECT_LT(get_blank_seconds(), 2);
+  EXPECT_EQ(get_field("false_quarantines"), 0);
+  EXPECT_EQ(get_field("shed_streams"), 0);
+}
+
+// The relay sends about 1.4 MB/s.
+INSTANTIATE_TEST_SUITE_P(Faults, GrayLinkTest,
+                         testing::Values(LinkConditions{.delay = 70ms}, LinkConditions{.delay = 200ms},
+                                         LinkConditions{.loss_probability = 0.4},
+                                         LinkConditions{.bytes_per_second = 1e6}));
+
+TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBackInSteps) {
+  scenario.duration = 25s;
+  options.config.relay.max_frames_per_second = 1500;
+  std::map<std::size_t, Duration> times_by_stream_count;
+  run_scenario([&](Duration time) {
+    run->get_cluster()
+        .get_node({NodeKind::kRelay, 0})
+        .runtime->set_link_conditions({.delay = time > 6s && time < 8s ? 70ms : 0ms});
+    if (time > 9s) {
+      times_by_stream_count.try_emplace(relays.at(0).primary_stream_count, time);
+    }
+  });
+  ASSERT_TRUE(times_by_stream_count.contains(0));
+  const Duration first_return_time = times_by_stream_count.upper_bound(0)->second;
+  EXPECT_GT(first_return_time, 10s);
+  EXPECT_GE(relays.at(0).primary_stream_count, kStreamsPerRelay * 2 / 3);
+  EXPECT_GT(times_by_stream_count.rbegin()->second, first_return_time + 4s);
+}
+
+TEST_F(GrayRelayTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
+  scenario.duration = 60s;
+  options.config.relay.max_frames_per_second = 1500;
+  std::vector<Duration> ejection_times;
+  bool was_ejected = false;
+  run_scenario([&](Duration time) {
+    if (time / 100ms == 60) {
+      run->get_cluster()
+          .get_node({NodeKind::kRelay, 0})
+          .runtime->set_link_conditions({.bytes_per_second = 6e5});
+    }
+    const bool is_ejected = !relays.empty() && !relays[0].ejection_reason.empty();
+    if (!std::exchange(was_ejected, is_ejected) && is_ejected) {
+      ejection_times.push_back(time);
+    }
+  });
+  ASSERT_THAT(ejection_times, testing::SizeIs(testing::AllOf(testing::Ge(2), testing::Le(4))));
+  EXPECT_LT(get_blank_seconds(), 4);
+}
+
+TEST_F(GrayRelayTest, NoMoreRelaysAreEjectedThanTheRestCanReplace) {
+  // Of three healthy relays, one is the reserve. The other two carry five sixths of the streams.
+  options.config.relay.max_frames_per_second = 1250;
+  add_pauses(2);
+  run_scenario();
+  EXPECT_EQ(first_ejections.size(), 1);
+  EXPECT_EQ(count_empty_relays(), 1);
+}
+
+TEST_F(GrayRelayTest, RelayThatReachesNoWorkerIsEjectedAlthoughThatUsesUpTheReserve) {
+  options.config.relay.max_frames_per_second = 800;
+  run_scenario([&](Duration time) {
+    SimulatedCluster& cluster = run->get_cluster();
+    for (const SimulatedNode& worker : cluster.get_nodes(NodeKind::kWorker)) {
+      if (time / 100ms == 60) {
+        run->get_network().partition(*cluster.get_node({NodeKind::kRelay, 0}).runtime, *worker.runtime);
+      }
+    }
+  });
+  EXPECT_EQ(count_empty_relays(), 1);
+  EXPECT_LT(get_blank_seconds(), 1);
+}
+
+TEST_F(GrayRelayTest, StreamsLeaveAGrayRelayWithoutControllers) {
+  kill_controllers();
+  add_pauses(1);
+  run_scenario();
+  EXPECT_EQ(get_field("moved_streams"), kStreamsPerRelay);
+  EXPECT_LT(get_blank_seconds(), 0.3);
+}
+
+TEST_F(GrayRelayTest, StallsThatAllRelaysShareMoveNothing) {
+  add_pauses(kRelayCount);
+  for (const bool has_controllers : {true, false}) {
+    if (!has_controllers) {
+      kill_controllers();
+    }
+    run_scenario();
+    EXPECT_GT(get_blank_seconds(), 1);
+    EXPECT_EQ(get_field("moved_streams"), 0) << "has_controllers " << has_controllers;
+  }
+}
+
+TEST_F(GrayRelayTest, ClientsWhoseFramesAreLateEjectNoRelay) {
+  // Two relays have one stream each, whose uplink stalls most of the time.
+  bench::StreamGroup& group = scenario.stream_groups.at(0);
+  group.count = 2;
+  group.mean_frame_bytes = 100'000;
+  run_scenario([&](Duration time) {
+    for (SimulatedRuntime* host : run->get_load_hosts()) {
+      host->set_link_conditions({.delay = time > 4s ? 150ms : 0ms, .loss_probability = time > 4s ? 0.3 : 0});
+    }
+  });
+  EXPECT_GT(get_field("blank_ppm"), 500'000);
+  EXPECT_THAT(first_ejections, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
