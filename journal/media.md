@@ -125,6 +125,44 @@ A refusal on an idle cluster had one more cause. A detector builds its networks 
 nearly the whole sample. In 3 of 8 starts the limit was under one stream at first, and took over 3 s to recover. A worker now runs
 each slot's detector once before it registers: 0 of 16 starts.
 
+## Shed under steal time
+
+The test with four streams went on to fail on 16 and 24 mostly idle cores. There were two guesses: a change of the detector had
+made faces more expensive, or the slots share physical cores, so that an idle pool overstates its capacity. Both were wrong.
+These are the medians of `find_regions` with YuNet, in ms, for two runs of 20 pictures of each kind on each thread:
+
+| Threads on 16 cores | Canary | Empty scene | Two faces |
+| --- | --- | --- | --- |
+| 1 | 27.9, 26.4 | 27.5, 26.3 | 27.1, 26.3 |
+| 8 | 30.0, 25.7 | 29.7, 25.1 | 29.4, 25.2 |
+| 16 | 28.1, 27.7 | 27.8, 27.5 | 27.9, 27.7 |
+
+In the cluster, with 12 slots, the slot time follows the steal time and not the load. Samples of 1.4 s, from the workers' metrics,
+`/proc/stat` and `schedstat`:
+
+| Results/s | Stolen cores of 16 | Slot time, ms | CPU time of a result, ms | Wait in the guest's run queue, ms | Measured capacity |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 0.1 | 28 | 29 | 0 | 412 |
+| 250 | 0.0 | 23 | 25 | 0 | 475 |
+| 69 | 5.4 | 54 | 32 | 1 | 198 |
+| 130 | 7.1 | 61 | 34 | 4 | 196 |
+
+The steal comes in episodes of seconds. A stream that is admitted between them is shed in the next one. Cores that never halt
+lose little in the same episode, so most of it is the hypervisor's delay in resuming a halted virtual core. A frame wakes several
+threads, and a benchmark with busy threads hides that cost.
+
+| Variant | Shed frames of each admitted stream, for each run | Verdict |
+| --- | --- | --- |
+| Unchanged | 7, 411, 411 / 0 / 7, 370 / 0 / 0, 0, 0 / 0, 47 | Every run had at least 5.7 stolen cores for 2 s |
+| The scene stays empty | 0, 43, 130 / 6, 200, 261 | Faces are not the cause |
+| A busy loop with `SCHED_IDLE` on each core | 0, 0, 0, 0 / 0, 0, 0, 0 | At most 1.4 stolen cores in the samples, while the machine's other cores lost up to 4.8. It confirms the cause, but a product must not occupy every core of its host. |
+| A slot's thread polls for 100 ms before it sleeps | 0, 37, 88, 252 / 0, 0, 60, 69 / 0, 0, 0, 0 | Rejected. It doubles the workers' CPU time, and the event loops still sleep. |
+| Shedding ignores the usable fraction, with workers also stopped for half of 6 s | 0, 16 / 0, 8, 178 | Rejected. The oldest streams had 111 and 117 black frames, because frames missed their deadline instead. The steal differed too much between runs to compare totals. |
+
+Nothing was changed. The capacity is measured correctly and is really lost, and shedding the newest streams is the specified
+response. Admitting against the lowest capacity of the last minutes was not built. It would not cover the first episode, and would
+refuse streams long after a single stall.
+
 ## Streams for each relay
 
 The default of 200 MB/s for each event loop was chosen for synthetic frames, and admits four streams of 720p30. I expected it
