@@ -154,8 +154,9 @@ threads, and a benchmark with busy threads hides that cost.
 | Variant | Shed frames of each admitted stream, for each run | Verdict |
 | --- | --- | --- |
 | Unchanged | 7, 411, 411 / 0 / 7, 370 / 0 / 0, 0, 0 / 0, 47 | Every run had at least 5.7 stolen cores for 2 s |
+| Unchanged, later, alternating with the busy loops | 0, 0, 0, 0 / 11, 176 / 0, 0, 0, 0 | At most 0.3, 6.2 and 3.2 stolen cores |
 | The scene stays empty | 0, 43, 130 / 6, 200, 261 | Faces are not the cause |
-| A busy loop with `SCHED_IDLE` on each core | 0, 0, 0, 0 / 0, 0, 0, 0 | At most 1.4 stolen cores in the samples, while the machine's other cores lost up to 4.8. It confirms the cause, but a product must not occupy every core of its host. |
+| A busy loop with `SCHED_IDLE` on each core | 0, 0, 0, 0 in each of five runs | At most 2.2 stolen cores in the samples, while the machine's other cores lost up to 4.8. It confirms the cause, but a product must not occupy every core of its host. |
 | A slot's thread polls for 100 ms before it sleeps | 0, 37, 88, 252 / 0, 0, 60, 69 / 0, 0, 0, 0 | Rejected. It doubles the workers' CPU time, and the event loops still sleep. |
 | Shedding ignores the usable fraction, with workers also stopped for half of 6 s | 0, 16 / 0, 8, 178 | Rejected. The oldest streams had 111 and 117 black frames, because frames missed their deadline instead. The steal differed too much between runs to compare totals. |
 
