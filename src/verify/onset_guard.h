@@ -36,8 +36,8 @@ class OnsetGuard {
       return canary.worker_incarnation == worker_incarnation && canary.start_time >= start_time;
     });
   }
-  // True if frames are confirmed at such a rate that later ones will soon release this one.
-  [[nodiscard]] bool is_release_imminent(TimePoint start_time) const {
+  // True if kLaterFrameCount confirmed frames started after `start_time` or shortly before it.
+  [[nodiscard]] bool is_busy(TimePoint start_time) const {
     return frame_start_times_.front() > start_time - kMaxHoldTime;
   }
   [[nodiscard]] bool can_release(TimePoint start_time, bool has_canary, TimePoint now,
