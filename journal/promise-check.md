@@ -49,7 +49,7 @@ All four kinds, on the same cores. None had a wrong frame, a lost write or a fai
 | Finding | Cause | Outcome |
 | --- | --- | --- |
 | A new subscriber got the creator's previous stream, as black frames, and exited with 0 | A replaced leader on a minority side still had a relay, so it kept answering | Fixed: a leader that has heard from neither the store nor a follower for 1.4 s refuses |
-| Subscribers of live streams got `UNKNOWN_STREAM` | That first fix refused only lookups. The old leader still admitted streams, which its successor did not know. | It now refuses admissions too. The same answer remains possible for an older stream whose relays the successor cannot reach. |
+| Subscribers of live streams got `UNKNOWN_STREAM` | That first fix refused only lookups. The old leader still admitted streams, which its successor did not know. | It now refuses admissions too. [stream-replacement.md](stream-replacement.md) has the case of an older stream whose relays the successor cannot reach. |
 | Writes waited from about 83 s to 438 s | Two of three group members had lost their disks, which allows 180 s. Each restart of a controller began that wait again. | With `max_outage_ms` of 30 s and a rolling restart after 25 s, a write took 56 s. Fixed in `2127a1c`: the store has each earlier group's remaining time. |
 | One paused worker of 10 shed 3 streams for 1 s | Workers that were removed on purpose count as failed for an hour, so the limit was 87% of the capacity | Fixed in `a4a9480`: a planned scale-down keeps the reserve |
 | The whole healthy pool was quarantined | Relays that started while every worker was wrong published their deferred verdicts 10 s later, after a pause | Fixed: a deferred wrong canary expires |

@@ -19,16 +19,15 @@ class Controller::Implementation {
       : runtime_(runtime),
         metrics_(metrics),
         dispatches_per_frame_(config.verifier == VerifierKind::kChecker ? 1 : 2),
-        registry_(runtime, store,
-                  {.controller_addresses = config.get_controller_addresses(),
-                   .controller_index = options.index,
-                   .lease = config.registry.lease,
-                   .max_outage = config.registry.max_outage,
-                   .deployment_id = config.registry.deployment_id,
-                   .face_key = options.face_key,
-                   .on_batch_applied = options.on_batch_applied,
-                   .recorded_revision = options.recorded_revision},
-                  metrics),
+        registry_options_{.controller_addresses = config.get_controller_addresses(),
+                          .controller_index = options.index,
+                          .lease = config.registry.lease,
+                          .max_outage = config.registry.max_outage,
+                          .deployment_id = config.registry.deployment_id,
+                          .face_key = options.face_key,
+                          .on_batch_applied = options.on_batch_applied,
+                          .recorded_revision = options.recorded_revision},
+        registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
         stream_ends_(runtime, store,
@@ -40,7 +39,8 @@ class Controller::Implementation {
                             }
                           }},
                      metrics),
-        leader_context_{runtime, health_, capacity_, stream_ends_, options.ticket_key},
+        leader_context_{runtime,   store,        registry_options_, health_,
+                        capacity_, stream_ends_, options.ticket_key},
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
         placement_service_(runtime, election_, leader_, registry_, stream_ends_, authorizer,
                            get_frame_format(config.verifier), options.ticket_key, metrics),
@@ -125,6 +125,7 @@ class Controller::Implementation {
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
   std::map<std::uint64_t, std::shared_ptr<Session>> worker_sessions_;  // They need no housekeeping.
   std::uint64_t next_session_id_ = 0;
+  registry::RegistryOptions registry_options_;
   registry::Registry registry_;
   Overrides overrides_;
   HealthMonitor health_;

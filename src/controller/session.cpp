@@ -195,8 +195,7 @@ bool Session::handle_forwarded_request(const Message& message) {
     respond({});
     return true;
   }
-  return route_placement_request(
-      {header->type, message.body.slice(sizeof(ForwardHeader)), header->leader_time}, respond);
+  return route_placement_request({header->type, message.body.slice(sizeof(ForwardHeader))}, respond);
 }
 
 bool Session::route_placement_request(const Message& message, const PlacementService::Respond& respond) {
@@ -215,7 +214,7 @@ bool Session::route_placement_request(const Message& message, const PlacementSer
 template <typename Request>
 bool Session::handle_placement_request(const Message& message, const PlacementService::Respond& respond) {
   return handle_proto<Request>(message, [&](const Request& request) {
-    const bool is_paid = context_.placement_service.handle_request(request, message.arrival_time, respond);
+    const bool is_paid = context_.placement_service.handle_request(request, respond);
     // A follower's connection carries the requests of many clients, and it has limited each of them.
     refusal_limiter_.consume_tokens(is_paid || connection_->get_peer_role() == Role::kController ? 0 : 1, 0);
     if (!may_read_requests()) {

@@ -5,20 +5,23 @@ namespace privacy_relay::controller {
 StreamRecord& AdmittedStreams::insert(const wire::Assignment& assignment) {
   StreamRecord& stream = streams_[StreamId{assignment.placement().stream_id()}];
   stream.assignment = assignment;
-  streams_by_creator_[stream.get_creator()] = &stream;
-  total_load_ += stream.get_load();
-  if (is_shed(stream.get_id())) {
-    shed_load_ += stream.get_load();
-  }
+  CreatorStreams& streams = streams_by_creator_[stream.get_creator()];
+  const bool is_successor = streams.current != nullptr && streams.current->get_id() < stream.get_id();
+  streams =
+      is_successor ? CreatorStreams{streams.current, &stream} : CreatorStreams{&stream, streams.current};
+  update_pool_loads(streams);
   return stream;
 }
 
-void AdmittedStreams::erase(const StreamRecord& stream) {
-  total_load_ += -stream.get_load();
-  if (is_shed(stream.get_id())) {
-    shed_load_ += -stream.get_load();
+void AdmittedStreams::erase(StreamRecord& stream) {
+  set_pool_load(stream, {});
+  CreatorStreams& streams = streams_by_creator_.at(stream.get_creator());
+  if (streams.successor == nullptr) {
+    streams_by_creator_.erase(stream.get_creator());
+  } else {
+    streams = {&stream == streams.current ? streams.successor : streams.current};
+    update_pool_loads(streams);
   }
-  streams_by_creator_.erase(stream.get_creator());
   streams_.erase(stream.get_id());
   if (streams_.empty()) {
     total_load_ = {};
@@ -30,21 +33,37 @@ StreamRecord* AdmittedStreams::find_stream(StreamId id) {
   return entry == streams_.end() ? nullptr : &entry->second;
 }
 
-StreamRecord* AdmittedStreams::find_creator_stream(CreatorId creator) {
+CreatorStreams AdmittedStreams::get_creator_streams(CreatorId creator) const {
   const auto entry = streams_by_creator_.find(creator);
-  return entry == streams_by_creator_.end() ? nullptr : entry->second;
+  return entry == streams_by_creator_.end() ? CreatorStreams{} : entry->second;
+}
+
+void AdmittedStreams::update_pool_loads(CreatorStreams streams) {
+  const StreamLoad load = streams.current->get_load();
+  set_pool_load(*streams.current, load);
+  if (streams.successor != nullptr) {
+    set_pool_load(*streams.successor, {streams.get_frames_per_second() - load.frames_per_second});
+  }
+}
+
+void AdmittedStreams::set_pool_load(StreamRecord& stream, const StreamLoad& load) {
+  const StreamLoad difference = load + -stream.pool_load;
+  stream.pool_load = load;
+  total_load_ += difference;
+  if (is_shed(stream.get_id())) {
+    shed_load_ += difference;
+  }
 }
 
 void AdmittedStreams::shed_down_to(double frames_per_second) {
   auto first_shed = first_shed_id_ ? streams_.lower_bound(*first_shed_id_) : streams_.end();
   while (first_shed != streams_.begin() && get_kept_frames_per_second() > frames_per_second) {
     --first_shed;
-    shed_load_ += first_shed->second.get_load();
+    shed_load_ += first_shed->second.pool_load;
   }
   while (first_shed != streams_.end() &&
-         get_kept_frames_per_second() + first_shed->second.get_load().frames_per_second <=
-             frames_per_second) {
-    shed_load_ += -first_shed->second.get_load();
+         get_kept_frames_per_second() + first_shed->second.pool_load.frames_per_second <= frames_per_second) {
+    shed_load_ += -first_shed->second.pool_load;
     ++first_shed;
   }
   if (first_shed == streams_.end()) {

@@ -34,14 +34,17 @@ struct StreamRecord {
   std::uint32_t rebalanced_epoch = 0;
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
-  bool is_deferred = false;                 // Counted and placed, but not sent to its relays yet.
-  TimePoint grant_time = TimePoint::min();  // Unknown for a stream that was adopted from a relay.
+  bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
+  StreamLoad pool_load;      // Its share of AdmittedStreams::get_total_load().
 
   [[nodiscard]] StreamId get_id() const { return StreamId{assignment.placement().stream_id()}; }
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }
   [[nodiscard]] std::uint64_t get_generation() const { return assignment.placement().generation(); }
   [[nodiscard]] StreamLoad get_load() const {
     return {assignment.frames_per_second(), assignment.bytes_per_second(), 1};
+  }
+  [[nodiscard]] bool is_grant_of(std::uint64_t request_id) const {
+    return request_id != 0 && assignment.request_id() == request_id;
   }
   // Returns null if `relay` is not in the pair.
   [[nodiscard]] Installation* find_installation(const RelayAllocation& relay) {
@@ -52,15 +55,37 @@ struct StreamRecord {
   }
 };
 
+// An AdmitRequest may arrive long after its sender has abandoned it, so a grant replaces nothing. It is the
+// successor of the creator's stream until a publisher opens it.
+struct CreatorStreams {
+  StreamRecord* current = nullptr;
+  StreamRecord* successor = nullptr;  // It has the higher ID.
+
+  // Only one of the two carries frames, so the pool counts the higher rate.
+  [[nodiscard]] double get_frames_per_second() const {
+    return std::max(current != nullptr ? current->assignment.frames_per_second() : 0,
+                    successor != nullptr ? successor->assignment.frames_per_second() : 0);
+  }
+  template <typename Predicate>
+  [[nodiscard]] StreamRecord* find_stream(const Predicate& predicate) const {
+    for (StreamRecord* stream : {current, successor}) {
+      if (stream != nullptr && predicate(*stream)) {
+        return stream;
+      }
+    }
+    return nullptr;
+  }
+};
+
 // The admitted streams in admission order, with their total and their shed frame rate.
 class AdmittedStreams {
  public:
-  // Requires that neither the ID nor the creator has a stream. The record has no relays yet.
+  // Requires an unused ID, and a creator without a successor. The record has no relays yet.
   StreamRecord& insert(const wire::Assignment& assignment);
-  void erase(const StreamRecord& stream);
+  void erase(StreamRecord& stream);
 
   [[nodiscard]] StreamRecord* find_stream(StreamId id);
-  [[nodiscard]] StreamRecord* find_creator_stream(CreatorId creator);
+  [[nodiscard]] CreatorStreams get_creator_streams(CreatorId creator) const;
   [[nodiscard]] const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
 
   [[nodiscard]] const StreamLoad& get_total_load() const { return total_load_; }
@@ -74,8 +99,11 @@ class AdmittedStreams {
   void shed_down_to(double frames_per_second);
 
  private:
+  void update_pool_loads(CreatorStreams streams);
+  void set_pool_load(StreamRecord& stream, const StreamLoad& load);
+
   std::map<StreamId, StreamRecord> streams_;
-  absl::btree_map<CreatorId, StreamRecord*> streams_by_creator_;
+  absl::btree_map<CreatorId, CreatorStreams> streams_by_creator_;
   StreamLoad total_load_;
   StreamLoad shed_load_;
   std::optional<StreamId> first_shed_id_;

@@ -40,8 +40,9 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       ticket_key_(context.ticket_key),
       announced_at_(runtime_.now()),
       last_stream_id_(term.number << kTermShift),
+      lease_holders_(runtime_, context.store, context.registry_options),
       installer_(runtime_, term.number, table_),
-      reconciler_(runtime_, term.number, table_, allocations_, installer_, ends_, metrics),
+      reconciler_(runtime_, term.number, table_, allocations_, installer_, ends_, lease_holders_, metrics),
       rebalancer_(runtime_, table_, allocations_, installer_, metrics),
       outliers_(
           allocations_, [this](const RelayMember& node) { announce_to(node); }, metrics),

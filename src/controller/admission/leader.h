@@ -3,7 +3,6 @@
 #include <functional>
 #include <optional>
 
-#include "controller/admission/answered_requests.h"
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
 #include "controller/admission/outlier_detector.h"
@@ -24,6 +23,8 @@ class Leader {
   // The parts of the controller that outlive a term.
   struct Context {
     Runtime& runtime;
+    store::Store& store;
+    const registry::RegistryOptions& registry_options;
     HealthMonitor& health;
     PoolCapacity& capacity;
     const StreamEndLog& ends;
@@ -44,7 +45,7 @@ class Leader {
   // Returns the error with which admit_stream() would refuse the request now, if the pool is its cause.
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
   // The requests must be valid and authorized.
-  void admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time, const Reply& reply);
+  void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const Reply& reply);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
@@ -68,9 +69,10 @@ class Leader {
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
-  // Returns the final refusal of `request`, and records it.
-  [[nodiscard]] wire::Error refuse_for_capacity(const wire::AdmitRequest& request,
-                                                const std::string& description);
+  // Returns UNKNOWN_STREAM, which is final, or UNAVAILABLE if an unreachable relay may have the stream.
+  [[nodiscard]] wire::Error make_unknown_stream_error(StreamId id, const std::string& description) const;
+  // Returns the newer stream of `creator` that keeps stream `id`, which is not admitted, from resuming.
+  [[nodiscard]] StreamRecord* find_replacement(CreatorId creator, StreamId id) const;
   // True if the stream, which is not admitted, would be admitted again for its ticket.
   [[nodiscard]] bool may_resume(StreamId id) const;
   // The load of the previous leader that no inventory has listed yet.
@@ -104,6 +106,7 @@ class Leader {
   std::uint64_t last_stream_id_;
   Duration announced_peer_delay_{};
 
+  registry::LeaseHolders lease_holders_;
   AdmittedStreams table_;
   RelayAllocations allocations_;
   StreamInstaller installer_;
@@ -112,7 +115,6 @@ class Leader {
   OutlierDetector outliers_;
   GrantPacer pacer_;
   LoadShedder shedder_;
-  AnsweredRequests answered_requests_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;

@@ -60,29 +60,22 @@ wire::Assignment create_assignment(std::uint64_t stream_id, const Request& reque
 // True if `stream` is a second, unopened grant of the request that `ticket` answers. A client chooses its
 // request_id, so the rates must match too: the ticket takes over the capacity of `stream`.
 bool is_duplicate_grant(const StreamRecord& stream, const wire::TicketContent& ticket) {
-  return ticket.request_id() != 0 && stream.assignment.request_id() == ticket.request_id() &&
-         stream.epoch == 0 && stream.assignment.frames_per_second() == ticket.frames_per_second() &&
+  return stream.is_grant_of(ticket.request_id()) && stream.epoch == 0 &&
+         stream.assignment.frames_per_second() == ticket.frames_per_second() &&
          stream.assignment.bytes_per_second() == ticket.bytes_per_second();
 }
 
 }  // namespace
 
-wire::Error Leader::refuse_for_capacity(const wire::AdmitRequest& request, const std::string& description) {
-  const StreamRecord* stream = table_.find_creator_stream(CreatorId{request.creator_id()});
-  answered_requests_.add_request(runtime_.now(), request, stream == nullptr ? StreamId{} : stream->get_id());
-  return make_retry_error(wire::NO_CAPACITY, description);
-}
-
 std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request) {
   if (!rebuilt_at_) {
     return make_rebuilding_error();
   }
-  const StreamRecord* previous = table_.find_creator_stream(CreatorId{request.creator_id()});
-  const double added =
-      request.frames_per_second() - (previous == nullptr ? 0 : previous->assignment.frames_per_second());
+  const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
+  const double added = request.frames_per_second() - streams.get_frames_per_second();
   const double limit = get_frame_limit();
   if (added <= 0 || get_admitted_frames_per_second() + added <= capacity_.get_confidence() * limit) {
-    if (previous == nullptr && pacer_.is_full(runtime_.now())) {
+    if (streams.current == nullptr && pacer_.is_full(runtime_.now())) {
       return make_retry_error(wire::UNAVAILABLE,
                               "the workers are still loading the faces of earlier streams");
     }
@@ -91,29 +84,20 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   if (!is_capacity_known() || get_admitted_frames_per_second() + added <= limit) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
-  return refuse_for_capacity(
-      request,
+  return make_retry_error(
+      wire::NO_CAPACITY,
       fmt::format(
           "the worker pool is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
           "healthy workers allow {:.0f}",
           get_admitted_frames_per_second(), added, limit));
 }
 
-void Leader::admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time, const Reply& reply) {
-  StreamRecord* previous = table_.find_creator_stream(CreatorId{request.creator_id()});
-  if (rebuilt_at_ && previous != nullptr && request.request_id() != 0 &&
-      previous->assignment.request_id() == request.request_id()) {
-    reply_when_installed(*previous, reply);
-    return;
-  }
-  if (previous != nullptr && answered_requests_.is_outdated(request, previous->get_id())) {
-    send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
-    return;
-  }
-  // The sender may have abandoned this request and started `previous` since. One that still waits retries.
-  if (previous != nullptr && arrival_time < previous->grant_time) {
-    send_refusal(reply,
-                 make_retry_error(wire::UNAVAILABLE, "the request is older than the creator's stream"));
+void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply) {
+  const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
+  StreamRecord* granted = streams.find_stream(
+      [&](const StreamRecord& stream) { return stream.is_grant_of(request.request_id()); });
+  if (rebuilt_at_ && granted != nullptr) {
+    reply_when_installed(*granted, reply);
     return;
   }
   if (const std::optional<wire::Error> error = find_pool_refusal(request)) {
@@ -127,7 +111,8 @@ void Leader::admit_stream(const wire::AdmitRequest& request, TimePoint arrival_t
     return;
   }
   const StreamLoad load{request.frames_per_second(), request.bytes_per_second(), 1};
-  // The earlier stream's share counts as free, but the stream stays until its replacement is certain.
+  // The earlier stream's share counts as free, but the stream stays until its successor is opened.
+  const StreamRecord* previous = streams.current;
   if (previous != nullptr) {
     RelayAllocations::account_stream(previous->get_id(), previous->relays, -previous->get_load());
   }
@@ -145,14 +130,13 @@ void Leader::admit_stream(const wire::AdmitRequest& request, TimePoint arrival_t
     send_refusal(reply,
                  make_retry_error(wire::UNAVAILABLE, "the relays are short of CPU time at the moment"));
   } else if (!has_capacity && !is_within_previous_load) {
-    send_refusal(
-        reply, refuse_for_capacity(request, fmt::format("no primary and standby relay have capacity for {:g} "
-                                                        "frames/s and {:.0f} bytes/s",
-                                                        load.frames_per_second, load.bytes_per_second)));
+    send_refusal(reply, make_retry_error(wire::NO_CAPACITY,
+                                         fmt::format("no primary and standby relay have capacity for {:g} "
+                                                     "frames/s and {:.0f} bytes/s",
+                                                     load.frames_per_second, load.bytes_per_second)));
   } else {
     quota.consume_tokens(1, 0);
     wire::Assignment assignment = create_assignment(++last_stream_id_, request);
-    answered_requests_.add_request(runtime_.now(), request, StreamId{last_stream_id_});
     const GrantPacer::Pool pool{.capacity = get_frame_capacity(),
                                 .admitted_load = get_admitted_frames_per_second(),
                                 .face_loads_per_second = capacity_.get_face_loads_per_second()};
@@ -179,23 +163,27 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     send_refusal(reply, make_outdated_error());
     return;
   }
-  StreamRecord* other = table_.find_creator_stream(CreatorId{ticket.creator_id()});
+  const CreatorId creator{ticket.creator_id()};
+  const CreatorStreams streams = table_.get_creator_streams(creator);
   // The ticket shows which of two grants the publisher has received.
-  const bool has_duplicate = other != nullptr && is_duplicate_grant(*other, ticket);
+  StreamRecord* duplicate =
+      streams.find_stream([&](const StreamRecord& stream) { return is_duplicate_grant(stream, ticket); });
+  const bool has_duplicate = duplicate != nullptr;
+  const StreamRecord* replacement = find_replacement(creator, id);
   if (reconciler_.get_ended_streams().has_cause(id, EndedStreams::Cause::kReplaced) ||
-      (other != nullptr && other->get_id() > id && !has_duplicate)) {
+      (replacement != nullptr && replacement != duplicate)) {
     send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
     return;
   }
   if (!has_duplicate && !may_resume(id)) {
-    send_refusal(reply, make_error(wire::UNKNOWN_STREAM,
-                                   fmt::format("stream {} has ended or expired", ticket.stream_id())));
+    send_refusal(reply, make_unknown_stream_error(
+                            id, fmt::format("stream {} has ended or expired", ticket.stream_id())));
     return;
   }
   const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
   // The stream's capacity has been freed, and its old ID would make the leader shed other streams for it.
   if (!has_duplicate && get_unreported_frames_per_second() < load.frames_per_second &&
-      table_.get_total_load().frames_per_second + load.frames_per_second >
+      table_.get_total_load().frames_per_second + load.frames_per_second - streams.get_frames_per_second() >
           kSheddingUtilization * get_frame_shedding_capacity()) {
     send_refusal(reply,
                  make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream"));
@@ -207,7 +195,7 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     return;
   }
   if (has_duplicate) {
-    installer_.remove_stream(*other, wire::RELEASE_UNUSED);
+    installer_.remove_stream(*duplicate, wire::RELEASE_UNUSED);
   }
   term_.previous_frames_per_second -= load.frames_per_second;
   create_stream(create_assignment(ticket.stream_id(), ticket), pair, false, reply);
@@ -221,6 +209,19 @@ bool Leader::may_resume(StreamId id) const {
                                  runtime_.now() - *rebuilt_at_ <= EndedStreams::kResumeDuration;
   return !ended_streams.has_cause(id, EndedStreams::Cause::kReplaced) &&
          (may_be_unreported || ended_streams.has_cause(id, EndedStreams::Cause::kTimedOut));
+}
+
+wire::Error Leader::make_unknown_stream_error(StreamId id, const std::string& description) const {
+  if (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder()) {
+    return make_retry_error(wire::UNAVAILABLE, "the leader has not reached a relay that may have the stream");
+  }
+  return make_error(wire::UNKNOWN_STREAM, description);
+}
+
+StreamRecord* Leader::find_replacement(CreatorId creator, StreamId id) const {
+  return table_.get_creator_streams(creator).find_stream([&](const StreamRecord& stream) {
+    return stream.get_id() > id && (stream.epoch > 0 || !may_resume(id));
+  });
 }
 
 void Leader::end_stream(StreamId id) {
@@ -239,7 +240,12 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Re
   const bool is_retained = record != nullptr && CreatorId{record->placement.creator_id()} == creator &&
                            runtime_.now() - record->end_time <= EndedStreams::kLocateDuration;
   const StreamEndLog::Entry* end = ends_.find_end(followed_stream, creator);
-  StreamRecord* stream = table_.find_creator_stream(creator);
+  const CreatorStreams streams = table_.get_creator_streams(creator);
+  StreamRecord* stream = streams.find_stream(
+      [&](const StreamRecord& candidate) { return candidate.get_id() == followed_stream; });
+  if (stream == nullptr) {
+    stream = find_replacement(creator, followed_stream);
+  }
   if (end != nullptr || (is_retained && stream == nullptr)) {
     wire::Assignment assignment;
     wire::Placement& placement = *assignment.mutable_placement();
@@ -254,10 +260,13 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Re
     // UNKNOWN_STREAM would end the subscription.
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream's publisher may still resume it"));
   } else if (stream == nullptr) {
-    send_refusal(reply, make_error(wire::UNKNOWN_STREAM,
-                                   fmt::format("creator {} has no live stream", to_integer(creator))));
+    send_refusal(
+        reply, make_unknown_stream_error(followed_stream,
+                                         fmt::format("creator {} has no live stream", to_integer(creator))));
   } else if (!stream->is_disclosed) {
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream is being installed on its relays"));
+  } else if (followed_stream == StreamId{} && streams.successor != nullptr) {
+    send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the creator may be starting a newer stream"));
   } else {
     if (stream->get_id() == followed_stream) {
       installer_.renew_generation(*stream);
@@ -277,15 +286,12 @@ bool Leader::may_be_outdated(StreamId requested_stream) const {
 void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred,
                            const Reply& reply) {
   const CreatorId creator{assignment.placement().creator_id()};
-  if (StreamRecord* previous = table_.find_creator_stream(creator)) {
-    reconciler_.remove_stream(*previous, EndedStreams::Cause::kReplaced);
-  }
+  reconciler_.release_successor(creator);
   const StreamId id{assignment.placement().stream_id()};
   assignment.set_publish_token(derive_stream_token(Action::kPublish, id, creator, ticket_key_));
   assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
   StreamRecord& stream = table_.insert(assignment);
   stream.is_deferred = is_deferred;
-  stream.grant_time = runtime_.now();
   installer_.place_stream(stream, pair);
   reply_when_installed(stream, reply);
 }

@@ -44,13 +44,15 @@ bool is_valid(const wire::Assignment& assignment) {
 
 PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
                                          RelayAllocations& allocations, StreamInstaller& installer,
-                                         const StreamEndLog& ends, const Metrics& metrics)
+                                         const StreamEndLog& ends,
+                                         const registry::LeaseHolders& lease_holders, const Metrics& metrics)
     : runtime_(runtime),
       term_(term),
       table_(table),
       allocations_(allocations),
       installer_(installer),
       ends_(ends),
+      lease_holders_(lease_holders),
       failover_counter_(metrics.add_counter("failovers_total", "Streams that moved to their standby.")),
       standby_replacement_counter_(
           metrics.add_counter("standby_replacements_total", "Standbys that the leader replaced.")),
@@ -59,6 +61,7 @@ PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, A
 
 void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory) {
   relay.has_inventory = true;
+  reported_relays_.insert(relay.endpoint.address());
   orphaned_loads_.erase(relay.endpoint.address());
   // The relay may have restarted. Whatever it does not list is sent again.
   for (const StreamId id : relay.streams) {
@@ -125,7 +128,8 @@ void PlacementReconciler::expire_orphans() {
   for (auto entry = orphaned_since_.begin(); entry != orphaned_since_.end();) {
     StreamRecord* stream = table_.find_stream(entry->first);
     const bool is_orphan = stream != nullptr && stream->relays.primary->node == nullptr;
-    if (is_orphan && runtime_.now() - entry->second < kOrphanTimeout) {
+    if (is_orphan && (runtime_.now() - entry->second < kOrphanTimeout ||
+                      lease_holders_.may_hold_lease(stream->relays.primary->endpoint.address()))) {
       ++entry;
       continue;
     }
@@ -159,6 +163,25 @@ void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
   installer_.remove_stream(stream, cause == Cause::kReplaced ? wire::RELEASE_REPLACED : reason);
 }
 
+void PlacementReconciler::release_successor(CreatorId creator) {
+  if (StreamRecord* successor = table_.get_creator_streams(creator).successor) {
+    remove_stream(*successor, Cause::kTimedOut);
+  }
+}
+
+void PlacementReconciler::remove_replaced_stream(const StreamRecord& opened) {
+  StreamRecord* other =
+      table_.get_creator_streams(opened.get_creator()).find_stream([&](const StreamRecord& stream) {
+        return &stream != &opened;
+      });
+  if (other != nullptr && other->is_grant_of(opened.assignment.request_id()) && other->epoch == 0) {
+    // Two leaders have granted one request. The publisher uses only one grant, which may have the lower ID.
+    installer_.remove_stream(*other, wire::RELEASE_UNUSED);
+  } else if (other != nullptr && other->get_id() < opened.get_id()) {
+    remove_stream(*other, Cause::kReplaced);
+  }
+}
+
 void PlacementReconciler::resume_stream(StreamRecord& stream) {
   orphaned_since_[stream.get_id()] = runtime_.now();
   if (is_available(stream.relays.primary) || is_available(stream.relays.standby)) {
@@ -179,6 +202,9 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
   if (generation > stream.get_generation() && is_valid(status.assignment()) &&
       CreatorId{status.assignment().placement().creator_id()} == stream.get_creator()) {
     adopt_placement(stream, status.assignment().placement());
+  }
+  if (status.epoch() > 0) {
+    remove_replaced_stream(stream);
   }
   StreamRecord::Installation* installation = stream.find_installation(relay);
   if (installation == nullptr) {
@@ -244,25 +270,16 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
                             ends_.contains(id) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED);
     return nullptr;
   }
-  StreamRecord* other = table_.find_creator_stream(CreatorId{placement.creator_id()});
-  if (other != nullptr && status.assignment().request_id() != 0 &&
-      other->assignment.request_id() == status.assignment().request_id()) {
-    // Two leaders have granted one request. The publisher uses only one grant, which may have the lower ID.
-    if (status.state() != wire::STREAM_ACTIVE) {
-      installer_.send_release(relay, placement, wire::RELEASE_UNUSED);
-      return nullptr;
-    }
-    installer_.remove_stream(*std::exchange(other, nullptr), wire::RELEASE_UNUSED);
-  }
-  if (is_replaced || (other != nullptr && other->get_id() > id)) {
+  const CreatorId creator{placement.creator_id()};
+  const StreamRecord* replacement = table_.get_creator_streams(creator).find_stream(
+      [id](const StreamRecord& other) { return other.get_id() > id && other.epoch > 0; });
+  if (is_replaced || replacement != nullptr) {
     installer_.send_release(relay, placement, wire::RELEASE_REPLACED);
     return nullptr;
   }
-  if (other != nullptr) {
-    remove_stream(*other, Cause::kReplaced);
-  }
+  release_successor(creator);
   StreamRecord& stream = table_.insert(status.assignment());
-  adopted_frames_per_second_ += stream.assignment.frames_per_second();
+  adopted_frames_per_second_ += stream.pool_load.frames_per_second;
   adopt_placement(stream, placement);
   return &stream;
 }

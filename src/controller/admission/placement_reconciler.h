@@ -4,6 +4,7 @@
 #include "controller/admission/ended_streams.h"
 #include "controller/admission/stream_end_log.h"
 #include "controller/admission/stream_installer.h"
+#include "registry/lease_holders.h"
 
 namespace privacy_relay::controller {
 
@@ -13,7 +14,7 @@ class PlacementReconciler {
  public:
   PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
                       RelayAllocations& allocations, StreamInstaller& installer, const StreamEndLog& ends,
-                      const Metrics& metrics);
+                      const registry::LeaseHolders& lease_holders, const Metrics& metrics);
 
   void handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory);
   void handle_status(RelayAllocation& relay, const wire::StreamStatus& status);
@@ -21,17 +22,25 @@ class PlacementReconciler {
   void handle_disconnection(RelayAllocation& relay);
   // Repairs a bounded number of the streams whose relays have failed or returned.
   void repair_streams();
-  // Ends the streams whose primary is gone and whose publisher has not moved or asked to resume.
+  // Ends the streams whose primary is gone and has no lease, unless the publisher has moved or asked to
+  // resume.
   void expire_orphans();
   void remove_stream(StreamRecord& stream, EndedStreams::Cause cause);
+  // Makes room for another stream of `creator`. A publisher that has the released grant can resume it.
+  void release_successor(CreatorId creator);
   // Gives a stream whose publisher is still there a new pair if both relays are lost.
   void resume_stream(StreamRecord& stream);
 
   [[nodiscard]] EndedStreams& get_ended_streams() { return ended_streams_; }
   [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
+  // True if a relay that has sent no inventory may be serving streams of an earlier term.
+  [[nodiscard]] bool has_unreported_lease_holder() const {
+    const auto& addresses = lease_holders_.get_addresses();
+    return !addresses || !std::ranges::includes(reported_relays_, *addresses);
+  }
   // The total rate of the streams that earlier leaders admitted, as far as they have become known.
   [[nodiscard]] double get_adopted_frames_per_second() const { return adopted_frames_per_second_; }
-  // The total rate of the expired orphans that a relay which is cut off from this leader may still serve.
+  // The total rate of the expired orphans that a relay which is cut off from this leader may serve again.
   [[nodiscard]] double get_orphaned_frames_per_second() const;
 
  private:
@@ -42,6 +51,8 @@ class PlacementReconciler {
 
   OrphanedLoad& get_orphaned_load(const RelayAllocation& relay);
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
+  // Removes the creator's other stream if it is older than `opened`, or a second grant of the same request.
+  void remove_replaced_stream(const StreamRecord& opened);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
   StreamRecord* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);
   void adopt_placement(StreamRecord& stream, const wire::Placement& placement);
@@ -54,6 +65,8 @@ class PlacementReconciler {
   RelayAllocations& allocations_;
   StreamInstaller& installer_;
   const StreamEndLog& ends_;
+  const registry::LeaseHolders& lease_holders_;
+  std::set<std::string> reported_relays_;  // The addresses that have sent an inventory in this term.
   EndedStreams ended_streams_;
   absl::btree_set<StreamId> repair_queue_;
   absl::btree_map<StreamId, TimePoint> orphaned_since_;

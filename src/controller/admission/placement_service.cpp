@@ -110,18 +110,16 @@ PlacementService::PlacementService(const Runtime& runtime, const Election& elect
   add_request_counters(metrics_);
 }
 
-bool PlacementService::handle_request(const wire::AdmitRequest& request, TimePoint arrival_time,
-                                      Respond respond) {
+bool PlacementService::handle_request(const wire::AdmitRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("admit", request.request_id(), true, std::move(respond));
   if (!authorize_request({Action::kPublish, CreatorId{request.creator_id()}, request.token()}, reply)) {
     return false;
   }
-  admit_stream(request, arrival_time, reply);
+  admit_stream(request, reply);
   return true;
 }
 
-bool PlacementService::handle_request(const wire::ResumeRequest& request, TimePoint /*arrival_time*/,
-                                      Respond respond) {
+bool PlacementService::handle_request(const wire::ResumeRequest& request, Respond respond) {
   const Leader::Reply reply =
       create_reply("resume", request.request_id(), !request.has_end_sequence(), std::move(respond));
   const std::optional<wire::TicketContent> ticket = verify_ticket(request.ticket(), ticket_key_);
@@ -138,8 +136,7 @@ bool PlacementService::handle_request(const wire::ResumeRequest& request, TimePo
   return true;
 }
 
-bool PlacementService::handle_request(const wire::LocateRequest& request, TimePoint /*arrival_time*/,
-                                      Respond respond) {
+bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
   const CreatorId creator{request.creator_id()};
   const StreamId stream{request.stream_id()};
@@ -151,8 +148,7 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, TimePo
   return true;
 }
 
-void PlacementService::admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time,
-                                    const Leader::Reply& reply) {
+void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
   if (!error && election_.may_be_replaced()) {
     error = make_replaced_leader_error();  // No subscriber could locate the stream.
@@ -170,10 +166,10 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, TimePoint
     return;
   }
   ++pending_face_count_;
-  registry_.load_face(CreatorId{request.creator_id()}, [this, request, arrival_time, reply](bool is_loaded) {
+  registry_.load_face(CreatorId{request.creator_id()}, [this, request, reply](bool is_loaded) {
     --pending_face_count_;
     if (leader_ && is_loaded) {
-      leader_->admit_stream(request, arrival_time, reply);
+      leader_->admit_stream(request, reply);
       return;
     }
     send_refusal(reply, leader_ ? make_unavailable_error("the creator's face cannot be read from the store")

@@ -23,14 +23,10 @@ class PlacementService {
                    registry::Registry& registry, StreamEndLog& ends, const Authorizer& authorizer,
                    FrameFormat format, std::string ticket_key, Metrics metrics);
 
-  // These return false if no token's quota has paid for the request. `arrival_time` is when it reached
-  // the first controller.
-  [[nodiscard]] bool handle_request(const wire::AdmitRequest& request, TimePoint arrival_time,
-                                    Respond respond);
-  [[nodiscard]] bool handle_request(const wire::ResumeRequest& request, TimePoint arrival_time,
-                                    Respond respond);
-  [[nodiscard]] bool handle_request(const wire::LocateRequest& request, TimePoint arrival_time,
-                                    Respond respond);
+  // These return false if no token's quota has paid for the request.
+  [[nodiscard]] bool handle_request(const wire::AdmitRequest& request, Respond respond);
+  [[nodiscard]] bool handle_request(const wire::ResumeRequest& request, Respond respond);
+  [[nodiscard]] bool handle_request(const wire::LocateRequest& request, Respond respond);
 
  private:
   // What a request offers for one action on one creator.
@@ -42,7 +38,7 @@ class PlacementService {
     std::string_view stream_token;
   };
 
-  void admit_stream(const wire::AdmitRequest& request, TimePoint arrival_time, const Leader::Reply& reply);
+  void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
                      const Leader::Reply& reply);
   void locate_stream(CreatorId creator, StreamId stream, const Leader::Reply& reply);

@@ -23,8 +23,8 @@ struct ForwardHeader {
   TimePoint leader_time;
 };
 
-// After this long a client has tried another controller. A late AdmitRequest could then replace a newer
-// stream of the creator, so the leader refuses every older request.
+// After this long a client has tried another controller. A late AdmitRequest could then reserve
+// capacity that nobody uses, so the leader refuses every older request.
 inline constexpr Duration kMaxForwardedAge = 500ms;
 
 // Passes a follower's placement requests to the leader over one connection. A client then needs one TLS

@@ -135,6 +135,108 @@ TEST_P(ControllerFaultTest, LossAndReturnOfTwoControllersMoveNoStream) {
   EXPECT_EQ(publisher->get_placement().primary().address(), placement.primary().address());
 }
 
+TEST_P(ControllerFaultTest, AbandonedRequestThatAPartitionHasDelayedDoesNotReplaceTheNewerStream) {
+  SimulatedRuntime& old_host = cluster.add_host("old-publisher", Role::kClient);
+  ControllerSession old_session(old_host, cluster.get_config().get_controller_addresses(), GetParam());
+  // Establishes the connection that holds the request.
+  std::ignore =
+      old_session.send_request(MessageType::kLocateRequest, wire::LocateRequest{}, 1s, [](const auto&) {});
+  network.run_for(10ms);
+  partition_from(old_host, NodeKind::kController);
+  PublisherEvents old_events;
+  std::ignore =
+      Publisher(old_host, old_session,
+                {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token}, old_events);
+  open_stream();
+  start_subscription();
+  publish_frames(10);
+  network.heal_all();
+  publish_frames(400);
+  finish_stream();
+  expect_every_frame();
+  EXPECT_EQ(subscriber_events.verified_count, published_count);
+  EXPECT_FALSE(cluster.has_reservation(CreatorId{1}));
+}
+
+// The stream's relays reach two controllers, so they keep their leases, but they do not reach the leader.
+class UnreachableRelaysTest : public ControllerFaultTest {
+ protected:
+  void SetUp() override {
+    ControllerFaultTest::SetUp();
+    open_stream();
+    publish_frames(100);
+    placement = publisher->get_placement();
+  }
+
+  void partition_relays_from(NodeId controller) {
+    SimulatedRuntime& host = *cluster.get_node(controller).runtime;
+    host.reset_connections();
+    network.run_for(1ms);
+    for (const wire::RelayEndpoint& relay : {placement.primary(), placement.standby()}) {
+      network.partition(get_relay_host(relay), host);
+    }
+  }
+
+  void elect_partitioned_leader() {
+    const NodeId successor{NodeKind::kController, (find_leader().index + 1) % bench::kControllerCount};
+    const NodeId follower{NodeKind::kController, (successor.index + 1) % bench::kControllerCount};
+    partition_relays_from(successor);
+    const std::array hosts{cluster.get_node(find_leader()).runtime, cluster.get_node(follower).runtime};
+    std::ranges::for_each(hosts, &SimulatedRuntime::pause);
+    publish_frames(60);
+    std::ranges::for_each(hosts, &SimulatedRuntime::resume);
+    publish_frames(100);
+    ASSERT_EQ(find_leader().index, successor.index);
+  }
+
+  wire::PlacementResponse locate_stream(std::uint64_t stream_id) {
+    wire::LocateRequest request;
+    request.set_creator_id(placement.creator_id());
+    request.set_stream_id(stream_id);
+    wire::PlacementResponse result;
+    const auto pending_request = subscriber_session.send_request(
+        MessageType::kLocateRequest, request, 1s, [&](const auto& response) { result = response; });
+    network.run_for(1100ms);
+    return result;
+  }
+
+  wire::Placement placement;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableRelaysTest, testing::Values(1, 2));
+
+TEST_P(UnreachableRelaysTest, NewLeaderDoesNotDenyTheStream) {
+  elect_partitioned_leader();
+  EXPECT_EQ(locate_stream(0).error().code(), wire::UNAVAILABLE);
+  publish_frames(2000);
+  EXPECT_EQ(locate_stream(placement.stream_id()).error().code(), wire::UNAVAILABLE);
+  network.heal_all();
+  publish_frames(150);
+  EXPECT_EQ(locate_stream(0).placement().stream_id(), placement.stream_id());
+  finish_stream();
+}
+
+TEST_P(UnreachableRelaysTest, NewLeaderDeniesTheStreamOnceTheLeasesHaveEnded) {
+  elect_partitioned_leader();
+  publisher.reset();
+  for (const wire::RelayEndpoint& relay : {placement.primary(), placement.standby()}) {
+    EXPECT_EQ(locate_stream(0).error().code(), wire::UNAVAILABLE);
+    get_relay_host(relay).kill();
+    network.run_for(10s);
+  }
+  EXPECT_EQ(locate_stream(0).error().code(), wire::UNKNOWN_STREAM);
+}
+
+TEST_P(UnreachableRelaysTest, LeaderThatAdmittedTheStreamKeepsIt) {
+  const NodeId leader = find_leader();
+  partition_relays_from(leader);
+  publish_frames(600);
+  ASSERT_EQ(find_leader().index, leader.index);
+  ASSERT_EQ(cluster.find_leader()->get_status().relay_count, 2);
+  ASSERT_EQ(publisher_events.move_count, 0);
+  EXPECT_EQ(locate_stream(0).placement().stream_id(), placement.stream_id());
+}
+
 class LeaderlessSubscriptionTest : public ControllerFaultTest {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaderlessSubscriptionTest, testing::Values(1));

@@ -104,9 +104,13 @@ TEST(Admission, CreatorReplacesOwnStreamAtFullCapacity) {
             wire::NO_CAPACITY);
   EXPECT_TRUE(plane.get_relay(earlier.primary()).streams.contains(earlier.stream_id()));
 
+  const double admitted_load = plane.get_leader_status().admitted_load;
   const wire::PlacementResponse replacement =
       plane.send_admit_request(plane.create_admit_request(earlier.creator_id()));
   EXPECT_GT(replacement.placement().stream_id(), earlier.stream_id());
+  EXPECT_EQ(plane.get_leader_status().admitted_load, admitted_load);
+  plane.open_stream(replacement.placement());
+  EXPECT_EQ(plane.get_leader_status().admitted_load, admitted_load);
   EXPECT_EQ(plane.get_relay(earlier.primary()).releases.at(earlier.stream_id()), wire::RELEASE_REPLACED);
   EXPECT_EQ(plane.send_resume_request(grant).error().code(), wire::STREAM_REPLACED);
 }

@@ -161,7 +161,8 @@ TEST_F(ClientClaimTest, LateCopyOfAnEarlierRequestDoesNotReplaceTheNewerStream) 
   const wire::AdmitRequest earlier_request = plane.create_admit_request(1);
   ASSERT_TRUE(plane.send_admit_request(earlier_request).has_placement());
   const wire::Placement newer = plane.send_admit_request(plane.create_admit_request(1)).placement();
-  EXPECT_EQ(plane.send_admit_request(earlier_request).error().code(), wire::STREAM_REPLACED);
+  plane.open_stream(newer);
+  plane.send_admit_request(earlier_request);
   EXPECT_TRUE(plane.get_relay(newer.primary()).streams.contains(newer.stream_id()));
 }
 
@@ -176,8 +177,42 @@ TEST_F(ClientClaimTest, LateCopyOfARefusedRequestDoesNotReplaceTheNewerStream) {
   plane.network.run_for(1s);
   const wire::PlacementResponse newer = plane.send_admit_request(plane.create_admit_request(1));
   ASSERT_TRUE(newer.has_placement()) << newer.error().description();
-  EXPECT_EQ(plane.send_admit_request(refused_request).error().code(), wire::STREAM_REPLACED);
+  plane.send_admit_request(refused_request);
   EXPECT_TRUE(plane.get_relay(newer.placement().primary()).streams.contains(newer.placement().stream_id()));
+}
+
+TEST_F(ClientClaimTest, SuccessorThatALateRequestHasReleasedResumesAndReplacesTheStream) {
+  const std::uint64_t creator_id = grant.placement().creator_id();
+  const wire::PlacementResponse successor =
+      plane.send_admit_request(plane.create_admit_request(creator_id, 60));
+  plane.send_admit_request(plane.create_admit_request(creator_id, 45));
+  EXPECT_EQ(plane.list_streams().size(), 2);
+  EXPECT_EQ(plane.get_leader_status().admitted_load, 45);
+  const wire::Placement resumed = plane.send_resume_request(successor).placement();
+  ASSERT_EQ(resumed.stream_id(), successor.placement().stream_id());
+  EXPECT_FALSE(primary.releases.contains(stream_id));
+  plane.open_stream(resumed);
+  EXPECT_EQ(primary.releases.at(stream_id), wire::RELEASE_REPLACED);
+  EXPECT_EQ(plane.list_streams().size(), 1);
+  EXPECT_EQ(plane.get_leader_status().admitted_load, 60);
+}
+
+TEST_F(ClientClaimTest, UnopenedSuccessorDelaysOnlyNewSubscribers) {
+  plane.send_admit_request(plane.create_admit_request(grant.placement().creator_id()));
+  wire::LocateRequest request = create_locate_request();
+  EXPECT_EQ(send_request(MessageType::kLocateRequest, request).placement().stream_id(), stream_id);
+  request.clear_stream_id();
+  EXPECT_EQ(send_request(MessageType::kLocateRequest, request).error().code(), wire::UNAVAILABLE);
+}
+
+TEST_F(ClientClaimTest, UnopenedGrantDoesNotReplaceAStreamThatCanResume) {
+  abandon_stream();
+  plane.network.run_for(6s);
+  ASSERT_TRUE(
+      plane.send_admit_request(plane.create_admit_request(grant.placement().creator_id())).has_placement());
+  EXPECT_EQ(send_request(MessageType::kLocateRequest, create_locate_request()).error().code(),
+            wire::UNAVAILABLE);
+  EXPECT_EQ(plane.send_resume_request(grant).placement().stream_id(), stream_id);
 }
 
 TEST_F(ClientClaimTest, CreatorCannotReplaceItsStreamWithoutLimit) {

@@ -61,6 +61,10 @@ class ControlPlane {
                                                         double frames_per_second = 30);
   wire::PlacementResponse send_admit_request(const wire::AdmitRequest& request);
   wire::PlacementResponse send_resume_request(const wire::PlacementResponse& grant);
+  void open_stream(const wire::Placement& placement) {
+    get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ACTIVE, 1);
+    network.run_for(10ms);
+  }
   // Requests streams for `count` new creators from the leader, opens the granted ones and returns them.
   std::vector<wire::PlacementResponse> admit_streams(std::size_t count);
   [[nodiscard]] std::vector<std::string> get_addresses() const { return config_.get_controller_addresses(); }

@@ -494,7 +494,11 @@ TEST(Placement, AccountsStayExactUnderArbitraryStatuses) {
     plane.network.run_for(7s);
     const std::size_t stream_count = plane.list_streams().size();
     EXPECT_GT(stream_count, 0);
-    EXPECT_EQ(plane.get_leader_status().admitted_load, 30 * stream_count);
+    std::set<std::uint64_t> creator_ids;
+    for (const StreamSummary& stream : plane.list_streams()) {
+      creator_ids.insert(stream.assignment.placement().creator_id());
+    }
+    EXPECT_EQ(plane.get_leader_status().admitted_load, 30 * creator_ids.size());
     std::size_t primary_count = 0;
     std::size_t standby_count = 0;
     for (const RelaySummary& relay : plane.controllers[plane.wait_for_leader()]->list_relays()) {

@@ -40,28 +40,5 @@ TEST(RequestForwarder, LeaderRefusesARequestThatWasDelayedAfterTheFollower) {
   EXPECT_EQ(plane.get_leader_status().stream_count, 0);
 }
 
-TEST(RequestForwarder, RequestFromBeforeAStreamReplacesItOnlyWhenRetried) {
-  ControlPlane plane;
-  const std::size_t follower = (plane.wait_for_leader() + 1) % ControlPlane::kControllerCount;
-  const wire::AdmitRequest old_request = plane.create_admit_request(1);
-  const auto send_old_request = [&] {
-    return plane.send_requests(follower, MessageType::kAdmitRequest, std::vector{old_request}).at(0);
-  };
-  const wire::Placement live = plane.send_admit_request(plane.create_admit_request(1)).placement();
-  Duration delay = kMaxForwardedAge - 50ms;
-  plane.network.set_send_interceptor([&](const SimulatedRuntime&, const SimulatedRuntime&, Message& message) {
-    if (message.type == MessageType::kForwardedRequest) {
-      ForwardHeader header = parse_header<ForwardHeader>(message).value();
-      header.leader_time -= delay;
-      std::memcpy(message.body.mutable_view().data(), &header, sizeof(header));
-    }
-    return true;
-  });
-  EXPECT_EQ(send_old_request().error().code(), wire::UNAVAILABLE);
-  EXPECT_TRUE(plane.get_relay(live.primary()).streams.contains(live.stream_id()));
-  delay = {};
-  EXPECT_GT(send_old_request().placement().stream_id(), live.stream_id());
-}
-
 }  // namespace
 }  // namespace privacy_relay::controller
