@@ -497,7 +497,7 @@ components:
         is_ready: {type: boolean}
         is_draining: {type: boolean, description: This controller has asked it to drain}
         is_ejected: {type: boolean, description: The leader has found it gray}
-        canary_delay_ms: {type: number, description: The 85th percentile over the last 1.5 s}
+        canary_delay_ms: {type: number, description: The 95th percentile over the last 1.5 s}
         primary_stream_count: {type: integer, description: 0 on a follower}
         standby_stream_count: {type: integer, description: 0 on a follower}
         subscriber_count: {type: integer}

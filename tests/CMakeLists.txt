@@ -9,7 +9,15 @@ function(add_test_directory name directory)
   target_link_libraries(${name} PRIVATE test_support GTest::gmock GTest::gtest_main rapidcheck ZLIB::ZLIB)
   # Optimizing test bodies costs more time than it saves.
   target_compile_options(${name} PRIVATE -O0)
-  add_test(NAME ${name} COMMAND ${name})
+  if(NOT name MATCHES "^(registry|simulation)_test$")
+    add_test(NAME ${name} COMMAND ${name})
+    return()
+  endif()
+  # With sanitizers these take many minutes on one core.
+  foreach(index RANGE 15)
+    add_test(NAME ${name}_${index} COMMAND ${name})
+    set_tests_properties(${name}_${index} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)

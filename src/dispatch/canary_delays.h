@@ -15,7 +15,8 @@ class CanaryDelays {
  public:
   struct Sample {
     Duration delay{};
-    Duration round_trip{};  // The part of `delay` that was spent outside this process.
+    Duration round_trip{};     // The part of `delay` that was spent outside this process.
+    std::uint64_t worker = 0;  // Its incarnation.
   };
 
   explicit CanaryDelays(TimePoint now) : samples_{{now, {}}} {}

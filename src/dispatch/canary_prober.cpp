@@ -38,7 +38,7 @@ void CanaryProber::run_maintenance() {
     if (probe.canary && now - probe.send_time >= WorkerHealth::kCanaryTimeout) {
       if (is_silence_evidence(probe)) {
         // The canary's result is later than its age, by an unknown time.
-        delays_.add_sample(now, {now - probe.due_time + kFrameDeadline, 2 * kFrameDeadline});
+        delays_.add_sample(now, {now - probe.due_time + kFrameDeadline, 2 * kFrameDeadline, incarnation});
       }
       handle_timeout(*member.link, probe);
     }
@@ -62,7 +62,7 @@ wire::CanaryDelay CanaryProber::measure_delay() {
   std::vector<CanaryDelays::Sample> outstanding_samples;
   for (const auto& [incarnation, probe] : probes_) {
     if (probe.canary && is_silence_evidence(probe)) {
-      outstanding_samples.push_back({now - probe.due_time, now - probe.send_time});
+      outstanding_samples.push_back({now - probe.due_time, now - probe.send_time, incarnation});
     }
   }
   return delays_.compute_percentiles(now, std::move(outstanding_samples), pool_.get_usable_count() > 0);
@@ -130,7 +130,7 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
                                   static_cast<double>(runtime_.generate_random() % 256) / 256);
   }
   if (is_sample) {
-    delays_.add_sample(now, {now - probe.due_time - wait, latency - wait});
+    delays_.add_sample(now, {now - probe.due_time - wait, latency - wait, entry->first});
   }
   probe.canary.reset();
   send_canary_if_due(link, probe, now);

@@ -2,18 +2,25 @@
 // journal/gray-relays.md has the measurements.
 #pragma once
 
+#include <algorithm>
+
 #include "base/types.h"
 #include "protocol/admission.pb.h"
 
 namespace privacy_relay {
 
-// A relay is ejected once it has been gray for this long. Meanwhile the others show whether they have the
-// same trouble.
-inline constexpr Duration kGrayConfirmation = 250ms;
+// The median of this over all relays is the peer delay.
+[[nodiscard]] inline Duration get_higher_delay(const wire::CanaryDelay& delay) {
+  return std::max(delay.widespread_microseconds(), delay.p95_microseconds()) * 1us;
+}
 
-// The canary delay that is clearly worse than `peer_delay`, the median of the relays' 95th percentiles. A
-// relay is gray if its 85th percentile exceeds it, so trouble that reaches the relays at different times
-// makes none gray.
+// A relay is judged by this. It rises only after three times as many late canaries as the higher delay, so
+// trouble that reaches the relays at different times makes none gray.
+[[nodiscard]] inline Duration get_lower_delay(const wire::CanaryDelay& delay) {
+  return std::min(delay.widespread_microseconds(), delay.p95_microseconds()) * 1us;
+}
+
+// The canary delay that is clearly worse than `peer_delay`.
 [[nodiscard]] constexpr Duration get_gray_threshold(Duration peer_delay) {
   return peer_delay * 3 / 2 + 30ms;
 }
@@ -25,14 +32,15 @@ enum class RelayHealth : std::uint8_t {
 };
 
 [[nodiscard]] inline bool is_gray(const wire::CanaryDelay& delay, Duration peer_delay) {
-  return delay.p85_microseconds() * 1us > get_gray_threshold(peer_delay);
+  return get_lower_delay(delay) > get_gray_threshold(peer_delay);
 }
 
 [[nodiscard]] inline RelayHealth get_relay_health(const wire::CanaryDelay& delay, Duration peer_delay) {
   if (is_gray(delay, peer_delay)) {
     return RelayHealth::kGray;
   }
-  return delay.p95_microseconds() * 1us > get_gray_threshold(peer_delay) ? RelayHealth::kSuspect : RelayHealth::kHealthy;
+  return delay.p95_microseconds() * 1us > get_gray_threshold(peer_delay) ? RelayHealth::kSuspect
+                                                                         : RelayHealth::kHealthy;
 }
 
 }  // namespace privacy_relay

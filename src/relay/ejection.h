@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "protocol/client.pb.h"
 #include "protocol/gray_relay.h"
 
 namespace privacy_relay::relay {
@@ -41,18 +40,15 @@ class Ejection {
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }
   // Other relays may then be leaving for trouble that this one has too.
   [[nodiscard]] bool is_suspect_without_leader() const { return is_suspect() && !has_leader(); }
-  [[nodiscard]] wire::Redirect get_redirect() const {
-    if (!has_leader() && is_gray() && !has_usable_worker_) {
-      return wire::REDIRECT_IMMEDIATE;
-    }
-    const bool should_leave = silence_ < kOwnConfirmation ? is_ejected_ : gray_duration_ >= kOwnConfirmation;
-    return should_leave ? wire::REDIRECT_GRACEFUL : wire::REDIRECT_NONE;
+  [[nodiscard]] bool should_redirect() const {
+    return (!has_leader() && is_gray() && !has_usable_worker_) ||
+           (silence_ < kOwnConfirmation ? is_ejected_ : gray_duration_ >= kOwnConfirmation);
   }
 
  private:
   static constexpr Duration kAnswerTimeout = 100ms;
   // The standbys must have become suspect by then if they share the trouble.
-  static constexpr Duration kOwnConfirmation = 3 * kGrayConfirmation;
+  static constexpr Duration kOwnConfirmation = 750ms;
 
   [[nodiscard]] bool has_leader() const { return silence_ < kAnswerTimeout; }
 

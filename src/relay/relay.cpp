@@ -76,7 +76,11 @@ class Relay::Server : private ControllerLinks::Observer {
         listener_(runtime.listen(
             options.listen_address,
             [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); })),
-        readiness_timer_(runtime, kReadinessPeriod, [this] { update_readiness(); }),
+        readiness_timer_(runtime, kReadinessPeriod,
+                         [this] {
+                           measure_delay();
+                           update_readiness();
+                         }),
         sweep_timer_(runtime, kSweepPeriod, [this] { sweep(); }),
         load_timer_(runtime, kLoadReportPeriod, [this] { report_load(); }) {
     links_.add_observer(*this);
@@ -127,7 +131,11 @@ class Relay::Server : private ControllerLinks::Observer {
   }
 
   void apply_announcement(const wire::LeaderAnnouncement& announcement) {
+    const bool was_ejected = ejection_.is_ejected();
     ejection_.record_announcement(announcement);
+    if (ejection_.is_ejected() && !was_ejected) {
+      update_readiness();  // A throttled relay may not reach its timer in this time slice.
+    }
     if (!announcement.keeps_shedding()) {
       overload_guard_.set_cluster_cutoff(StreamId{announcement.shed_from_stream_id()});
     }
@@ -137,7 +145,7 @@ class Relay::Server : private ControllerLinks::Observer {
     const wire::CanaryDelay& delay = *load_.mutable_canary_delay() = dispatcher_->measure_canary_delay();
     ejection_.record_delay(delay);
     dispatcher_->set_relay_health(ejection_.get_health());
-    const bool is_ejected = ejection_.get_redirect() != wire::REDIRECT_NONE;
+    const bool is_ejected = ejection_.should_redirect();
     // A relay that is proving its health keeps the cause of its ejection.
     if (ejection_.is_gray() || !is_ejected) {
       ejection_gauges_[0]->Set(is_ejected && !delay.is_spent_in_relay() ? 1 : 0);
@@ -159,14 +167,14 @@ class Relay::Server : private ControllerLinks::Observer {
   // Relays notice the loss or return of a majority of controllers at different times. Streams that followed
   // those differences would gather on the last relays to notice the loss, and the first to recover.
   void update_readiness() {
-    const bool was_gray = ejection_.is_gray();
-    measure_delay();
     const wire::Redirect drain_redirect = select_drain_redirect();
-    const wire::Redirect redirect = std::max(drain_redirect, ejection_.get_redirect());
+    // A gray relay would finish its frames late, and subscribers would delay the following ones for them.
+    const wire::Redirect redirect = ejection_.should_redirect() ? wire::REDIRECT_IMMEDIATE : drain_redirect;
     const TimePoint now = context_.runtime.now();
     context_.poll_time = now;
     has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
-    if (has_been_ready_ && (redirect == wire::REDIRECT_IMMEDIATE || ejection_.is_suspect_without_leader())) {
+    if (has_been_ready_ &&
+        (drain_redirect == wire::REDIRECT_IMMEDIATE || ejection_.is_suspect_without_leader())) {
       recovery_end_time_ = now + kRecoveryDuration;
     }
     is_readiness_unstable_ = now < recovery_end_time_;
@@ -174,8 +182,8 @@ class Relay::Server : private ControllerLinks::Observer {
     context_.accepts_moves = drain_redirect == wire::REDIRECT_NONE && !is_readiness_unstable_ &&
                              !(ejection_.is_ejected() && ejection_.is_gray());
     if (std::exchange(context_.redirect, redirect) == redirect) {
-      if (load_.is_readiness_unstable() != is_readiness_unstable_ || (ejection_.is_gray() && !was_gray) ||
-          (ejection_.is_suspect() && !load_.is_suspect()) ||
+      if (load_.is_readiness_unstable() != is_readiness_unstable_ ||
+          ejection_.get_health() > reported_health_ ||
           dispatcher_->get_pool_size().slot_count < (1 - kUrgentSlotLoss) * load_.pool().slot_count()) {
         report_load();
       }
@@ -184,6 +192,7 @@ class Relay::Server : private ControllerLinks::Observer {
     spdlog::info("relay {} is {}", options_.endpoint.address(),
                  is_ready()                            ? "ready"
                  : redirect == wire::REDIRECT_GRACEFUL ? "draining"
+                 : ejection_.is_ejected()              ? "ejected"
                                                        : "isolated from the cluster");
     context_.metrics.readiness.Set(is_ready() ? 1 : 0);
     report_load();
@@ -219,6 +228,7 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_is_ejected(ejection_.is_ejected());
     load_.set_is_suspect(ejection_.is_suspect());
     ejection_.record_report();
+    reported_health_ = ejection_.get_health();
     overload_guard_.fill_load(load_);
     const dispatch::PoolSize pool_size = dispatcher_->get_pool_size();
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);
@@ -245,6 +255,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
   Ejection ejection_{kReadinessPeriod};
   wire::RelayLoad load_;
+  RelayHealth reported_health_ = RelayHealth::kHealthy;
   std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
   bool has_been_ready_ = false;
   bool is_readiness_unstable_ = false;  // See wire::RelayLoad.

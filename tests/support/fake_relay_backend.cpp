@@ -65,8 +65,8 @@ class FakeDispatcher : public dispatch::Dispatcher {
   }
   [[nodiscard]] wire::CanaryDelay measure_canary_delay() override {
     wire::CanaryDelay delay;
-    delay.set_p85_microseconds(state_.is_isolated ? 1'000'000 : 15'000);
-    delay.set_p95_microseconds(state_.has_late_canaries ? 1'000'000 : delay.p85_microseconds());
+    delay.set_widespread_microseconds(state_.is_isolated ? 1'000'000 : 15'000);
+    delay.set_p95_microseconds(state_.has_late_canaries ? 1'000'000 : delay.widespread_microseconds());
     return delay;
   }
   [[nodiscard]] dispatch::PoolLoad get_pool_load() override { return {}; }

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
-#include "protocol/gray_relay.h"
+#include "base/types.h"
 
 namespace privacy_relay::controller {
 
@@ -37,15 +38,19 @@ class EjectionState {
 
   [[nodiscard]] bool should_be_ejected(TimePoint now) const {
     return is_ejected_ ? is_gray_ || now - std::max(change_time_, return_time_) < backoff_
-                       : is_gray_ && now - change_time_ >= kGrayConfirmation;
+                       : is_gray_ && now - change_time_ >= kConfirmation;
   }
-  [[nodiscard]] bool was_gray_recently(TimePoint now) const { return is_gray_ || now - change_time_ < kMinBackoff; }
+  [[nodiscard]] bool was_gray_recently(TimePoint now) const {
+    return is_gray_ || now - change_time_ < kMinBackoff;
+  }
   [[nodiscard]] bool is_gray() const { return is_gray_; }
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }
   // The share of its capacity that the relay may use.
   [[nodiscard]] double get_load_fraction() const { return load_fraction_; }
 
  private:
+  // Relays that have the same trouble report it at once, and so within this time.
+  static constexpr Duration kConfirmation = 100ms;
   static constexpr Duration kMinBackoff = 2s;
   static constexpr Duration kMaxBackoff = 64s;
   static constexpr int kRampFactor = 4;

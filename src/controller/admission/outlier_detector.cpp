@@ -31,8 +31,8 @@ void OutlierDetector::run_round(TimePoint now) {
   };
   const auto median = relays.begin() + (std::ssize(relays) - 1) / 2;
   std::ranges::nth_element(relays, median, {},
-                           [&](auto* relay) { return get_delay(relay).p95_microseconds(); });
-  peer_delay_ = get_delay(*median).p95_microseconds() * 1us;
+                           [&](auto* relay) { return get_higher_delay(get_delay(relay)); });
+  peer_delay_ = get_higher_delay(get_delay(*median));
 
   std::erase_if(relays, [&](RelayAllocation* relay) {
     relay->ejection.record_judgment(now, is_gray(get_delay(relay), peer_delay_));
@@ -46,7 +46,7 @@ void OutlierDetector::run_round(TimePoint now) {
   // relays.
   std::ranges::sort(relays, std::greater(), [&](auto* relay) {
     return std::tuple(relay->ejection.was_gray_recently(now), relay->ejection.is_ejected(),
-                      get_delay(relay).p85_microseconds(), relay->index);
+                      get_lower_delay(get_delay(relay)), relay->index);
   });
   absl::btree_set<std::uint32_t> ejected_indexes;
   bool has_new_ejection = false;
@@ -54,7 +54,7 @@ void OutlierDetector::run_round(TimePoint now) {
     ejected_indexes.insert(relay->index);
     // Streams that get no frame lose nothing by using up the reserve.
     const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker() &&
-                               get_delay(relay).p85_microseconds() * 1us > kFrameDeadline;
+                               get_lower_delay(get_delay(relay)) > kFrameDeadline;
     // One new ejection in each round bounds the rate of moves.
     const bool is_ejected = (relay->ejection.is_ejected() || !has_new_ejection) &&
                             (has_no_output || allocations_.can_replace(ejected_indexes));
@@ -90,8 +90,8 @@ std::string OutlierDetector::describe_ejection(const RelayAllocation& relay) con
   }
   const wire::CanaryDelay& delay = relay.node->load.canary_delay();
   return fmt::format(
-      "15% of its canaries take at least {} ms, against {} ms on other relays, because {}",
-      delay.p85_microseconds() / 1000, peer_delay_ / 1ms,
+      "5% of its canaries take at least {} ms, against {} ms on other relays, because {}",
+      get_lower_delay(delay) / 1ms, peer_delay_ / 1ms,
       delay.is_spent_in_relay() ? "it stalls or lacks CPU time" : "its path to the workers is slow");
 }
 

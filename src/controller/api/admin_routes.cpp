@@ -74,7 +74,7 @@ HttpResponse describe_relays(Controller& controller, const HttpRequest& /*reques
                       {"is_ready", relay.is_ready},
                       {"is_draining", relay.is_draining},
                       {"is_ejected", relay.load.is_ejected()},
-                      {"canary_delay_ms", relay.load.canary_delay().p85_microseconds() / 1e3},
+                      {"canary_delay_ms", relay.load.canary_delay().p95_microseconds() / 1e3},
                       {"primary_stream_count", relay.primary_stream_count},
                       {"standby_stream_count", relay.standby_stream_count},
                       {"subscriber_count", relay.load.subscriber_count()},

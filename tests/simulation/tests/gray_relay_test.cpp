@@ -127,6 +127,13 @@ INSTANTIATE_TEST_SUITE_P(Faults, GrayLinkTest,
                                          LinkConditions{.loss_probability = 0.4},
                                          LinkConditions{.bytes_per_second = 1e6}));
 
+TEST_F(GrayRelayTest, LossThatDelaysFewCanariesEjectsTheRelayLater) {
+  run_with_gray_link({.loss_probability = 0.2});
+  ASSERT_EQ(first_ejections.size(), 1);
+  EXPECT_LT(first_ejections.at("relay-0").first, 11s);
+  EXPECT_EQ(get_field("false_quarantines"), 0);
+}
+
 TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBackInSteps) {
   scenario.duration = 25s;
   options.config.relay.max_frames_per_second = 1500;
@@ -146,6 +153,7 @@ TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBackInSteps) {
   EXPECT_GT(times_by_stream_count.rbegin()->second, first_return_time + 4s);
 }
 
+// The canaries alone take 0.6 MB/s.
 TEST_F(GrayRelayTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
   scenario.duration = 60s;
   options.config.relay.max_frames_per_second = 1500;
@@ -155,7 +163,7 @@ TEST_F(GrayRelayTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
     if (time / 100ms == 60) {
       run->get_cluster()
           .get_node({NodeKind::kRelay, 0})
-          .runtime->set_link_conditions({.bytes_per_second = 6e5});
+          .runtime->set_link_conditions({.bytes_per_second = 9e5});
     }
     const bool is_ejected = !relays.empty() && !relays[0].ejection_reason.empty();
     if (!std::exchange(was_ejected, is_ejected) && is_ejected) {

@@ -25,7 +25,7 @@ class EjectionStateTest : public testing::Test {
 
 TEST_F(EjectionStateTest, EachRelapseDoublesTheBackoffAndTheRamp) {
   for (const Duration backoff : {2s, 4s, 8s, 16s, 32s, 64s, 64s}) {
-    EXPECT_EQ(run_until_change(true), kGrayConfirmation);
+    EXPECT_EQ(run_until_change(true), 100ms);
     EXPECT_EQ(run_until_change(false), backoff);
     run_healthy_for(2 * backoff);
     EXPECT_DOUBLE_EQ(state.get_load_fraction(), 0.5);

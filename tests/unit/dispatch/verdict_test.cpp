@@ -9,7 +9,7 @@ class VerdictTest : public RelayGroupTest {
  protected:
   bool is_worse_than(std::size_t relay_index, std::size_t peer_index) {
     return is_gray(relays[relay_index].dispatcher->measure_canary_delay(),
-                   relays[peer_index].dispatcher->measure_canary_delay().p95_microseconds() * 1us);
+                   get_higher_delay(relays[peer_index].dispatcher->measure_canary_delay()));
   }
 
   void start_streaming_cluster(std::size_t relay_count, std::size_t worker_count) {
