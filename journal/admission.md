@@ -162,6 +162,25 @@ it: later runs on a quiet machine had 0, and one under five cores of steal had 7
 `kept_blank_frames` and `shed_recovery_ms`, and `capacity_loss_small.toml` sets limits on both. Its three real runs had 0
 and 300 ms, which includes the restart and probation of the workers.
 
+### A brief overload kept streams shed
+
+When the leader took over the shedding for a raised `witness` quorum, the mean of `raised_quorum.toml` rose from 2,444 to over 12,000
+blanks per million. I first suspected that the reported quorum, a maximum, overstated the load. A trace of seed 23 showed it right at the
+decision. With a quorum of 3 the pool runs at 91% to 95% and frames wait 3 ms. A quarantine of one worker in 15 makes that 100% for 1.5 s, and the
+leader rightly sheds. But it shed to 84% and restored only under 88%, so 10 of 90 streams stayed black to the end, with a wait of 1 ms.
+
+`privacy-relay-simulate tests/simulation/tests/raised_quorum.toml --transform opaque --seed N`, seeds 1 to 48:
+
+| Variant | Mean blanks per million | Worst seed | Blank frames of kept streams, in all |
+| --- | --- | --- | --- |
+| Fixed 84% and 88% | 12,586 | 66,265 | 9 |
+| No cutoff from the leader (seeds 1 to 24) | 2,870 | 66,142 | 361 |
+| All streams return 4 points below the utilization at which shedding began | 7,295 | 50,648 | 9 |
+| The target follows it too, at once. A standing queue then has less room to clear. | 4,031 | 18,710 | 11 |
+| **Both follow the utilization at which the last queue began, once it has cleared** (chosen) | 4,357 | 20,603 | 8 |
+
+The rest is the margin of 8 points and the first deeper step, which keep the other streams intact.
+
 ## The leader's own view is not the pool
 
 Random simulation found that a reset of the leader's connections blacked every stream for 140 ms: its workers rejoined

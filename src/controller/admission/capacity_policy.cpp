@@ -6,7 +6,6 @@
 namespace privacy_relay::controller {
 namespace {
 
-constexpr double kTargetUtilization = 0.84;
 // While shedding, the threshold moves only when the kept streams are this far from the target. It exceeds the
 // noise of the capacity estimate, which prevents oscillation.
 constexpr double kHysteresis = 0.04;
@@ -22,7 +21,11 @@ constexpr double kMinRecoveryUtilization = 0.5;
 void LoadShedder::update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue) {
   const double total = table.get_total_load().frames_per_second;
   const double kept = table.get_kept_frames_per_second();
-  const double target = kTargetUtilization * capacity;
+  if (!std::exchange(had_queue_, has_queue) && has_queue && capacity > 0) {
+    queue_utilization_ = std::clamp(kept / capacity, kSheddingUtilization, 1.0);
+  }
+  const double target =
+      ((has_queue ? kSheddingUtilization : queue_utilization_) - 2 * kHysteresis) * capacity;
   // A new leader's table sheds nothing yet, although the relays still apply its predecessor's threshold.
   const bool is_overloaded = std::exchange(has_decided_, true) && kept > capacity;
   const bool may_shed_more = has_queue || kept > kCertainOverload * capacity;

@@ -41,6 +41,10 @@ class LoadShedder {
   };
 
   std::optional<Recovery> recovery_;
+  // The utilization at which the last queue began. Once that has cleared, the target follows it. With a fixed
+  // target, a brief overload would keep streams shed for as long as the load stayed between the two.
+  double queue_utilization_ = kSheddingUtilization;
+  bool had_queue_ = false;
   bool has_decided_ = false;
 };
 

@@ -233,6 +233,23 @@ TEST(Shedding, LoadNearTheMeasuredCapacityIsShedOnlyOnceFramesWait) {
   EXPECT_NEAR(get_kept_utilization(plane), 0.84, 0.01);
 }
 
+TEST(Shedding, StreamsReturnOnceTheLoadIsBelowThatAtWhichTheQueueBegan) {
+  ControlPlane plane({.worker_count = 20});
+  plane.network.run_for(2s);
+  plane.admit_streams(800);
+  kill_workers(plane, 4);
+  plane.network.run_for(5s);
+  plane.queue_wait = 20ms;
+  plane.network.run_for(500ms);
+  plane.queue_wait = {};
+  plane.network.run_for(500ms);
+  EXPECT_GT(plane.get_leader_status().shed_stream_count, 0);
+  EXPECT_GT(get_kept_utilization(plane), 0.89);
+  plane.start_worker(0);
+  plane.network.run_for(2s);
+  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
+}
+
 TEST(Shedding, NewestStreamsAreShedWithoutOscillationAndRestored) {
   ControlPlane plane({.worker_count = 40});
   plane.network.run_for(2s);
