@@ -178,8 +178,22 @@ leader rightly sheds. But it shed to 84% and restored only under 88%, so 10 of 9
 | All streams return 4 points below the utilization at which shedding began | 7,295 | 50,648 | 9 |
 | The target follows it too, at once. A standing queue then has less room to clear. | 4,031 | 18,710 | 11 |
 | **Both follow the utilization at which the last queue began, once it has cleared** (chosen) | 4,357 | 20,603 | 8 |
+| The same, and relays report their mean quorum instead of the highest (seeds 1 to 24) | 4,313 | 23,241 | 144 |
 
 The rest is the margin of 8 points and the first deeper step, which keep the other streams intact.
+
+### The loss of a tenth shed streams in one seed of 12
+
+`slow_face_loads_surge.toml` shed about 29 streams for 2 s in 5 of 60 seeds. Admission had used Little's estimate of 13.15 ms. The face loads
+after the loss raised that to 15 ms, so the unchanged round trip of 13.85 ms became the lower estimate. That step of 5% is the whole distance from
+87% to 92%, and the same loads make frames wait over 14 ms for 0.3 s.
+
+| Option | Seeds that fail |
+| --- | --- |
+| Relays start a quarter as many face loads at once | 17 of 72 |
+| Relays with few streams load at half the rate | 63 of 72 |
+| The slot time rises at first only by as much as the round trip | 0 of 72, but admission overestimated the capacity by 3% in a unit test |
+| **The same, only for shedding** (chosen) | None sheds; 1 of 72 refuses 188 streams instead of 190 |
 
 ## The leader's own view is not the pool
 

@@ -24,7 +24,7 @@ inline constexpr double kSheddingUtilization = 0.92;
 // hosts. A shed stream loses every frame, and one in a pool slightly above its usable fraction only a few, so
 // the factor is the geometric mean of that fraction and 1.
 [[nodiscard]] inline double get_shedding_capacity(const PoolCapacity& pool) {
-  return std::sqrt(pool.get_usable_fraction(false)) * pool.get_total();
+  return std::sqrt(pool.get_usable_fraction(false)) * pool.get_sustained_total();
 }
 
 class LoadShedder {

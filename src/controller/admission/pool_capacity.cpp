@@ -79,6 +79,9 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   update_average(service_seconds_, rates.service_seconds / rates.results);
   update_average(squared_service_seconds_, rates.squared_service_seconds / rates.results);
   update_average(share_per_worker_, rates.worker_share / peak_worker_count_);
+  const double slow_gain = elapsed_seconds / to_seconds(kMaxAveragingDuration);
+  earlier_slot_seconds_ = std::lerp(earlier_slot_seconds_, get_slot_seconds(), slow_gain);
+  earlier_service_seconds_ = std::lerp(earlier_service_seconds_, service_seconds_, slow_gain);
   canaries_per_second_ +=
       (rates.canaries - canaries_per_second_) * elapsed_seconds / to_seconds(kAveragingDuration) / 2;
 
@@ -143,6 +146,13 @@ double PoolCapacity::get_service_deviation() const {
 
 double PoolCapacity::get_total() const {
   return std::max(slot_count_ * get_slot_capacity() - canaries_per_second_, 0.0);
+}
+
+// The face loads after a loss of workers make the round trip the lower estimate. That step is no slowdown.
+double PoolCapacity::get_sustained_total() const {
+  const double slowdown_seconds = std::max(service_seconds_ - earlier_service_seconds_, 0.0);
+  const double slot_seconds = std::max(earlier_slot_seconds_ + slowdown_seconds, backlog_slot_seconds_);
+  return is_measured() ? std::max(get_total(), slot_count_ / slot_seconds - canaries_per_second_) : 0;
 }
 
 // The error is three standard errors of slot times whose deviation is a third of their mean.

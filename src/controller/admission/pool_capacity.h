@@ -15,6 +15,8 @@ class PoolCapacity {
 
   // Without the share that canaries take.
   [[nodiscard]] double get_total() const;
+  // Like get_total(), but its slot time rises at first only by as much as the round trip does.
+  [[nodiscard]] double get_sustained_total() const;
   [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / get_slot_seconds() : 0; }
   // The results that a frame needs on average, which a verifier may raise. 0 while there are no frames.
   [[nodiscard]] double get_quorum_size() const {
@@ -72,6 +74,9 @@ class PoolCapacity {
   double squared_service_seconds_ = 0;
   double share_per_worker_ = 0;
   double canaries_per_second_ = 0;
+  // Moving averages over the longest averaging duration.
+  double earlier_slot_seconds_ = 0;
+  double earlier_service_seconds_ = 0;
 
   std::optional<TimePoint> backlog_start_time_;
   double backlog_slot_seconds_ = 0;

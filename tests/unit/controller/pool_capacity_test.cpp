@@ -67,6 +67,14 @@ TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) 
   EXPECT_NEAR(capacity.get_total(), expected_capacity, 0.02 * expected_capacity);
 }
 
+TEST_F(PoolCapacityTest, FaceLoadsLowerTheAdmissionLimitBeforeTheSheddingCapacity) {
+  run_traffic({.results_per_second = 5000, .service = 12ms}, 10s);
+  const double shedding_capacity = get_shedding_capacity(capacity);
+  run_traffic({.results_per_second = 5000, .service = 12ms, .busy_slot_count = 8}, 400ms);
+  EXPECT_LT(capacity.get_total(), 0.93 * shedding_capacity);
+  EXPECT_GT(get_shedding_capacity(capacity), 0.96 * shedding_capacity);
+}
+
 TEST_F(PoolCapacityTest, IdlePoolIsMeasuredByTheRoundTrip) {
   run_traffic({.results_per_second = 20, .busy_slot_count = 1}, 2s);
   EXPECT_NEAR(capacity.get_total(), 8000, 1);
