@@ -12,9 +12,10 @@
 namespace privacy_relay::bench {
 namespace {
 
-// What one load thread publishes and receives at about half utilization.
-constexpr double kFramesPerSecondPerThread = 12'000;
-constexpr double kBytesPerSecondPerThread = 150e6;
+// Less than half a core's work, so that a load thread keeps up while it shares its core with another process.
+// See journal/load-threads.md.
+constexpr double kFramesPerSecondPerThread = 6'000;
+constexpr double kBytesPerSecondPerThread = 75e6;
 constexpr double kMaxLoadThreadCount = 16;
 constexpr std::size_t kMinHostCountForDedicatedControl = 16;
 

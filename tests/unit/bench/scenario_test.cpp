@@ -8,6 +8,7 @@
 #include "bench/event_selector.h"
 #include "bench/load_plan.h"
 #include "bench/pause_schedule.h"
+#include "bench/run/run_options.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -23,6 +24,12 @@ Scenario parse_tables(const std::string& tables) {
 
 std::string format_event(const std::string& keys) {
   return "[[events]]\ntarget = 'worker'\naction = 'kill'\n" + keys + "\n";
+}
+
+TEST(ScenarioTest, LoadThreadNeedsLessThanHalfACore) {
+  constexpr double kCpuSecondsPerFrame = 68e-6;  // From journal/load-threads.md.
+  const Scenario scenario = parse_tables("[[streams]]\ncount = 1500\nfps = 30\n");
+  EXPECT_LT(1500 * 30 * kCpuSecondsPerFrame / get_load_thread_count(scenario, {}), 0.5);
 }
 
 TEST(ScenarioTest, LoadsEveryScenarioFile) {
