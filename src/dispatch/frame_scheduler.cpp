@@ -1,6 +1,7 @@
 #include "dispatch/frame_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace privacy_relay::dispatch {
 namespace {
@@ -29,6 +30,7 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   PendingFrame& frame = frames_.add_frame();
   frame.start(stream, sequence, std::move(input), deadline,
               kBurstThreshold + stream.frames_per_second * to_seconds(context_.timing.get_overdue_delay()));
+  has_new_burst_frames_ |= frame.is_burst;
   advance_frame(frame, now);
 }
 
@@ -81,6 +83,9 @@ void FrameScheduler::on_tick() {
   const TimePoint now = context_.runtime.now();
   const Duration median_latency = context_.timing.get_median_latency();
   const Duration pool_wait = context_.pool_wait.get_wait();
+  if (std::exchange(has_new_burst_frames_, false)) {
+    frames_.interleave_bursts();
+  }
   frames_.visit_frames([&](PendingFrame& frame) {
     if (now < frame.next_check_time) {
       return;
@@ -208,8 +213,9 @@ void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {
     reason = BlackReason::kUnverified;
   } else if (!stream.workers.get_face()) {
     reason = BlackReason::kNoFace;
-  } else if (frame.attempts.empty() && select_worker(frame, nullptr, context_.pool, now).member == nullptr) {
-    reason = BlackReason::kNoWorker;
+  } else if (frame.attempts.empty()) {
+    const WorkerChoice choice = select_worker(frame, nullptr, context_.pool, now);
+    reason = choice.member != nullptr || choice.has_full_burst_window ? reason : BlackReason::kNoWorker;
   }
   stream.is_input_suspect |= wrong_count > PendingFrame::kMaxWrongCount;
   frame.finish();

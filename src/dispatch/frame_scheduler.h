@@ -32,6 +32,7 @@ class FrameScheduler {
   AttemptSender sender_{context_};
   ResultHandler result_handler_{context_};
   TimePoint last_canary_time_ = TimePoint::min();
+  bool has_new_burst_frames_ = false;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -21,8 +21,10 @@ class FrameTable {
   [[nodiscard]] Entry find_attempt(std::uint64_t attempt_id);
   // Removes the finished frames whose attempts no link holds.
   void remove_finished_frames();
+  // Orders the frames round-robin over the streams that have a burst.
+  void interleave_bursts() { std::ranges::stable_sort(active_frames_, {}, &PendingFrame::burst_position); }
 
-  // Invokes `visit` on every frame, in order of submission. It may add frames, which are visited too.
+  // Invokes `visit` on every frame, in order. It may add frames, which are visited too.
   template <typename Visit>
   void visit_frames(Visit visit) {
     constexpr std::size_t kPrefetchDistance = 8;

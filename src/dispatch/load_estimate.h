@@ -17,12 +17,11 @@ struct PoolAverages {
 // Samples lose weight with age.
 class LoadEstimate {
  public:
-  // `utilization` is the other relays' running and queued attempts per slot.
-  void record_load(TimePoint now, double utilization, double burst_utilization, PoolAverages& pool) {
+  // `utilization` is the other relays' running and queued attempts per slot, without queued bursts.
+  void record_load(TimePoint now, double utilization, PoolAverages& pool) {
     const double mean = get_mean_utilization(now, pool);
     mean_utilization_ = mean + (utilization - mean) * kLoadGain;
     utilization_ = utilization;
-    burst_utilization_ = burst_utilization;
     load_time_ = now;
     pool.utilization += (std::min(utilization, 1.0) - pool.utilization) * kPoolGain;
   }
@@ -48,12 +47,11 @@ class LoadEstimate {
                  kServiceHalfLife);
   }
 
-  [[nodiscard]] double get_utilization(TimePoint now, bool include_bursts, const PoolAverages& pool) const {
+  [[nodiscard]] double get_utilization(TimePoint now, const PoolAverages& pool) const {
     // The slots turn over once per service time, after which a report says little.
     const double half_life = std::max(pool.service_seconds, kMinReportHalfLife);
-    const double reported = utilization_ + (include_bursts ? burst_utilization_ : 0.0);
-    const double backlog_factor = std::max(1.0, reported);
-    return blend(reported, get_mean_utilization(now, pool), now - load_time_, half_life * backlog_factor);
+    const double backlog_factor = std::max(1.0, utilization_);
+    return blend(utilization_, get_mean_utilization(now, pool), now - load_time_, half_life * backlog_factor);
   }
 
  private:
@@ -85,7 +83,6 @@ class LoadEstimate {
   static constexpr TimePoint kNever{-std::chrono::hours(24 * 365)};
 
   double utilization_ = 0;
-  double burst_utilization_ = 0;
   double mean_utilization_ = 0;
   double service_seconds_ = 0;
   TimePoint load_time_ = kNever;

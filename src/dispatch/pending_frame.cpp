@@ -17,6 +17,7 @@ void PendingFrame::start(StreamContext& owner, SequenceNumber frame_sequence, Bu
   stream->unfinished_excess_count += is_excess ? 1 : 0;
   // A later frame cannot be emitted before the excess frames, so it must not overtake them at a worker.
   is_burst = stream->unfinished_excess_count > 0;
+  burst_position = stream->burst_length = is_burst ? stream->burst_length + 1 : 0;
   working_set.clear();
   working_set.add_range(stream, sizeof(StreamContext));
   working_set.add_range(input.get_reference_count_address(), 1);
@@ -34,6 +35,7 @@ void PendingFrame::start_canary(StreamContext& owner, TimePoint now) {
   next_check_time = now;
   is_canary = true;
   is_excess = is_burst = false;
+  burst_position = 0;
   working_set.clear();
 }
 

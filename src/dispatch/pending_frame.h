@@ -16,6 +16,7 @@ struct StreamContext {
   AffinitySet workers;
   std::uint32_t unfinished_count = 0;
   std::uint32_t unfinished_excess_count = 0;
+  std::uint32_t burst_length = 0;
   // The last frame was wrong on several workers, so this stream's input, not a worker, may be at fault.
   bool is_input_suspect = false;
 };
@@ -101,8 +102,9 @@ struct PendingFrame {
   bool is_excess = false;  // Beyond the unfinished frames that the frame rate explains.
   bool is_burst = false;
   bool is_canary = false;
-  std::uint32_t index = 0;       // In the scheduler's table.
-  std::uint32_t generation = 0;  // Distinguishes successive frames at one index.
+  std::uint32_t burst_position = 0;  // From 1 in its stream's burst; 0 outside of a burst.
+  std::uint32_t index = 0;           // In the scheduler's table.
+  std::uint32_t generation = 0;      // Distinguishes successive frames at one index.
   SequenceNumber sequence{};
   Buffer input;
   verify::Verifier* verifier = nullptr;  // Null until the first attempt.

@@ -57,6 +57,10 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
     if (!attempt.is_cold && !frame.is_burst) {
       context_.pool_wait.record_wait(wait);
       context_.timing.record_latency(latency);
+    } else if (!attempt.is_cold) {
+      // Attempts that yield to an old burst report no wait until they run. The limit leaves time for a hedge.
+      const Duration total_wait = result.start_time - (frame.deadline - kFrameDeadline);
+      context_.pool_wait.record_wait(std::min<Duration>(total_wait, kFrameDeadline / 3));
     }
   }
   return std::move(verdict.frame);

@@ -75,17 +75,12 @@ bool WorkerLink::has_creators() const {
 
 // This relay's own attempts are subtracted, because selection adds their exact current number.
 void WorkerLink::record_load_report(TimePoint now, const ResultHeader& header) {
-  const double own_burst_count = pending_burst_count_;
-  const double own_count = pending_count_ - own_burst_count;
-  const double queued_burst_count = header.queued_burst_count;
-  const double own_queued_burst_count = std::min(own_burst_count, queued_burst_count);
-  const double other_count = static_cast<double>(header.busy_slot_count) + header.queued_count - own_count -
-                             (own_burst_count - own_queued_burst_count);
+  const double own_count = pending_count_ - std::min(pending_burst_count_, header.queued_burst_count);
+  const double other_count = static_cast<double>(header.busy_slot_count) + header.queued_count - own_count;
   // A refusal counts as a full worker whatever the report claims, so one that refuses everything is avoided.
   const bool is_refusal = header.status != ResultStatus::kOk && header.status != ResultStatus::kPatch &&
                           header.status != ResultStatus::kCancelled;
-  load_.record_load(now, std::max(other_count / slot_count_, is_refusal ? 2.0 : 0.0),
-                    (queued_burst_count - own_queued_burst_count) / slot_count_, context_.averages);
+  load_.record_load(now, std::max(other_count / slot_count_, is_refusal ? 2.0 : 0.0), context_.averages);
 }
 
 bool WorkerLink::is_congested() const {

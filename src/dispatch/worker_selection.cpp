@@ -72,10 +72,16 @@ WorkerChoice select_worker(const PendingFrame& frame, const verify::Verifier* re
         (required_verifier != nullptr && &link.get_verifier() != required_verifier)) {
       continue;
     }
+    // Load reports cannot show what other relays send at the same time, so the rest of a burst waits here
+    // for whichever worker answers first. See journal/bursts.md.
+    if (frame.is_burst && link.get_pending_burst_count() >= link.get_slot_count()) {
+      best.has_full_burst_window = true;
+      continue;
+    }
     const std::uint32_t own_count =
         link.get_pending_count() - (frame.is_burst ? 0 : link.get_pending_burst_count() / 2);
-    const double utilization = link.get_load().get_utilization(now, frame.is_burst, averages) +
-                               (own_count + 1) / link.get_slot_count();
+    const double utilization =
+        link.get_load().get_utilization(now, averages) + (own_count + 1) / link.get_slot_count();
     const double ramp = now < link.get_ramp_end_time()
                             ? kRampUtilizationPerSecond * to_seconds(link.get_ramp_end_time() - now)
                             : 0;

@@ -7,6 +7,7 @@ namespace privacy_relay::dispatch {
 struct WorkerChoice {
   const AffinitySet::Member* member = nullptr;  // Null if no worker can take the frame now.
   Duration expected_delay{};                    // Beyond the latency of a typical attempt.
+  bool has_full_burst_window = false;           // A usable worker has a burst attempt for each slot.
 };
 
 // Selects the member of the stream's affinity set that is expected to finish `frame` first.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,10 @@ struct Attempt {
   TimePoint deadline;
 
   [[nodiscard]] bool is_burst() const { return (header.flags & kDispatchBurst) != 0; }
+  // Includes the time for which the frame waited at the relay.
+  [[nodiscard]] Duration get_age(TimePoint now) const {
+    return now - std::min(arrival_time, deadline - kFrameDeadline);
+  }
   [[nodiscard]] bool has_face_in(CachedFace::State state) const { return face && face->state == state; }
 };
 

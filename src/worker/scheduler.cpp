@@ -148,7 +148,7 @@ const Attempt* Scheduler::select_attempt() const {
   const Attempt* burst =
       queue_.find_first([&](const Attempt& attempt) { return attempt.is_burst() && can_start(attempt); });
   const bool can_wait = first->deadline - now > std::max(kReservedTime, 3 * estimate_.get_upper_bound());
-  return can_wait && burst != nullptr && now - burst->arrival_time > kBurstPromotionDelay ? burst : first;
+  return can_wait && burst != nullptr && burst->get_age(now) > kBurstPromotionDelay ? burst : first;
 }
 
 bool Scheduler::start_next_job() {

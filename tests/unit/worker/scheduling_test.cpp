@@ -17,11 +17,19 @@ TEST_F(WorkerTest, RunsOneAttemptInEachSlot) {
 
 TEST_F(WorkerTest, ServesInDeadlineOrderWithBurstAttemptsLast) {
   start_worker();
-  const std::array ids = {dispatch(), dispatch(60ms, kDispatchBurst), dispatch(130ms), dispatch(90ms)};
+  const std::array ids = {dispatch(), dispatch(128ms, kDispatchBurst), dispatch(130ms), dispatch(90ms)};
   const ResultHeader first = expect_result(ids[0]);
   EXPECT_EQ(first.queued_count, 2U);
   EXPECT_EQ(first.queued_burst_count, 1U);
   expect_result(ids[3]);
+  expect_result(ids[2]);
+  expect_result(ids[1]);
+}
+
+TEST_F(WorkerTest, BurstPromotionCountsTheWaitAtTheRelay) {
+  start_worker();
+  const std::array ids = {dispatch(), dispatch(), dispatch(100ms, kDispatchBurst)};
+  expect_result(ids[0]);
   expect_result(ids[2]);
   expect_result(ids[1]);
 }
@@ -86,7 +94,7 @@ TEST_F(WorkerTest, BoundsTheQueueWhateverTheDeadlines) {
 TEST_F(WorkerTest, ExpiresAnOvertakenAttemptWhenASlotBecomesFree) {
   start_worker();
   const TimePoint start_time = network.now();
-  const std::array ids = {dispatch(), dispatch(25ms, kDispatchBurst), dispatch()};
+  const std::array ids = {dispatch(), dispatch(25ms, kDispatchBurst), dispatch(60ms)};
   expect_result(ids[0]);
   expect_result(ids[2]);
   expect_result(ids[1], ResultStatus::kExpired);
