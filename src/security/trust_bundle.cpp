@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <ctime>
@@ -79,6 +80,8 @@ Owned<X509_STORE, X509_STORE_free> TrustBundle::create_store() const {
   Owned<X509_STORE, X509_STORE_free> store(X509_STORE_new());
   check_openssl(store != nullptr, "create a certificate store");
   for (const auto& authority : authorities_) {
+    // Fills the certificate's cache of extensions before event loops on several threads share it.
+    X509_check_purpose(authority.get(), -1, 0);
     check_openssl(X509_STORE_add_cert(store.get(), authority.get()) == 1, "add a CA to a certificate store");
   }
   for (const auto& list : revocation_lists_) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kTickPeriod = 10ms;
 constexpr Duration kSlowTickPeriod = 1s;
+// Noisy hosts lower the measured limit by several percent, for about a second for each percent.
+constexpr double kLimitDecayPerTick = 1e-4;
 // Relays reconnect to a restarted controller within this time.
 constexpr Duration kRelayDiscoveryDuration = 1s;
 constexpr Duration kInventoryTimeout = 1s;
@@ -179,6 +181,9 @@ void Leader::on_tick() {
   if (!is_capacity_known()) {
     return;
   }
+  const double limit = get_frame_limit();
+  recent_frame_limit_ = std::clamp(recent_frame_limit_ * (1 - kLimitDecayPerTick), limit,
+                                   (1 + PoolCapacity::kToleratedError) * limit);
   rebalancer_.run_round();
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();

@@ -105,6 +105,7 @@ class Leader {
   std::optional<TimePoint> rebuilt_at_;
   std::uint64_t last_stream_id_;
   Duration announced_peer_delay_{};
+  double recent_frame_limit_ = 0;  // What get_frame_limit() may soon return to.
 
   registry::LeaseHolders lease_holders_;
   AdmittedStreams table_;

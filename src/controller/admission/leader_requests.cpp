@@ -81,7 +81,8 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
     }
     return std::nullopt;
   }
-  if (!is_capacity_known() || get_admitted_frames_per_second() + added <= limit) {
+  if (!is_capacity_known() ||
+      get_admitted_frames_per_second() + added <= std::max(limit, recent_frame_limit_)) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
   return make_retry_error(

@@ -32,8 +32,6 @@ constexpr Duration kPeakSlotMemory = 1h;
 // The utilization for which the thresholds of admission and shedding are chosen.
 constexpr double kReferenceUtilization = 0.867;
 constexpr double kMinUsableFraction = 0.3;
-// The distance from the admission limit to overload covers this relative error of the capacity.
-constexpr double kToleratedError = 0.08;
 
 // Of two middle values it takes the higher, so that one relay that has just started lowers nothing.
 double select_median(std::vector<double>& values) {

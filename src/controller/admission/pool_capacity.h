@@ -10,6 +10,9 @@ namespace privacy_relay::controller {
 // relays' results show. It relies on no worker's own account of its speed. See journal/admission.md.
 class PoolCapacity {
  public:
+  // The distance from the admission limit to overload covers this relative error of the capacity.
+  static constexpr double kToleratedError = 0.08;
+
   // Reads the newest PoolReport of each relay.
   void update(TimePoint now, const Membership& membership);
 

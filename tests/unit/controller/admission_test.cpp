@@ -72,6 +72,22 @@ TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
   EXPECT_EQ(early_count + plane.admit_streams(100).size(), 62);
 }
 
+TEST(Admission, RefusalIsFinalOnlyOnceASmallDecreaseOfTheCapacityHasLasted) {
+  ControlPlane plane;
+  plane.network.run_for(2s);
+  ASSERT_EQ(plane.admit_streams(203).size(), 203);
+  const auto request_after = [&](Duration duration, Duration service_time) {
+    for (const auto& worker : plane.workers) {
+      worker->service_time = service_time;
+    }
+    plane.network.run_for(duration);
+    return plane.send_admit_request(plane.create_admit_request(1));
+  };
+  EXPECT_EQ(request_after(1s, 10'500us).error().code(), wire::UNAVAILABLE);
+  EXPECT_EQ(request_after(4s, 10'500us).error().code(), wire::NO_CAPACITY);
+  EXPECT_TRUE(request_after(1s, 10ms).has_placement());
+}
+
 TEST(Admission, WitnessDoublesTheCost) {
   ControlPlane plane({.verifier = VerifierKind::kWitness});
   EXPECT_NEAR(fill_pool(plane).size(), kStreamLimit / 2, 1);
