@@ -74,3 +74,17 @@ that has one. Rows with a window also promote by the frame's age and serve strea
   begins it costs 76 / 68 / 110 blanks per million, against 2 / 0 / 0 without it and 193 / 247 / 259 before.
 - With 1,000 ms stalls the burst exceeds what isolation leaves: 6,418 / 7,136 / 8,059 blanks per million, against 7,836 / 7,614 / 8,105.
   The longest run falls from 667 to 933 ms to 300 to 367.
+
+Real processes on 32 cores with at most 0.5% steal, alternating with 0.3.0. The new runs also have [twice the load threads](load-threads.md).
+
+| Stall | Version | Blanks per million | Longest blank run, ms | p99.9 delay, ms |
+| --- | --- | --- | --- | --- |
+| 600 ms | 0.3.0 | 111 / 79 / 125 | 467 / 467 / 467 | 138 / 138 / 137 |
+| 600 ms | Chosen | 0 / 0 / 0 | 0 / 0 / 0 | 110 / 111 / 109 |
+| 300 ms | Chosen | 0 / 0 / 0 | 0 / 0 / 0 | 70 / 69 / 69 |
+| 800 ms | Chosen | 348 / 341 / 503 | 333 / 567 / 567 | 139 / 138 / 139 |
+
+An earlier series with free slot, the old load threads and no backlog rule had 3.4 / 0.9 / 0 blanks per million at 600 ms.
+
+`crowd_bursts_large.toml` (800 ms) still misses its limits, although 0.3.0 had 3,409 per million. Most of its blanks are missed deadlines. In a simulated
+trace of the window, 477 of 605 were on the relay with the most burst frames for its share of the workers; the real runs were not traced.

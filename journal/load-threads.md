@@ -21,14 +21,25 @@ every socket with a backlog.
 
 ## Options
 
-One thread's share of the scenario (375 streams, 10 relays), with a busy loop on the core of one load thread. Three runs each, alternating.
+One thread's share of the scenario (375 streams, 10 relays), with a busy loop on the core of one load thread. The table has the late frames
+of every run; the options alternated, with at most 1.2% steal.
 
-| Option | Late frames, 1 s of sharing | p99.9, ms |
+| Option | 1 s of sharing | 3 s of sharing |
 | --- | --- | --- |
-| One thread | 0 / 1,567 / 0 | 43 / 179 / 53 |
-| One thread with a read budget of 4 MiB | 0 / 0 / 0 | 61 / 38 / 91 |
-| **Two threads (chosen)** | 0 / 0 / 0 | 37 / 37 / 38 |
+| One thread | 0 / 1,567 / 0 | 33,477 / 6,558 / 32,149 / 32,939 / 0 / 33,887 |
+| One thread, and 4 MiB for each read and write of every role | 0 / 0 / 0 | 0 / 0 / 3,013 / 0 / 0 / 0 |
+| Two threads | 0 / 0 / 0 | 0 in all six |
 
-The run with late frames matches the original fault: 372 streams, a blank run of 267 ms and a generator lag of 44 ms. A larger budget
-adds no CPU time, so it moves the deficit to the generator. `bench` now starts a thread for each 6,000 frames/s instead of 12,000.
-The offered load is the same, but each relay has twice the egress connections.
+The run with 1,567 matches the original fault: 372 streams, a blank run of 267 ms and a generator lag of 44 ms.
+
+I expected a larger budget only to move the deficit to the generator, since it adds no CPU time. It removes most late frames, probably
+because longer iterations cost less for each frame. Both changes are built:
+
+- A client reads up to 4 MiB from a connection in each iteration; nodes keep 256 KiB. With one thread and 3 s of sharing this alone gave
+  126 / 3,505 / 2,364 late frames, against 33,916 / 45,477 / 19,669, with up to 20% steal. The frames of one read share one arrival time, so
+  more of a backlog now counts as `client_network` and less as `viewer`.
+- `bench` starts a thread for each 6,000 frames/s instead of 12,000. The offered load is the same, but each relay has twice the egress
+  connections. In `registry.toml` relays took 93 / 89 / 85 µs a frame, against 91 / 87 / 79 for 0.3.0.
+
+On a quiet machine with 32 cores, `registry.toml` had no blank in three runs with the added threads, and none in three runs of 0.3.0.
+So only the experiment above shows the gain.

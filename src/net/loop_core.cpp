@@ -12,6 +12,8 @@ namespace privacy_relay {
 namespace {
 
 constexpr std::size_t kScratchBytes = std::size_t{256} << 10U;
+// One connection of a subscriber can carry all streams of a relay. See journal/load-threads.md.
+constexpr std::size_t kClientInputScratchBytes = std::size_t{4} << 20U;
 // The time in one iteration for handshakes, and again for the input in the fair queue.
 constexpr Duration kMinDeferredWorkBudget = 1ms;
 constexpr Duration kMaxDeferredWorkBudget = 50ms;
@@ -49,7 +51,7 @@ TimePoint read_boot_clock() {
 
 LoopCore::LoopCore(std::shared_ptr<TlsContext> context, const Metrics& metrics)
     : tls_context(std::move(context)),
-      input_scratch(kScratchBytes),
+      input_scratch(tls_context->get_role() == Role::kClient ? kClientInputScratchBytes : kScratchBytes),
       output_scratch(kScratchBytes),
       max_pending_handshakes(limit_by_descriptors(kMaxPendingHandshakes, 8)),
       // A new anonymous client replaces an old one, which has had its time to show a token.

@@ -94,6 +94,28 @@ TEST_P(ConnectionPollingTest, WritesFullPacketsWithoutWaitingForTheIterationToEn
   EXPECT_TRUE(server_loop_.run_until([&] { return !ends.second->messages.empty(); }, 5s));
 }
 
+TEST_P(ConnectionPollingTest, ClientReadsMoreThanTheBudgetOfANodeInOneIteration) {
+  constexpr std::size_t kExpectedCount = 20;  // 320 KiB; a node reads 256 KiB.
+  const auto ends = open_connection(client_);
+  const Buffer payload = make_random_payload(16'384, 1);
+  std::size_t max_count = 0;
+  // The kernel needs several rounds to enlarge the receive buffer.
+  const TimePoint deadline = read_boot_clock() + 10s;
+  while (max_count < kExpectedCount && read_boot_clock() < deadline) {
+    while (ends.second->connection->get_queued_bytes() < 1'000'000) {
+      ends.second->connection->send(MessageType::kPing, {}, payload);
+    }
+    server_loop_.run_until([] { return false; }, 5ms);
+    const auto record_iteration = [&] {
+      max_count = std::max(max_count, ends.first->messages.size());
+      ends.first->messages.clear();
+      return false;
+    };
+    client_loop_.run_until(record_iteration, 5ms);
+  }
+  EXPECT_GE(max_count, kExpectedCount);
+}
+
 TEST_P(ConnectionPollingTest, ReportsPeerRoles) {
   const auto from_relay = open_connection(relay_);
   EXPECT_EQ(from_relay.first->connection->get_peer_role(), Role::kWorker);
