@@ -182,6 +182,10 @@ leader rightly sheds. But it shed to 84% and restored only under 88%, so 10 of 9
 
 The rest is the margin of 8 points and the first deeper step, which keep the other streams intact.
 
+The maximum did overstate a larger load, of 215 streams on 30 workers: a few frames with a quorum of 4 made the leader shed to 50%. Relays now
+report the mean, rounded up. That changed 3 of 24 seeds: the worst fell from 214,225 to 126,628 per million, and kept streams lost 48 frames instead of 47.
+With it and later changes to dispatch, `raised_quorum.toml` has a mean of 5,597, and 11 blank frames of kept streams.
+
 ### The loss of a tenth shed streams in one seed of 12
 
 `slow_face_loads_surge.toml` shed about 29 streams for 2 s in 5 of 60 seeds. Admission had used Little's estimate of 13.15 ms. The face loads

@@ -28,6 +28,17 @@ The host's speed varied by a factor of 1.7 within minutes, so each pair of this 
 | Coalescing for 5 ms instead of 1, with due timers first (chosen) | 0.191 to 0.170 | 0.468 to 0.387 | 38 to 34 |
 | Then at most one append in 20 ms | 0.182 to 0.163 | 0.379 to 0.339 | 28 to 37 |
 
+`controller_cost.toml`, run alternately with 1 ms and with the chosen change:
+
+| Run | Busiest controller, cores | Sum of the three | Its wake-ups/s | Median write, ms | p99 write, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.265 to 0.215 | 0.621 to 0.511 | 1,117 to 421 | 15 to 30 | 34 to 114 |
+| 2 | 0.219 to 0.213 | 0.510 to 0.452 | 1,142 to 311 | 10 to 22 | 24 to 36 |
+| 3 | 0.214 to 0.197 | 0.501 to 0.421 | 1,158 to 541 | 10 to 69 | 103 to 671 |
+
+So it saves about 15%, and adds at least 11 ms to a write. The last run also had 9% of blanks. Earlier runs with 1 ms had up to 17%, so I attribute
+that to the shared host, without having traced it.
+
 The longer interval alone saved as much CPU time, but the median write took 49 ms instead of 19, with 100 relays. Each step that a handler deferred with
 a timer waited for a whole interval.
 

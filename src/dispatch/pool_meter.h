@@ -46,7 +46,8 @@ class PoolMeter {
   }
 
   void record_quorum(std::uint32_t quorum_size) {
-    sums_.quorum_size = std::max(sums_.quorum_size, quorum_size);
+    sums_.quorum_size_sum += quorum_size;
+    ++sums_.quorum_count;
   }
   [[nodiscard]] const PoolLoad& get_load() const { return load_; }
 
@@ -64,7 +65,8 @@ class PoolMeter {
     report.set_service_seconds(sums.service_seconds);
     report.set_squared_service_seconds(sums.squared_service_seconds);
     report.set_queue_wait_seconds(to_seconds(sums.queue_wait));
-    report.set_quorum_size(sums.quorum_size);
+    // The maximum would count a few frames with a larger quorum as all of them.
+    report.set_quorum_size(sums.quorum_count == 0 ? 0 : (sums.quorum_size_sum - 1) / sums.quorum_count + 1);
     report.set_worker_share(sums.worker_share);
   }
 
@@ -81,7 +83,8 @@ class PoolMeter {
     std::uint32_t result_count = 0;
     std::uint32_t canary_count = 0;
     std::uint32_t backlogged_count = 0;
-    std::uint32_t quorum_size = 0;
+    std::uint32_t quorum_size_sum = 0;
+    std::uint32_t quorum_count = 0;
     double service_seconds = 0;
     double squared_service_seconds = 0;
     Duration queue_wait{};
