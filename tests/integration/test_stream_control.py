@@ -45,7 +45,9 @@ def test_publisher_and_viewer_follow_two_drains_with_expired_tokens(start_cluste
 
 
 def has_saved_end(cluster):
-    return any(path.stat().st_size for path in cluster.directory.glob("**/stream-ends/*"))
+    """Ignore the temporary file of a write that has not reached its rename."""
+    paths = cluster.directory.glob("**/stream-ends/*")
+    return any(path.stat().st_size for path in paths if not path.match("*.??????"))
 
 
 def test_relay_stores_an_unconfirmed_end_after_everything_has_restarted(cluster):
