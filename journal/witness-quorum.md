@@ -65,8 +65,9 @@ p = 1" above held only with all workers faulty, which was also the only case in 
 | --- | --- |
 | A canary on an own worker for every frame of a quiet relay | Not built. In a large pool few frames share a worker, so this approaches 3 dispatches per frame without any fault, and admission counts 2. |
 | The same, but only from a subtle fault until 64 results later, sent after 40 ms of hold | Free without faults. But busy relays sent these canaries too, just before 32 later frames would have released the frame. In `raised_quorum.toml` canaries rose from 2.2% to 3.8%, mean blanks from 4,083 to 14,540 per million (10 seeds), and a scenario test failed. |
-| The same, but not sent while the 32 latest confirmed frames started less than 40 ms before the frame | Canaries stay at 2.2%. Mean blanks of 24 seeds: 2,444 before, 1,829 after; worst 18,456 and 26,512. Seeds with any blank rose from 6 to 12, the new ones by up to 7 frames. After the relays' shedding changed, the same test failed again, with 18 blanks on kept streams, probably late frames that could use neither kind of canary. |
-| The same, and such a busy relay accepts any canary, as before (chosen) | That test passes, and the leak counts below did not change. |
+| The same, but not sent while the 32 latest confirmed frames started less than 40 ms before the frame | Canaries stay at 2.2%. Mean blanks of 24 seeds: 2,444 before, 1,829 after; worst 18,456 and 26,512. Seeds with any blank rose from 6 to 12, the new ones by up to 7 frames. After the relays' shedding changed, the same test failed again, with 18 blanks on kept streams. I wrongly suspected late frames. |
+| The same, and such a busy relay accepts any canary | That test passes, and the leak counts below did not change, but no relay in them is busy. It released the wrong frame of a unit test on the evidence of frames that started before the fault. At 500 frames/s and 10% faulty, 1 of 2,000 onsets leaked, against none. |
+| The third option, but the 40 ms count from the latest passed canary if that is later (chosen) | A trace showed that the blanks were the last frames of the run, which waited for later frames that never came. Seeds 1 to 24 of `raised_quorum.toml` have 3 blank frames of kept streams, against 9 with the previous option. Canaries stay at 2.2%. |
 
 Observed leaks in `witness-leaks` at a skip rate of 1, before and after:
 

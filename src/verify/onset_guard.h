@@ -36,9 +36,10 @@ class OnsetGuard {
       return canary.worker_incarnation == worker_incarnation && canary.start_time >= start_time;
     });
   }
-  // True if kLaterFrameCount confirmed frames started after `start_time` or shortly before it.
-  [[nodiscard]] bool is_busy(TimePoint start_time) const {
-    return frame_start_times_.front() > start_time - kMaxHoldTime;
+  // True if frames are confirmed at such a rate that later ones will soon release this one. It becomes false
+  // once a canary has passed that started long after them, as when the other streams have ended.
+  [[nodiscard]] bool is_release_imminent(TimePoint start_time) const {
+    return frame_start_times_.front() > std::max(start_time, canary_start_time_) - kMaxHoldTime;
   }
   [[nodiscard]] bool can_release(TimePoint start_time, bool has_canary, TimePoint now,
                                  bool is_near_deadline) const {

@@ -44,18 +44,14 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
     return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
   return {tally.missing_count, tally.quorum_size, !tally.has_canary,
-          !tally.has_canary && needs_own_canary(verification, tally)};
-}
-
-// Once some workers are known to be wrong, a canary on one worker is no evidence about another. A busy relay
-// has the results of many other frames instead.
-bool WitnessVerifier::needs_own_canary(const Verification& verification, const Tally& tally) const {
-  return monitor_.has_recent_fault(verification.start_index) && !onset_guard_.is_busy(tally.start_time);
+          !tally.has_canary && monitor_.has_recent_fault(verification.start_index) &&
+              !onset_guard_.is_release_imminent(tally.start_time)};
 }
 
 // The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
 WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verification) const {
   const std::uint32_t quorum_size = monitor_.get_quorum_size(verification.start_index);
+  // Once some workers are known to be wrong, a canary on one worker is no evidence about another.
   const bool has_recent_fault = monitor_.has_recent_fault(verification.start_index);
   Tally best{quorum_size, verification.votes.empty() ? quorum_size : UINT32_MAX};
   for (std::size_t group = 0; group < verification.votes.size(); ++group) {
@@ -78,8 +74,7 @@ WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verifica
                                                     vote.source.worker_incarnation, vote.start_time);
       }
     }
-    tally.has_canary |=
-        !needs_own_canary(verification, tally) && onset_guard_.has_canary_after(tally.start_time);
+    tally.has_canary |= !has_recent_fault && onset_guard_.has_canary_after(tally.start_time);
     tally.missing_count = std::max(missing_count, has_two_domains ? 0 : 1);
     best = tally.missing_count < best.missing_count ? tally : best;
   }

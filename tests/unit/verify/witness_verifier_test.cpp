@@ -154,9 +154,15 @@ TEST_F(OpaqueWitnessTest, AfterAFaultACanaryOnAnotherWorkerReleasesNothing) {
   (void)submit_canary(worker::FaultMode::kNone, kFourthWorker);
   EXPECT_FALSE(verifier->release_frame(verification, now + 40ms, true));
   EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
-  // On a busy relay, the results of other frames take the role of that canary.
+  // On a busy relay, later frames are about to end the hold, so that canary would only add load.
   confirm_other_frames(32, -1ms);
   EXPECT_FALSE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_FALSE(release_frame().frame);
+  // No later frame arrives.
+  now += 40ms;
+  (void)submit_canary(worker::FaultMode::kNone, kFourthWorker);
+  EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_FALSE(release_frame().frame);
 }
 
 TEST_F(OpaqueWitnessTest, ACanaryOnAnyWorkerSufficesAgain64ResultsAfterAFault) {
