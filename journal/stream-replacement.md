@@ -41,3 +41,6 @@ Relays that reach two followers keep their leases for any length of time. The te
 | **The stored rosters of a majority** (chosen) | They are an upper bound of the relays that can show frames. It costs the leader one read a second. |
 
 A relay without a lease is black, and the leader still denies its streams, although they continue if the relay returns.
+
+The two faults also combined. From 60 s after an election, the leader answered a subscriber of such a stream with an unopened grant of its
+creator, which means `STREAM_REPLACED`. An unopened grant now replaces no stream that an unreported relay may have.

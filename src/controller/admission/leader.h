@@ -69,6 +69,7 @@ class Leader {
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
+  [[nodiscard]] bool may_be_on_unreported_relay(StreamId id) const;
   // Returns UNKNOWN_STREAM, which is final, or UNAVAILABLE if an unreachable relay may have the stream.
   [[nodiscard]] wire::Error make_unknown_stream_error(StreamId id, const std::string& description) const;
   // Returns the newer stream of `creator` that keeps stream `id`, which is not admitted, from resuming.

@@ -212,16 +212,21 @@ bool Leader::may_resume(StreamId id) const {
          (may_be_unreported || ended_streams.has_cause(id, EndedStreams::Cause::kTimedOut));
 }
 
+bool Leader::may_be_on_unreported_relay(StreamId id) const {
+  return get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder();
+}
+
 wire::Error Leader::make_unknown_stream_error(StreamId id, const std::string& description) const {
-  if (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder()) {
+  if (may_be_on_unreported_relay(id)) {
     return make_retry_error(wire::UNAVAILABLE, "the leader has not reached a relay that may have the stream");
   }
   return make_error(wire::UNKNOWN_STREAM, description);
 }
 
 StreamRecord* Leader::find_replacement(CreatorId creator, StreamId id) const {
+  const bool may_continue = may_resume(id) || (id != StreamId{} && may_be_on_unreported_relay(id));
   return table_.get_creator_streams(creator).find_stream([&](const StreamRecord& stream) {
-    return stream.get_id() > id && (stream.epoch > 0 || !may_resume(id));
+    return stream.get_id() > id && (stream.epoch > 0 || !may_continue);
   });
 }
 

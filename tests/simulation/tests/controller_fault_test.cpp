@@ -158,6 +158,30 @@ TEST_P(ControllerFaultTest, AbandonedRequestThatAPartitionHasDelayedDoesNotRepla
   EXPECT_FALSE(cluster.has_reservation(CreatorId{1}));
 }
 
+TEST_P(ControllerFaultTest, PublisherOpensASuccessorThatALateRequestHasReleased) {
+  open_stream();
+  publish_frames(10);
+  SimulatedRuntime& host = cluster.add_host("new-publisher", Role::kClient);
+  ControllerSession session(host, cluster.get_config().get_controller_addresses(), GetParam());
+  partition_from(host, NodeKind::kRelay);
+  const PublisherOptions options{.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token};
+  PublisherEvents events;
+  const Publisher successor(host, session, options, events);
+  network.run_for(50ms);
+  PublisherEvents abandoned_events;
+  std::ignore = Publisher(host, session, options, abandoned_events);
+  network.run_for(50ms);
+  const std::uint64_t stream_id = successor.get_placement().stream_id();
+  ASSERT_EQ(cluster.find_leader()->list_streams({}, 3).at(1).assignment.placement().stream_id(),
+            stream_id + 1);
+  network.heal_all();
+  network.run_for(3s);
+  const auto streams = cluster.find_leader()->list_streams({}, 3);
+  ASSERT_EQ(streams.size(), 1);
+  EXPECT_EQ(streams[0].assignment.placement().stream_id(), stream_id);
+  EXPECT_TRUE(streams[0].is_active);
+}
+
 // The stream's relays reach two controllers, so they keep their leases, but they do not reach the leader.
 class UnreachableRelaysTest : public ControllerFaultTest {
  protected:
@@ -214,6 +238,22 @@ TEST_P(UnreachableRelaysTest, NewLeaderDoesNotDenyTheStream) {
   publish_frames(150);
   EXPECT_EQ(locate_stream(0).placement().stream_id(), placement.stream_id());
   finish_stream();
+}
+
+TEST_P(UnreachableRelaysTest, UnopenedGrantOfANewLeaderDoesNotReplaceTheStream) {
+  elect_partitioned_leader();
+  publish_frames(2000);
+  wire::AdmitRequest request;
+  request.set_creator_id(placement.creator_id());
+  request.set_frames_per_second(30);
+  request.set_bytes_per_second(1e5);
+  bool is_granted = false;
+  const auto pending_request =
+      subscriber_session.send_request(MessageType::kAdmitRequest, request, 1s,
+                                      [&](const auto& response) { is_granted = response.has_placement(); });
+  publish_frames(30);
+  ASSERT_TRUE(is_granted);
+  EXPECT_EQ(locate_stream(placement.stream_id()).error().code(), wire::UNAVAILABLE);
 }
 
 TEST_P(UnreachableRelaysTest, NewLeaderDeniesTheStreamOnceTheLeasesHaveEnded) {
