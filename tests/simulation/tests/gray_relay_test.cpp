@@ -153,8 +153,12 @@ TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBackInSteps) {
   EXPECT_GT(times_by_stream_count.rbegin()->second, first_return_time + 4s);
 }
 
-// The canaries alone take 0.6 MB/s.
-TEST_F(GrayRelayTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
+class BandwidthLimitTest : public GrayRelayTest, public testing::WithParamInterface<double> {};
+
+// The canaries alone take about 0.6 MB/s.
+INSTANTIATE_TEST_SUITE_P(BytesPerSecond, BandwidthLimitTest, testing::Values(6e5, 9e5));
+
+TEST_P(BandwidthLimitTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
   scenario.duration = 60s;
   options.config.relay.max_frames_per_second = 1500;
   std::vector<Duration> ejection_times;
@@ -163,7 +167,7 @@ TEST_F(GrayRelayTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
     if (time / 100ms == 60) {
       run->get_cluster()
           .get_node({NodeKind::kRelay, 0})
-          .runtime->set_link_conditions({.bytes_per_second = 9e5});
+          .runtime->set_link_conditions({.bytes_per_second = GetParam()});
     }
     const bool is_ejected = !relays.empty() && !relays[0].ejection_reason.empty();
     if (!std::exchange(was_ejected, is_ejected) && is_ejected) {

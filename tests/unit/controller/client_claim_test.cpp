@@ -166,6 +166,14 @@ TEST_F(ClientClaimTest, LateCopyOfAnEarlierRequestDoesNotReplaceTheNewerStream) 
   EXPECT_TRUE(plane.get_relay(newer.primary()).streams.contains(newer.stream_id()));
 }
 
+TEST_F(ClientClaimTest, LateCopyOfAnEarlierRequestDoesNotReplaceAnUnopenedNewerStream) {
+  const wire::AdmitRequest earlier_request = plane.create_admit_request(1);
+  ASSERT_TRUE(plane.send_admit_request(earlier_request).has_placement());
+  const wire::Placement newer = plane.send_admit_request(plane.create_admit_request(1)).placement();
+  plane.send_admit_request(earlier_request);
+  EXPECT_TRUE(plane.get_relay(newer.primary()).streams.contains(newer.stream_id()));
+}
+
 TEST_F(ClientClaimTest, LateCopyOfARefusedRequestDoesNotReplaceTheNewerStream) {
   const std::vector<wire::PlacementResponse> grants = plane.admit_streams(1000);
   const wire::AdmitRequest refused_request = plane.create_admit_request(1);

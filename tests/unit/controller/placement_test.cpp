@@ -496,7 +496,8 @@ TEST(Placement, AccountsStayExactUnderArbitraryStatuses) {
     EXPECT_GT(stream_count, 0);
     std::set<std::uint64_t> creator_ids;
     for (const StreamSummary& stream : plane.list_streams()) {
-      creator_ids.insert(stream.assignment.placement().creator_id());
+      const bool is_successor = !creator_ids.insert(stream.assignment.placement().creator_id()).second;
+      EXPECT_FALSE(is_successor && stream.is_active) << "an opened stream is not counted";
     }
     EXPECT_EQ(plane.get_leader_status().admitted_load, 30 * creator_ids.size());
     std::size_t primary_count = 0;
