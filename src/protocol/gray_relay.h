@@ -27,7 +27,7 @@ namespace privacy_relay {
 
 enum class RelayHealth : std::uint8_t {
   kHealthy,
-  kSuspect,  // Only its 95th percentile exceeds the threshold.
+  kSuspect,  // Only its higher delay exceeds the threshold.
   kGray,
 };
 
@@ -39,8 +39,8 @@ enum class RelayHealth : std::uint8_t {
   if (is_gray(delay, peer_delay)) {
     return RelayHealth::kGray;
   }
-  return delay.p95_microseconds() * 1us > get_gray_threshold(peer_delay) ? RelayHealth::kSuspect
-                                                                         : RelayHealth::kHealthy;
+  return get_higher_delay(delay) > get_gray_threshold(peer_delay) ? RelayHealth::kSuspect
+                                                                  : RelayHealth::kHealthy;
 }
 
 }  // namespace privacy_relay

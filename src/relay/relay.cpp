@@ -192,7 +192,7 @@ class Relay::Server : private ControllerLinks::Observer {
     spdlog::info("relay {} is {}", options_.endpoint.address(),
                  is_ready()                            ? "ready"
                  : redirect == wire::REDIRECT_GRACEFUL ? "draining"
-                 : ejection_.is_ejected()              ? "ejected"
+                 : ejection_.should_redirect()         ? "ejected"
                                                        : "isolated from the cluster");
     context_.metrics.readiness.Set(is_ready() ? 1 : 0);
     report_load();
