@@ -27,7 +27,7 @@ namespace privacy_relay {
 
 enum class RelayHealth : std::uint8_t {
   kHealthy,
-  kSuspect,  // Only its higher delay exceeds the threshold.
+  kSuspect,  // Its higher delay is near or above the threshold.
   kGray,
 };
 
@@ -39,8 +39,9 @@ enum class RelayHealth : std::uint8_t {
   if (is_gray(delay, peer_delay)) {
     return RelayHealth::kGray;
   }
-  return get_higher_delay(delay) > get_gray_threshold(peer_delay) ? RelayHealth::kSuspect
-                                                                  : RelayHealth::kHealthy;
+  // Without the margin, shared trouble at the threshold would move streams to the relays just below it.
+  return get_higher_delay(delay) > get_gray_threshold(peer_delay) * 4 / 5 ? RelayHealth::kSuspect
+                                                                          : RelayHealth::kHealthy;
 }
 
 }  // namespace privacy_relay
