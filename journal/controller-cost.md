@@ -25,10 +25,10 @@ The host's speed varied by a factor of 1.7 within minutes, so each pair of this 
 
 | Change | Busiest controller, cores | Sum of the three | Median write, ms |
 | --- | --- | --- | --- |
-| Coalescing for 5 ms instead of 1, with due timers first (chosen) | 0.191 to 0.170 | 0.468 to 0.387 | 38 to 34 |
+| Coalescing for 5 ms instead of 1, with due timers first | 0.191 to 0.170 | 0.468 to 0.387 | 38 to 34 |
 | Then at most one append in 20 ms | 0.182 to 0.163 | 0.379 to 0.339 | 28 to 37 |
 
-`controller_cost.toml`, run alternately with 1 ms and with the chosen change:
+`controller_cost.toml`, run alternately with 1 ms and with 5 ms:
 
 | Run | Busiest controller, cores | Sum of the three | Its wake-ups/s | Median write, ms | p99 write, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -44,5 +44,8 @@ a timer waited for a whole interval.
 
 Spacing the appends is not in the product. Writes to one creator are sequential, so the busiest creator's queue grows with the latency, and the p99
 of 61 ms at full size has a limit of 100 ms. It would not reach the goal either.
+
+The longer interval is not in the product either. In `control_plane.toml` on 64 hosts, one run each, the busiest controller took 0.306 cores with it and
+0.305 without, and the p99 of a write was 110 and 103 ms.
 
 **The goal is still missed.** Not tried: a store client without libcurl, and one periodic message from each relay instead of three.

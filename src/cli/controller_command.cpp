@@ -20,9 +20,8 @@ namespace {
 
 // Resigning only shortens the next election, so it is not worth waiting for an unavailable store.
 constexpr Duration kResignTimeout = 500ms;
-// 200 relays send over 1,000 messages a second, and each would otherwise cost a wake-up with cold
-// caches. See journal/controller-cost.md.
-constexpr Duration kCoalescingInterval = 5ms;
+// 200 relays send over 1,000 messages a second, and each would otherwise cost a wake-up.
+constexpr Duration kCoalescingInterval = 1ms;
 constexpr Duration kRecordSyncPeriod = 1s;
 
 struct ControllerFlags : IndexedNodeFlags {
@@ -41,7 +40,6 @@ void run_controller(const ControllerFlags& flags) {
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
   EventLoop& loop = node.get_loop();
   loop.set_coalescing_interval(kCoalescingInterval);
-  loop.prioritize_due_timers();
   const TokenAuthority authority(config.key_directory);
   const std::unique_ptr<store::Store> store = store::create_etcd_store(loop, config, node.get_metrics());
   const std::string face_key = load_face_key(config.key_directory);

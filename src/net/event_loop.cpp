@@ -75,10 +75,6 @@ void EventLoop::set_coalescing_interval(Duration interval, double high_utilizati
   core_->set_coalescing_policy(CoalescingPolicy(interval, high_utilization));
 }
 
-void EventLoop::prioritize_due_timers() {
-  core_->runs_due_timers_first = true;
-}
-
 void EventLoop::set_max_input_delay(Duration delay) {
   core_->max_input_delay = delay;
 }

@@ -48,9 +48,6 @@ class EventLoop : public Runtime {
   // timer may wait that long. Zero, the default, disables it: only a loop with thousands of messages per
   // second gains.
   void set_coalescing_interval(Duration interval, double high_utilization = 0.75);
-  // Timers that are already due run before the loop waits for the coalescing interval. Otherwise each step
-  // that a handler defers with a timer delays its request by a whole interval.
-  void prioritize_due_timers();
   // While a timer is due within `delay`, input and posted tasks wait for it instead of waking the thread. It
   // saves wake-ups in a loop that has about as many timers as messages, and delays no timer.
   void set_max_input_delay(Duration delay);

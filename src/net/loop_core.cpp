@@ -160,9 +160,6 @@ void LoopCore::set_coalescing_policy(const CoalescingPolicy& policy) {
 
 void LoopCore::wait_for_coalescing_interval() {
   if (coalescing.is_enabled() && has_transferred_ && !has_backlog_ && !has_deferred_work()) {
-    if (runs_due_timers_first && timers.get_next_expiry() <= read_boot_clock()) {
-      return;  // The next iteration waits instead.
-    }
     if (coalescing.is_sample_due(last_poll_time_)) {
       coalescing.record_sample(read_boot_clock(), read_clock(CLOCK_THREAD_CPUTIME_ID));
     }

@@ -70,7 +70,6 @@ class LoopCore {
   // Accepted channels with input, other than nodes and the first turn of publishers.
   FairQueue<Channel> fair_queue;
   CoalescingPolicy coalescing;
-  bool runs_due_timers_first = false;
   Duration max_input_delay{};
   bool is_running_tasks = true;
   prometheus::Counter& accept_failures;

@@ -17,22 +17,6 @@ class ConnectionPollingTest : public ConnectionTest, public testing::WithParamIn
 
 INSTANTIATE_TEST_SUITE_P(Coalescing, ConnectionPollingTest, testing::Bool());
 
-TEST_F(ConnectionTest, PrioritizedTimerOfAHandlerDoesNotWaitForTheCoalescingInterval) {
-  server_loop_.set_coalescing_interval(1us);
-  const auto [outgoing, accepted] = open_connection(relay_);
-  server_loop_.set_coalescing_interval(1s);
-  server_loop_.prioritize_due_timers();
-  TimePoint arm_time;
-  std::optional<Duration> delay;
-  const auto timer = server_loop_.create_timer([&] { delay = server_loop_.now() - arm_time; });
-  accepted->respond = [&](RecordingConnection&, const Message&) {
-    timer->arm_at(arm_time = server_loop_.now());
-  };
-  outgoing->connection->send(MessageType::kPing, {}, {});
-  ASSERT_TRUE(wait_until([&] { return delay.has_value(); }));
-  EXPECT_LT(delay, 500ms);
-}
-
 TEST_P(ConnectionPollingTest, ReportsAResetThatArrivesWithTheLastMessage) {
   const auto ends = open_connection(relay_);
   ends.first->connection->limit_retransmission(1s);
