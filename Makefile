@@ -8,7 +8,8 @@ PREFIX ?= /usr/local
 # skipped and the demo hides the creator too.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
 
-.PHONY: build build-tests test demo demo-video bench-peers lint test-address test-thread install package clean
+.PHONY: build build-tests build-address build-thread test test-address test-thread demo demo-video bench-peers \
+  lint install package clean
 
 build:
 	scripts/install-packages build
@@ -54,14 +55,16 @@ lint: build
 
 # test-address runs AddressSanitizer and UndefinedBehaviorSanitizer. test-thread runs ThreadSanitizer, on the
 # nodes and on the unit tests that start threads.
-test-address: TARGETS := all
+build-address: TARGETS := all
 test-address: TEST_PATTERN := .
-test-thread: TARGETS := privacy-relay cluster_test net_test node_test
+build-thread: TARGETS := privacy-relay cluster_test net_test node_test
 test-thread: TEST_PATTERN := ^(cluster|net|node)_test
-test-address test-thread: test-%:
+build-address build-thread: build-%:
 	scripts/install-packages build demo-video test
 	cmake --preset $*
 	cmake --build build/$* --parallel $(CORE_COUNT) --target $(TARGETS)
+
+test-address test-thread: test-%: build-%
 	ctest --test-dir build/$* --parallel $(CORE_COUNT) --output-on-failure --tests-regex '$(TEST_PATTERN)'
 	PRIVACY_RELAY_BINARY=$(CURDIR)/build/$*/bin/privacy-relay $(PYTEST) -m sanitized
 

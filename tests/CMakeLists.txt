@@ -13,10 +13,11 @@ function(add_test_directory name directory)
     add_test(NAME ${name} COMMAND ${name})
     return()
   endif()
-  # With sanitizers these take many minutes on one core.
-  foreach(index RANGE 15)
+  # With sanitizers these take many minutes on one core. COST starts them first.
+  foreach(index RANGE 31)
     add_test(NAME ${name}_${index} COMMAND ${name})
-    set_tests_properties(${name}_${index} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${index}")
+    set_tests_properties(${name}_${index} PROPERTIES COST 100
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=32;GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()
 
