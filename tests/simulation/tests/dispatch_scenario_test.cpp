@@ -66,21 +66,20 @@ TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewes
   event.probability = 0.001;
   // The time of the first fault is random, and determines for how long a run sheds.
   constexpr int kSeedCount = 3;
-  double shed_count = 0;
-  double dispatched_fraction = 1;
-  double dispatches_per_frame = 0;
+  double mean_dispatched_fraction = 0;
   for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
     const nlohmann::json report = run_scenario(kOpaqueV1Path);
+    SCOPED_TRACE(bench::format_summary(report));
     EXPECT_EQ(report.at("wrong_frames"), 0);
-    EXPECT_LE(report.at("kept_blank_frames"), 5) << bench::format_summary(report);
-    const double weighted_count = report.at("blank_by_cause").value("shed", 0.0) / kSeedCount;
-    shed_count += weighted_count;
-    dispatched_fraction -= weighted_count / report.at("published_frames").get<double>();
-    dispatches_per_frame += report.at("dispatches_per_frame").get<double>() / kSeedCount;
+    const double shed_count = report.at("blank_by_cause").value("shed", 0);
+    const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
+    EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction);
+    EXPECT_GT(dispatched_fraction, 0.77);
+    EXPECT_GT(shed_count, 1000);
+    EXPECT_LE(report.at("kept_blank_frames"), 5);
+    mean_dispatched_fraction += dispatched_fraction / kSeedCount;
   }
-  EXPECT_GT(dispatches_per_frame, 2.46 * dispatched_fraction);
-  EXPECT_GT(dispatched_fraction, 0.8);
-  EXPECT_GT(shed_count, 1000);
+  EXPECT_GT(mean_dispatched_fraction, 0.8);
 }
 
 }  // namespace
