@@ -155,8 +155,10 @@ TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBackInSteps) {
 
 class BandwidthLimitTest : public GrayRelayTest, public testing::WithParamInterface<double> {};
 
-// The canaries alone take about 0.6 MB/s.
-INSTANTIATE_TEST_SUITE_P(BytesPerSecond, BandwidthLimitTest, testing::Values(6e5, 9e5));
+// At this limit a relay may be gray without streams too, and so never return for a relapse.
+constexpr double kCanaryBytesPerSecond = 6e5;
+
+INSTANTIATE_TEST_SUITE_P(BytesPerSecond, BandwidthLimitTest, testing::Values(kCanaryBytesPerSecond, 9e5));
 
 TEST_P(BandwidthLimitTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse) {
   scenario.duration = 60s;
@@ -174,7 +176,8 @@ TEST_P(BandwidthLimitTest, RelayThatIsGrayOnlyUnderLoadCostsLittleAtEachRelapse)
       ejection_times.push_back(time);
     }
   });
-  ASSERT_THAT(ejection_times, testing::SizeIs(testing::AllOf(testing::Ge(2), testing::Le(4))));
+  EXPECT_GE(ejection_times.size(), GetParam() > kCanaryBytesPerSecond ? 2 : 1);
+  EXPECT_LE(ejection_times.size(), 4);
   EXPECT_LT(get_blank_seconds(), 4);
 }
 
