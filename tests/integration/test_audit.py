@@ -74,10 +74,20 @@ def test_cluster_answers_by_default_after_the_relay_and_its_disk_are_gone(start_
     assert any(record["regions"] for record in verified_records)
 
 
-def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster):
+def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster, tmp_path):
+    def is_copy_complete():
+        snapshot_path = tmp_path / f"{other.name}.sqlite"
+        snapshot_path.unlink(missing_ok=True)
+        execute_sql(get_archive_path(cluster, other.name), f"VACUUM INTO '{snapshot_path}'")
+        result = cluster.run_command("audit", "--creator", 1, "--directory", tmp_path, check=False)
+        copied_records = [json.loads(line) for line in result.stdout.splitlines()]
+        return all(record in copied_records for record in records)
+
     primary = start_stream(cluster)
+    other = next(relay for relay in cluster.relays if relay is not primary)
     _, middle_time = watch_frames(cluster, 30)
     records, _ = run_audit(cluster, middle_time)
+    wait_until(is_copy_complete)
     execute_sql(get_archive_path(cluster, primary.name), "UPDATE blocks SET records = x''")
     later_records, verdict = run_audit(cluster, middle_time, expected_exit_code=2)
     assert later_records == records
