@@ -1,10 +1,26 @@
 """Fixtures that start real clusters. PRIVACY_RELAY_BINARY selects the executable."""
 import contextlib
+import fcntl
+import os
 import shutil
 
 import pytest
 
 from cluster import Cluster
+
+MIN_CORE_COUNT_FOR_CONCURRENT_DETECTION = 8
+
+
+@pytest.fixture(autouse=True)
+def reserve_cores(request, tmp_path_factory):
+    """With few cores, no test of another pytest process runs beside one that is marked `cpu_intensive`."""
+    is_exclusive = (request.node.get_closest_marker("cpu_intensive") and
+                    len(os.sched_getaffinity(0)) < MIN_CORE_COUNT_FOR_CONCURRENT_DETECTION)
+    directory = tmp_path_factory.getbasetemp()
+    run_directory = directory.parent if hasattr(request.config, "workerinput") else directory
+    with (run_directory / "cores.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
+        yield
 
 
 @contextlib.contextmanager

@@ -17,7 +17,8 @@ from video_support import MEDIAMTX, get_video_options, probe_video, run_ffmpeg
 import clip
 import exposure
 
-pytestmark = pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")
+pytestmark = [pytest.mark.cpu_intensive,
+              pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")]
 FRAME_RATE = 5
 
 

@@ -14,6 +14,7 @@ from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, ge
 import clip
 from exposure import measure_exposure
 
+pytestmark = pytest.mark.cpu_intensive
 FRAME_RATE = 4
 FRAME_COUNT = 12
 
