@@ -15,7 +15,7 @@ isolation. None covered delay, loss or bandwidth, and the second turned failover
 The next canary used to follow the previous one's send time, which locks the schedule to the end of a periodic stall. It now follows the due time.
 
 A share of late canaries needs two baselines, what is late and which share is usual, and breaks when pictures put the usual delay near a fixed
-threshold. Percentiles need one. A relay's 85th is compared with its peers' 95th: when shared trouble begins, the first relay to cross finds the
+threshold. Percentiles need one. At first a relay's 85th was compared with its peers' 95th: when shared trouble begins, the first relay to cross finds the
 others already past the lower hurdle.
 
 Wrong first versions, all found by the simulator:
@@ -42,7 +42,7 @@ A publisher that hedges to its standby was not built: it needs two emitters and 
 
 An ejection is a drain that the leader orders, so it needed no new way to move streams.
 
-## Results
+## The first version on real clusters
 
 Real clusters on one idle machine with 32 cores, alternating with release 0.3.0. Blanks per million, and the longest blank run in ms:
 
@@ -53,9 +53,8 @@ Real clusters on one idle machine with 32 cores, alternating with release 0.3.0.
 | `throttled_relay` | 1,500; 700 | 14,555 / 14,076 / 13,088 | **2,290 / 1,982 / 1,653; 766 / 933 / 866** |
 | `noisy_hosts` | 250; 140 | 31 / 44 / 31 | 24 / 42 / 234; 33 / 33 / **233**. No move. |
 
-The simulator has 631 for `throttled_relay`. Its relay costs 55 µs a frame and the real one 80, so the real backlog grows faster. I expect, but
-did not measure, that the redirect waits behind it. Untried: ending the 250 ms of confirmation once most peers have reported, and an immediate
-redirect that resends unfinished frames. The cause of the third `noisy_hosts` run is unknown; its generator lagged by 34 ms.
+The simulator has 631 for `throttled_relay`. Its relay costs 55 µs a frame and the real one 80, so the real backlog grows faster.
+The cause of the third `noisy_hosts` run is unknown; its generator lagged by 34 ms.
 
 `gray_links.toml` on 64 hosts had 1,078, 838 and 1,007 per million, and 0.3.0 had 15,976 in one run:
 
@@ -66,8 +65,58 @@ redirect that resends unfinished frames. The cause of the third `noisy_hosts` ru
 | 400 Mbit/s | 8,050 | 1,412 / 822 / 1,075 | About 0.8, and again after one return |
 
 Loss delays about a tenth of the canaries, under the 15% that make a relay gray, and costs 2% of that relay's frames. In the third run that relay
-also quarantined a healthy worker. A relay whose 95th percentile is late now needs another relay's confirmation for that; the real run was not
-repeated.
+also quarantined a healthy worker. A relay whose 95th percentile is late now needs another relay's confirmation for that.
+
+## Loss, and a faster ejection
+
+Simulated blanks per million, one run each. Each row includes those above it.
+
+| Change | `throttled_relay` | `gray_relays` | Streams moved without need |
+| --- | --- | --- | --- |
+| The first version | 424 | 1,013 | 0 |
+| Publishers resend unfinished frames, and the relay redirects as it reads the order. The same number of late canaries counts over 4.5 s instead of 1.5. | 347 | 1,055 | 200 in `flapping`, 237 in `slow_within_deadline`, 150 in `shared_stalls` |
+| Each worker counts once; the peers' long window counts for the threshold; confirmation takes 100 ms instead of 250 | 202 | 670 | 0 |
+
+The changes within a row were not separated. The long window alone took a few slow workers for a slow relay. Loss and stalls hit all workers in turn, so counting
+workers instead of canaries tells them apart. The short window stays as a second condition, or one pause would keep a relay gray for 4.5 s.
+
+On 64 hosts, `gray_links.toml` then ejected the lossy relay after 2.4 to 3.3 s, and its blank frames fell from about 1,100 to 1,035, 207 and 383. An empty relay
+with loss is only sometimes gray, so it returns and relapses once or twice in 20 s.
+
+### Shared stalls without a leader
+
+`shared_stalls.toml` later moved streams in about a quarter of its seeds, always while no controller ran.
+
+| Guess | Outcome |
+| --- | --- |
+| A standby's 95th percentile dips, so it should also refuse moves by the long window | Kept, but 3 of 12 seeds still moved |
+| The additional canaries after a stall lock the schedule to the stall's end | An independent schedule changed nothing: 2 of 12 seeds, and a mean of about 2,600 against 2,700 per million over 36 seeds of a short `gray_relays`. Removed. |
+| A redirected publisher gives a silent relay less time | Still 2 of 24 seeds. Removed. |
+| Logging each relay's delays: the last announced threshold was 127 ms, left by an earlier stall, and all relays were between 120 and 135 | Relays just below it accepted the streams of those just above. A relay now refuses from 80% of the threshold: 0 of 12 seeds. |
+
+The log should have come first.
+
+## Clients on the gray relay's host
+
+In `full_scale.toml` each host is a zone with one relay and its clients. [docs/scale.md](../docs/scale.md#on-noisy-hosts) has the three runs on 252 hosts; each costs 95
+core-hours, so there are no three pairs. `quarter.toml` on 64 hosts with a median steal of 12 to 16%:
+
+| | Blanks per million | Missed deadlines | Late at the viewer | Shed streams | Refused |
+| --- | --- | --- | --- | --- | --- |
+| With ejection | 34,656 | 28,549 | 508,703 | 95 | 38 |
+| 0.3.0 | 42,085 | 220,356 | 414,142 | 824 | 21 |
+| With ejection | 40,489 | 53,668 | 575,132 | 402 | 99 |
+
+Ejection does what it can: the relays finish their frames. But a stream that stayed sent each frame over its host's tunnel once and got a patch back, and a moved one sends and
+receives whole frames. I expected that to even out. At full size it was worse than 0.3.0, twenty times so on hosts with 10 to 30% steal, whose relays had been ejected at 90 to
+130 ms, before they lost a frame.
+
+So a slow path that a whole zone shares now ejects only beyond the deadline. Those hosts returned to about the old rate, in one run on a noisier cluster. Hosts with over 30%
+steal are still ejected, for stalls or missed deadlines, and still lose more than without ejection. Never emptying a zone would win this benchmark, but would leave real phones,
+which do not share the relay's host, on a dead relay. Not tried: a publisher that compares its own round trips to both relays before it follows a redirect.
+
+The refusals had another cause. A log of the admission limit showed it between 255,000 and 296,000 frames/s around a load of 275,000, and a request during a dip got the final
+`NO_CAPACITY`. It now gets `UNAVAILABLE` while it would have fitted shortly before. Both later full runs had no `NO_CAPACITY`, but neither had that of 0.3.0.
 
 ## Costs
 

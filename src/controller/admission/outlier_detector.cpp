@@ -34,8 +34,12 @@ void OutlierDetector::run_round(TimePoint now) {
                            [&](auto* relay) { return get_higher_delay(get_delay(relay)); });
   peer_delay_ = get_higher_delay(get_delay(*median));
 
+  absl::btree_set<std::string_view> healthy_zones{""};
   std::erase_if(relays, [&](RelayAllocation* relay) {
     relay->ejection.record_judgment(now, is_gray(get_delay(relay), peer_delay_));
+    if (!relay->ejection.is_gray()) {
+      healthy_zones.insert(relay->endpoint.zone());
+    }
     if (relay->ejection.should_be_ejected(now)) {
       return false;
     }
@@ -51,6 +55,11 @@ void OutlierDetector::run_round(TimePoint now) {
   absl::btree_set<std::uint32_t> ejected_indexes;
   bool has_new_ejection = false;
   for (RelayAllocation* relay : relays) {
+    // A slow path that a whole zone shares may be its uplink, which a moved stream would cross twice.
+    if (!relay->ejection.is_ejected() && !healthy_zones.contains(relay->endpoint.zone()) &&
+        !get_delay(relay).is_spent_in_relay() && get_lower_delay(get_delay(relay)) <= kFrameDeadline) {
+      continue;
+    }
     ejected_indexes.insert(relay->index);
     // Streams that get no frame lose nothing by using up the reserve.
     const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker() &&

@@ -133,6 +133,7 @@ void ScriptedRelay::send_report() {
   load.set_is_readiness_unstable(is_readiness_unstable);
   load.set_is_saturated(is_saturated);
   load.set_utilization(loop_utilization);
+  *load.mutable_canary_delay() = canary_delay;
   fill_pool_report(*load.mutable_pool());
   links_.broadcast(MessageType::kRelayLoad, load);
 }

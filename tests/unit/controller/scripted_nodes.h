@@ -58,6 +58,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   double frames_per_second_limit = 0;
   bool is_saturated = false;
   double loop_utilization = 0;
+  wire::CanaryDelay canary_delay;
 
   std::map<std::uint64_t, wire::StreamStatus> streams;
   std::map<std::uint64_t, wire::ReleaseReason> releases;

@@ -53,6 +53,32 @@ class ZoneTest : public testing::Test {
   std::uint64_t last_creator_id = 0;
 };
 
+TEST_F(ZoneTest, SlowPathOfAWholeZoneEjectsOnlyBeyondTheDeadline) {
+  const auto set_delay = [&](std::size_t index, Duration duration, bool is_spent_in_relay = false) {
+    wire::CanaryDelay& delay = plane.relays[index]->canary_delay;
+    delay.set_widespread_microseconds(to_wire_microseconds(duration));
+    delay.set_p95_microseconds(to_wire_microseconds(duration));
+    delay.set_is_spent_in_relay(is_spent_in_relay);
+    delay.set_has_usable_worker(true);
+  };
+  // Relays 0 and 1 are one zone.
+  const auto count_ejections = [&](Duration first_delay, Duration second_delay, bool is_spent_in_relay) {
+    for (std::size_t index = 0; index < plane.relays.size(); ++index) {
+      set_delay(index, 20ms);
+    }
+    plane.network.run_for(10s);
+    set_delay(0, first_delay, is_spent_in_relay);
+    set_delay(1, second_delay, is_spent_in_relay);
+    plane.network.run_for(1s);
+    return std::ranges::count_if(plane.controllers[plane.wait_for_leader()]->list_relays(),
+                                 [](const RelaySummary& relay) { return !relay.ejection_reason.empty(); });
+  };
+  EXPECT_EQ(count_ejections(100ms, 100ms, false), 0);
+  EXPECT_EQ(count_ejections(100ms, 20ms, false), 1);
+  EXPECT_EQ(count_ejections(200ms, 200ms, false), 2);
+  EXPECT_EQ(count_ejections(100ms, 100ms, true), 2);
+}
+
 TEST_F(ZoneTest, PrimariesAreInThePublishersZoneAndStayThere) {
   for (int index = 0; index < 24; ++index) {
     admit_stream("1");
