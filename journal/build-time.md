@@ -55,3 +55,21 @@ tests; it was not run there.
 I expected failures from the lack of CPU, and found none. The four in the second run were one regression, which left the
 status page without a picture. The unit test in the third failed on any number of cores. Both are fixed.
 Cluster tests mostly wait for timeouts, so two at once fit on two cores.
+
+## Overlapping the stages
+
+The check had grown to 42 minutes on 32 shared cores, 24 of them for the sanitized simulations on one core. They now run in 32 shards, and
+the other builds and the linters run beside them at the lowest priority. Seconds in two fresh clones, without a compiler cache:
+
+| Stage | First run | Second run | Longest test of the second run |
+| --- | --- | --- | --- |
+| `test-address` | 511, without its cluster tests | 437 | Random seed 9, 217 |
+| Beside it: `build-tests`, `build-thread`, `lint` | 335, 64, 151 | 292, 47, 139 | |
+| `test-thread` | 57 | 50 | `net_test`, 24 |
+| `test` | Stopped by a failed simulation | 443 | `check_registry.sh`, 136 |
+| Total | | 972 | |
+
+Three cluster tests with time limits failed in the second run, which had 7% steal. Each then passed twice on four cores. The cause is not proven.
+
+With two pytest processes on two cores, 4 and then 2 tests of `test_video.py` and `test_mediamtx.py` failed. The same four passed twice each
+when they ran alone, because two clusters that detect faces need more than two cores. Below 8 cores those files now run alone.
