@@ -80,6 +80,7 @@ Simulated blanks per million, one run each. Each row includes those above it.
 The changes within a row were not separated. The long window alone took a few slow workers for a slow relay. Loss and stalls hit all workers in turn, so counting
 workers instead of canaries tells them apart. The short window stays as a second condition, or one pause would keep a relay gray for 4.5 s.
 
+On real processes the medians fell from 1,982 to 1,238 for `throttled_relay`, and from 1,471 to 964 for `gray_relays`.
 On 64 hosts, `gray_links.toml` then ejected the lossy relay after 2.4 to 3.3 s, and its blank frames fell from about 1,100 to 1,035, 207 and 383. An empty relay
 with loss is only sometimes gray, so it returns and relapses once or twice in 20 s.
 
@@ -143,7 +144,7 @@ stays, as a second input to the relay's one shedding pass. The variant is `no_cl
 
 | Lines / named constants | Before | After |
 | --- | --- | --- |
-| Overload, shedding and moving | 725 / 33 | 574 / 23 |
-| Judging relays | 82 / 6 | 375 / 9 |
+| Overload, shedding and moving | 725 / 33 | 581 / 22 |
+| Judging relays | 82 / 6 | 419 / 11 |
 
 That is more code than it replaces.

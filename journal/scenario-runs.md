@@ -1,6 +1,6 @@
 # Scenario runs of 0.3.0
 
-Every run behind [scenario-results.md](../docs/scenario-results.md), in order. No failure was repeated to get a pass. Time allowed
+Every run of that release, in order. No failure was repeated to get a pass. Time allowed
 only two passes of the older scenarios. The leader's change in 15d2870 came after both series.
 
 ## Failures
