@@ -8,8 +8,7 @@
 namespace privacy_relay::controller {
 
 // Ejects the relays whose canaries are clearly slower than their peers', as far as the others can replace
-// them. An ejected relay redirects its publishers as in a drain, and PlacementReconciler replaces it as a
-// standby.
+// them. An ejected relay redirects its publishers, and PlacementReconciler replaces it as a standby.
 class OutlierDetector {
  public:
   static constexpr Duration kRoundPeriod = 50ms;
@@ -19,7 +18,7 @@ class OutlierDetector {
                   const Metrics& metrics);
 
   void run_round(TimePoint now);
-  // The median of the relays' 95th percentiles, or 0 if none has reported.
+  // The median of get_higher_delay() over the relays, or 0 if none has reported.
   [[nodiscard]] Duration get_peer_delay() const { return peer_delay_; }
   // Why the relay is ejected. Empty if it is not.
   [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) const;
