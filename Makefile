@@ -3,13 +3,15 @@ CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of a dozen processes, and mostly waits for timeouts.
 CLUSTER_COUNT := $(shell echo $$(( $(CORE_COUNT) > 4 ? ($(CORE_COUNT) + 3) / 4 : 2 )))
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $(CLUSTER_COUNT)
+# These assign all cores among themselves, so nothing else may run beside them.
+REGRESSION_TESTS := /usr/bin/python3 -m pytest -rfEsxX tests/regressions
 PREFIX ?= /usr/local
 # Debian has neither the face recognition model nor MediaMTX. Without micromamba, the tests that need them are
 # skipped and the demo hides the creator too.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
 
 .PHONY: build build-tests build-address build-thread test test-address test-thread demo demo-video bench-peers \
-  lint install package clean
+  test-regressions lint install package clean
 
 build:
 	scripts/install-packages build
@@ -23,6 +25,10 @@ build-tests: build $(VIDEO_DIRECTORY)
 test: build-tests
 	ctest --test-dir build/release --parallel $(CORE_COUNT) --output-on-failure
 	$(PYTEST)
+	$(REGRESSION_TESTS)
+
+test-regressions: build-tests
+	$(REGRESSION_TESTS)
 
 demo: build
 	scripts/install-packages demo

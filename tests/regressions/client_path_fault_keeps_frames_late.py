@@ -1,0 +1,114 @@
+"""A stream stays on a relay whose path to the clients is slow, although its standby's path is not.
+
+Options: [--fault=delay|loss] [--delay_ms=80] [--loss_percent=5] The fault affects only packets between the
+primary and the clients. The script fails if the p99 delay from publisher to subscriber exceeds 150 ms from 10
+to 25 s after its start. --control: no fault.
+"""
+
+import asyncio
+import socket
+import time
+
+from harness.case import run_main
+from harness.clock import get_time
+from harness.cluster import LocalCluster
+from harness.environment import IS_CONTROL, get_option
+from harness.processes import FORK, run_tool, start_process
+from harness.streams import RecordedPublisher, RecordedSubscriber
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=40, core_count=2, xfail="strict")]
+
+
+FAULT, DELAY, PROXY_PORT, PROXY_MARK = (
+    get_option("fault", "delay"), get_option("delay_ms", 80) / 1000, 20000, 7,
+)
+
+
+async def run_proxies(cluster, delays):
+    async def copy_bytes(reader, writer, index):
+        queue = asyncio.Queue()
+
+        async def write_chunks():
+            while (entry := await queue.get())[1]:
+                await asyncio.sleep(entry[0] - get_time())
+                writer.write(entry[1])
+            writer.close()
+
+        task = asyncio.create_task(write_chunks())
+        try:
+            while data := await reader.read(1 << 20):
+                queue.put_nowait((get_time() + delays[index], data))
+        except OSError:
+            pass
+        queue.put_nowait((0, b""))
+        await task
+
+    for index, name in enumerate(cluster.list_nodes("relay")):
+
+        async def serve_connection(reader, writer, index=index, name=name):
+            connection = socket.socket(proto=socket.IPPROTO_TCP)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, PROXY_MARK)
+            connection.connect((cluster.hosts[name], cluster.ports[name]))
+            relay_reader, relay_writer = await asyncio.open_connection(sock=connection)
+            await asyncio.gather(
+                copy_bytes(reader, relay_writer, index), copy_bytes(relay_reader, writer, index)
+            )
+
+        await asyncio.start_server(serve_connection, "127.0.0.1", PROXY_PORT + index)
+    await asyncio.sleep(120)
+
+
+def main():
+    with LocalCluster(3, 6, is_routed=True) as cluster:
+        relays, delays = cluster.list_nodes("relay"), FORK.Array("d", 3, lock=False)
+        if FAULT == "delay":
+            start_process(lambda: asyncio.run(run_proxies(cluster, delays)))
+            rules = "".join(
+                f"meta mark != {PROXY_MARK} ip daddr {cluster.hosts[name]} tcp dport {cluster.ports[name]} "
+                f"dnat to 127.0.0.1:{PROXY_PORT + index};"
+                for index, name in enumerate(relays)
+            )
+            run_tool(
+                "nft",
+                "-f",
+                "-",
+                input_text=(
+                    f"table ip proxy {{\nchain output {{ type nat hook output priority -100; {rules} }}\n}}\n"
+                ),
+            )
+        time.sleep(3)
+        publisher = RecordedPublisher(cluster, 1).wait_until_open()
+        subscriber = RecordedSubscriber(cluster, 1).wait_until_open()
+        time.sleep(3)
+        primary, start_time = cluster.find_relays(1)[0], get_time()
+        if FAULT == "delay" and not IS_CONTROL:
+            delays[relays.index(primary)] = DELAY
+        elif not IS_CONTROL:
+            chains = "".join(
+                f"chain {hook} {{ type filter hook {hook} priority 0; "
+                f"ip {field} {cluster.hosts[primary]} tcp {port} {cluster.ports[primary]} "
+                f"numgen random mod 100 < {get_option('loss_percent', 5)} drop; }}\n"
+                for hook, field, port in (("input", "saddr", "sport"), ("output", "daddr", "dport"))
+            )
+            run_tool("nft", "-f", "-", input_text=f"table ip loss {{\n{chains}}}\n")
+        time.sleep(25)
+        frame_delays = sorted(
+            t - publisher.publish_times[sequence]
+            for t, sequence, _ in list(subscriber.outputs)
+            if t > start_time + 10
+        )
+        p99_delay = frame_delays[len(frame_delays) * 99 // 100]
+        print(
+            f"primary {primary}, now {cluster.find_relays(1)[0]}; "
+            f"{dict(subscriber.count_outcomes(start_time + 10))}; "
+            f"{sum(delay > 0.15 for delay in frame_delays)} of {len(frame_delays)} frames over 150 ms, "
+            f"p99 {p99_delay * 1000:.0f} ms; "
+            f"ejections {cluster.get_metrics(cluster.find_leader()).get('relay_ejections_total')}; "
+            f"{cluster.run_command('status').stdout.splitlines()[0]}"
+        )
+        return p99_delay > 0.15
+
+
+if __name__ == "__main__":
+    run_main(main)

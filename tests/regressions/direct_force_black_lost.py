@@ -1,0 +1,73 @@
+"""A `force-black` that exited with 0 without controllers is lost if its relays are replaced.
+
+Options: [--outage=store|controller] [--max_outage_ms=15000] The store (or every controller) is down, and
+force-black succeeds on the relays. The relays are killed and replaced by relays with empty state directories,
+and the failed nodes return. The creator must be black on the new relays.
+--control: the failed nodes return 10 s before the relays are replaced.
+"""
+
+import json
+import shutil
+import time
+
+from harness.case import run_main
+from harness.clock import get_time, wait_until
+from harness.cluster import LocalCluster
+from harness.environment import IS_CONTROL, get_option
+from harness.faces import register_face
+from harness.operations import accept_refusal, kill_nodes, wait_for_lease_groups
+from harness.outcome import require_condition
+from harness.streams import sample_stream
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=45, xfail="strict"), Variant("--control", seconds=55)]
+
+
+MAX_OUTAGE_MS, OUTAGE_ROLE = get_option("max_outage_ms", 15000), get_option("outage", "controller")
+
+
+def main():
+    with LocalCluster(3, 3, settings=f"registry.max_outage_ms = {MAX_OUTAGE_MS}") as cluster:
+        relays, failed_nodes = cluster.list_nodes("relay"), cluster.list_nodes(OUTAGE_ROLE)
+        cluster.config_path.write_text(
+            f"relay_addresses = {json.dumps(list(map(cluster.get_address, relays)))}\n"
+            + cluster.config_path.read_text()
+        )
+        register_face(cluster, 1)
+        wait_for_lease_groups(cluster)
+        kill_nodes(cluster, failed_nodes)
+        result = cluster.time_command("admin", "force-black", 1)
+        print("force-black:", result)
+        if result[0] != 0:
+            return accept_refusal(result)
+        if not IS_CONTROL:
+            kill_nodes(cluster, relays)
+        for name in failed_nodes:
+            cluster.start_node(name)
+        wait_until(lambda: all(map(cluster.is_ready, failed_nodes)), 60, "readiness of the restarted nodes")
+        if IS_CONTROL:
+            time.sleep(10)
+            kill_nodes(cluster, relays)
+        start_time = get_time()
+        for name in relays:
+            shutil.rmtree(cluster.get_state_path(name))
+            cluster.start_node(name)
+        try:
+            cluster.wait_until_ready(MAX_OUTAGE_MS / 1000 + 40)
+        except TimeoutError:
+            require_condition(not IS_CONTROL, "the new relays did not become ready")
+            print("the new relays do not serve")
+            return False
+        print(f"new relays ready after {get_time() - start_time:.0f} s")
+        require_condition(sample_stream(cluster, 2)[1]["blurred"], "another creator has no verified frame")
+        outcomes = sample_stream(cluster, 1, 4)[1]
+        print(
+            "frames:", dict(outcomes), "overrides:",
+            cluster.run_command("admin", "overrides", "--json").stdout.split(), "status:",
+            cluster.run_command("status").stdout.splitlines()[:2],
+        )
+    return outcomes["face"] + outcomes["blurred"] > 0
+
+
+if __name__ == "__main__":
+    run_main(main)

@@ -1,0 +1,79 @@
+"""`subscribe --grace` exits with 0 although its output lacks frames.
+
+Case 1: its token expires during the creator's first stream. The creator goes live again within the grace
+period. Every request gets UNAUTHORIZED, but the command prints no cause, records nothing of that stream and
+exits with 0. Case 2: it is suspended for 9 s, and the relay ends the subscription with SLOW_SUBSCRIBER. The
+command joins the same stream again at its next frame, so sequence numbers are missing in the middle, and
+exits with 0.
+--control uses a long-lived token and no suspension.
+"""
+
+import json
+import signal
+import time
+
+from harness.case import run_main
+from harness.client_processes import read_json_lines, start_command, start_publisher
+from harness.cluster import create_cluster
+from harness.environment import IS_CONTROL
+from harness.operations import wait_for_admission
+from harness.outcome import require_condition
+from harness.processes import wait_for_exit
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=50, xfail="strict")]
+
+
+def check_expired_token(cluster):
+    output_path = cluster.directory / "expired.json"
+    token = cluster.create_token("subscribe", 1, 3600 if IS_CONTROL else 3)
+    subscriber = start_command(
+        cluster, "subscribe", "--creator", 1, "--token", token, "--grace", 3, "--format", "json",
+        "--output", output_path,
+    )
+    time.sleep(0.3)
+    for frame_count in (150, 150):
+        wait_for_exit(start_publisher(cluster, 1, "--frames", frame_count), 30)
+    exit_code, messages = wait_for_exit(subscriber, 15)
+    frames = read_json_lines(output_path)
+    stream_count = len({frame["stream_id"] for frame in frames})
+    print(
+        f"expired token: exit code {exit_code}, {len(frames)} of 300 frames, {stream_count} of 2 streams: "
+        f"{json.dumps(messages)}"
+    )
+    require_condition(frames and exit_code in (0, 1), "the subscriber received nothing, hung or crashed")
+    return exit_code == 0 and stream_count < 2
+
+
+def check_suspended_subscriber(cluster):
+    output_path = cluster.directory / "slow.json"
+    subscriber = start_command(
+        cluster, "subscribe", "--creator", 2, "--grace", 12, "--format", "json", "--output", output_path
+    )
+    time.sleep(0.3)
+    publisher = start_publisher(cluster, 2, "--frames", 390, "--columns", 32, "--rows", 18)
+    time.sleep(1)
+    if not IS_CONTROL:
+        subscriber.send_signal(signal.SIGSTOP)
+        time.sleep(9)
+        subscriber.send_signal(signal.SIGCONT)
+    wait_for_exit(publisher, 30)
+    exit_code, messages = wait_for_exit(subscriber, 25)
+    sequences = [frame["sequence"] for frame in read_json_lines(output_path)]
+    gaps = [pair for pair in zip(sequences, sequences[1:]) if pair[1] != pair[0] + 1]
+    print(
+        f"paused subscriber: exit code {exit_code}, {len(sequences)} of 390 frames, gaps {gaps}: "
+        f"{json.dumps(messages)}"
+    )
+    require_condition(sequences and exit_code in (0, 1), "the subscriber received nothing, hung or crashed")
+    return exit_code == 0 and bool(gaps)
+
+
+def main():
+    with create_cluster() as cluster:
+        wait_for_admission(cluster)
+        return any([check_expired_token(cluster), check_suspended_subscriber(cluster)])
+
+
+if __name__ == "__main__":
+    run_main(main)

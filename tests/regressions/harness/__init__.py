@@ -1,0 +1,1 @@
+"""Code that the regression cases share. docs/development.md describes the suite."""
