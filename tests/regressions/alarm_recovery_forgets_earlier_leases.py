@@ -27,7 +27,7 @@ VARIANTS = [Variant(seconds=45, xfail="strict")]
 
 def main():
     with LocalCluster(5, 3, is_routed=True) as cluster:
-        load = Load(cluster, [1])
+        load = Load(cluster, [1], is_checked=False)  # The recorder does not see the deletion.
         time.sleep(6)
         primary = cluster.find_relays(1)[0]
         pairs = [(primary, name) for name in cluster.list_nodes("controller")]
@@ -47,6 +47,7 @@ def main():
         records = load.stop_streams()
     print(f"cut off from the controllers: {primary}\nface delete: {deletion}\nforce-black: {override}")
     record = records[0]
+    require_condition("ok" in record.outcomes, "no frame is verified before the deletion")
     deleted_version = str(record.writes[1].version)
     stale_count = sum(
         deletion[0] == 0 and record.publish_times[sequence] > deletion_time and version == deleted_version

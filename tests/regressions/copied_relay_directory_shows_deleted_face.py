@@ -36,7 +36,7 @@ def main():
     with LocalCluster(
         3, 3, is_routed=True, prepare_directory=lambda cluster: mount_volume(cluster, "relay-0", VOLUME_SIZE)
     ) as cluster:
-        load = Load(cluster, range(1, 10), frames_per_second=5, timeout=5)
+        load = Load(cluster, range(1, 10), frames_per_second=5, timeout=5, is_checked=False)
         time.sleep(8)
         cut_relays = ["relay-0", "relay-1"]
         creator = next(creator for creator in range(1, 10) if cluster.find_relays(creator)[0] in cut_relays)
