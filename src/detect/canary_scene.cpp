@@ -35,7 +35,10 @@ std::string CanaryScene::enroll_creator(Detector& detector) {
     fill_picture(picture, kGray);
     draw_portrait(kCreatorPortrait, picture, {40, 40, 160, 160});
   });
-  return detector.get_model().embedding_length > 0 ? detector.enroll_face(photograph.view()) : "";
+  const FaceModel& model = detector.get_model();
+  return model.embedding_length > 0
+             ? model.encode_reference(detector.describe_only_face(photograph.view()).embedding)
+             : "";
 }
 
 CanaryScene::CanaryScene(int detection_height, std::uint64_t seed, bool tests_recall)

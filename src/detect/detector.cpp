@@ -7,6 +7,7 @@
 
 #include "base/component_path.h"
 #include "detect/face_quality.h"
+#include "detect/main_face.h"
 #include "picture/drawing.h"
 
 namespace privacy_relay {
@@ -108,7 +109,7 @@ std::optional<FaceDescription> Detector::describe_face(ByteView picture, const B
   return FaceDescription{face, std::bit_cast<Box>(outline), std::move(embedding)};
 }
 
-std::string Detector::enroll_face(ByteView picture) {
+FaceDescription Detector::describe_only_face(ByteView picture) {
   if (model_.embedding_length == 0) {
     throw std::runtime_error(fmt::format(
         "the detector {} cannot recognize faces; set video.model_directory to its recognition model",
@@ -157,7 +158,13 @@ std::string Detector::enroll_face(ByteView picture) {
         "and a sharpness of {:.2f}, expected at least {} and {:.2f}",
         quality.width, quality.sharpness, kMinEnrollmentQuality.width, kMinEnrollmentQuality.sharpness));
   }
-  return model_.encode_reference(faces.front().embedding);
+  return std::move(faces.front());
+}
+
+std::string Detector::enroll_face(ByteView picture) {
+  const FaceDescription face = describe_only_face(picture);
+  require_main_face(*this, picture, face);
+  return model_.encode_reference(face.embedding);
 }
 
 }  // namespace privacy_relay

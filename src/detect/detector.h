@@ -35,8 +35,11 @@ class Detector {
   // Requires get_model().embedding_length > 0.
   [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
 
-  // Returns the reference face of the person in `picture`. Throws std::runtime_error unless it shows exactly
-  // one face, of at least kMinEnrollmentQuality, and the model can recognize faces.
+  // Throws std::runtime_error unless the model can recognize faces, and finds exactly one in `picture`, of at
+  // least kMinEnrollmentQuality.
+  [[nodiscard]] FaceDescription describe_only_face(ByteView picture);
+  // Returns the reference face of the person in `picture`. Throws as describe_only_face() and
+  // require_main_face() do.
   [[nodiscard]] std::string enroll_face(ByteView picture);
 
  private:

@@ -45,6 +45,30 @@ void scale_picture(const PictureView& source, const MutablePictureView& destinat
   }
 }
 
+std::array<int, 2> Rotation::map_to_source(int x, int y) const {
+  const double offset_x = x + 0.5 - destination_size_.width / 2.0;
+  const double offset_y = y + 0.5 - destination_size_.height / 2.0;
+  const auto to_index = [](double offset, int side) {
+    return std::clamp(static_cast<int>(offset + side / 2.0), 0, side - 1);
+  };
+  return {to_index(cosine_ * offset_x + sine_ * offset_y, source_size_.width),
+          to_index(cosine_ * offset_y - sine_ * offset_x, source_size_.height)};
+}
+
+void rotate_picture(const PictureView& source, const Rotation& rotation,
+                    const MutablePictureView& destination) {
+  for (std::size_t index = 0; index < source.planes.size(); ++index) {
+    const int step = index == 0 ? 1 : 2;
+    const auto& plane = destination.planes[index];
+    for (int y = 0; y < plane.height; ++y) {
+      for (int x = 0; x < plane.width; ++x) {
+        const auto [source_x, source_y] = rotation.map_to_source(x * step, y * step);
+        plane.get_row(y)[x] = source.planes[index].get_row(source_y / step)[source_x / step];
+      }
+    }
+  }
+}
+
 PictureSize limit_picture_size(PictureSize size, int max_height) {
   const double max_area = 16.0 * max_height * max_height / 9;
   const double factor = std::min({1.0, std::sqrt(max_area / size.width / size.height),

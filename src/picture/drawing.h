@@ -23,6 +23,29 @@ void fill_picture(const MutablePictureView& picture, Color color);
 // Resamples all of `source` to all of `destination`. Requires that neither is empty.
 void scale_picture(const PictureView& source, const MutablePictureView& destination);
 
+// A rotation about the centers of two pictures.
+class Rotation {
+ public:
+  Rotation(PictureSize source_size, PictureSize destination_size, double radians)
+      : source_size_(source_size),
+        destination_size_(destination_size),
+        cosine_(std::cos(radians)),
+        sine_(std::sin(radians)) {}
+
+  // Returns the x and y of the source's pixel that is nearest to the destination's pixel (x, y).
+  [[nodiscard]] std::array<int, 2> map_to_source(int x, int y) const;
+
+ private:
+  PictureSize source_size_;
+  PictureSize destination_size_;
+  double cosine_;
+  double sine_;
+};
+
+// Writes all of `destination`. Beyond the edges of `source` it repeats their pixels.
+void rotate_picture(const PictureView& source, const Rotation& rotation,
+                    const MutablePictureView& destination);
+
 // Returns the largest even size with the aspect ratio of `size`, at most its width, and at most the area of a
 // 16:9 picture of height `max_height`. Each side is 2 to kMaxPictureSide.
 [[nodiscard]] PictureSize limit_picture_size(PictureSize size, int max_height);

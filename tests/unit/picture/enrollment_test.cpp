@@ -45,7 +45,7 @@ Embedding enroll_boxes(std::vector<PrivacyRelayBox> boxes, int detail_side = 160
     scale_picture(view_picture(portrait.view()), picture.crop({0, 0, 160 * scale, 160 * scale}));
   });
   Detector detector(kScriptedDetector, {});
-  return detector.get_model().decode_reference(detector.enroll_face(photograph.view())).value();
+  return detector.describe_only_face(photograph.view()).embedding;
 }
 
 void expect_refusal(const std::vector<PrivacyRelayBox>& boxes, const char* cause, int detail_side = 160) {
