@@ -67,10 +67,11 @@ Two leaks appeared only when the test with SRT ran on overloaded cores, which ch
   decoded. A test with such bytes had 36 flipped pictures before, and none after.
 - The last picture before a disconnection was damaged, in 7 of 24 runs. MPEG-TS has no frame length, so the demuxer returns what it
   has. Packets that follow an I/O error now count as corrupt: 0 of 40 runs. Three attempts at a deterministic test passed without
-  the fix, and were discarded.
+  the fix. `test_frame_that_a_disconnection_may_have_truncated_is_obscured` fails without it: a TCP reset causes the I/O error
+  at an exact byte. A truncated HTTP response does not work, because libav logs it, and that message alone marks the loss.
 
-One gap remains. MPEG-TS counts packets modulo 16, so the loss of 16 inside one H.265 key frame gave 12 damaged pictures and no
-report. H.264 reported it in all 12 trials. libsrt logs each drop, which could close the gap for SRT but not for UDP.
+[hevc-rotation-never-ends.md](hevc-rotation-never-ends.md) replaced the first of these fixes.
+[hevc-undetected-loss.md](hevc-undetected-loss.md) covers the loss of a multiple of 16 MPEG-TS packets.
 
 Log messages are matched by their format strings, which is fragile. The tests fail if a new libav changes them.
 

@@ -6,7 +6,9 @@
 #include "codec/damage_tracker.h"
 #include "codec/demuxer.h"
 #include "codec/frame_converter.h"
+#include "codec/hevc_slice_checker.h"
 #include "codec/libav_log.h"
+#include "codec/orientation_tracker.h"
 #include "codec/photograph.h"
 #include "picture/input_timeline.h"
 #include "picture/mask.h"
@@ -27,17 +29,6 @@ CodecContext open_decoder(const AVStream& stream) {
   return decoder;
 }
 
-std::optional<DisplayMatrix> find_stream_matrix(const AVStream& stream, const AVPacket& first_packet) {
-  std::size_t byte_count = 0;
-  const std::uint8_t* bytes = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &byte_count);
-  if (byte_count != sizeof(DisplayMatrix)) {
-    return find_exif_orientation(stream.codecpar->codec_id, first_packet);
-  }
-  DisplayMatrix matrix{};
-  std::memcpy(matrix.data(), bytes, byte_count);
-  return matrix;
-}
-
 std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AVStream& stream) {
   if (frame.best_effort_timestamp == AV_NOPTS_VALUE) {
     return std::nullopt;
@@ -51,13 +42,19 @@ std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AV
 // Turns the packets of one video stream into pictures.
 class StreamDecoder {
  public:
-  StreamDecoder(AVStream& stream, FrameConverter& converter, InputTimeline::Time duration, bool is_file_input)
-      : stream_(stream),
+  StreamDecoder(const Demuxer& demuxer, const AVPacket& first_packet, FrameConverter& converter,
+                InputTimeline::Time duration, bool is_file_input)
+      : stream_(demuxer.get_stream()),
         converter_(converter),
         duration_(duration),
         is_file_input_(is_file_input),
         timeline_(duration),
-        decoder_(open_decoder(stream)) {}
+        decoder_(open_decoder(stream_)),
+        orientation_(stream_, first_packet) {
+    if (decoder_->codec_id == AV_CODEC_ID_HEVC && demuxer.is_transport_stream()) {
+      slice_checker_.emplace(*decoder_);
+    }
+  }
 
   // An empty packet flushes the decoder.
   void decode_packet(AVPacket& packet, const PictureHandler& on_picture) {
@@ -70,26 +67,28 @@ class StreamDecoder {
         gaps_.add_packet(static_cast<double>(packet.dts), is_key, decoder_->has_b_frames > 0)) {
       damage_.record_damage();
     }
+    const std::int64_t packet_index = damage_.add_packet(is_key);
     // libav would hide a key frame that an edit list trims from damage_, so a negative index marks it
     // instead.
-    decoder_->reordered_opaque =
-        damage_.add_packet(is_key) * ((packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -1 : 1);
+    decoder_->reordered_opaque = packet_index * ((packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -1 : 1);
     packet.flags &= ~AV_PKT_FLAG_DISCARD;
-    // libav applies an H.265 SEI message to every later frame, and a corrupt one can turn them upside down.
-    if (decoder_->codec_id == AV_CODEC_ID_HEVC && packet.size > 0 && damage_.may_packet_be_corrupt()) {
-      return;
-    }
     if (avcodec_send_packet(decoder_.get(), &packet) < 0) {
       damage_.record_damage();
     }
+    check_slices(packet);
+    // Corrupt bytes can read as an orientation message.
+    if (!damage_.may_packet_be_corrupt()) {
+      orientation_.add_packet(packet_index, packet);
+    }
     while (receive_frame()) {
+      const DisplayMatrix matrix = orientation_.add_frame(std::abs(frame_->reordered_opaque), *frame_);
       if (frame_->reordered_opaque < 0) {
         continue;
       }
       if (const auto timestamp = timeline_.map_timestamp(get_input_time(*frame_, stream_))) {
         frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
         const Buffer picture =
-            converter_.convert_frame(*frame_, {.timestamp = *timestamp, .duration = duration_});
+            converter_.convert_frame(*frame_, matrix, {.timestamp = *timestamp, .duration = duration_});
         if (std::exchange(was_intact_, damage_.is_intact()) && !damage_.is_intact()) {
           fmt::print(stderr, "the input is damaged at {:.2f} s, and is obscured until an intact key frame\n",
                      to_seconds(*timestamp));
@@ -100,6 +99,16 @@ class StreamDecoder {
   }
 
  private:
+  void check_slices(const AVPacket& packet) {
+    if (!slice_checker_ || packet.size == 0) {
+      return;
+    }
+    if (damage_.may_packet_be_corrupt() || !slice_checker_->check_packet(packet)) {
+      damage_.record_damage();
+      slice_checker_->skip_to_key_packet();
+    }
+  }
+
   [[nodiscard]] bool receive_frame() {
     const int status = avcodec_receive_frame(decoder_.get(), frame_.get());
     if (take_damage_report() || (status < 0 && status != AVERROR(EAGAIN) && status != AVERROR_EOF) ||
@@ -117,7 +126,9 @@ class StreamDecoder {
   InputTimeline::Time duration_;
   bool is_file_input_;
   InputTimeline timeline_;
+  std::optional<HevcSliceChecker> slice_checker_;
   CodecContext decoder_;
+  OrientationTracker orientation_;
   LibavFrame frame_{av_frame_alloc()};
   FrameGapDetector gaps_;
   DamageTracker damage_;
@@ -147,7 +158,7 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
   Demuxer demuxer(options.url, options.ca_path);
   FrameConverter converter(options.max_height);
   if (!is_network_url(options.url) && is_heif(*demuxer.get_byte_stream())) {
-    on_picture(converter.convert_frame(*decode_heif(*demuxer.get_byte_stream()),
+    on_picture(converter.convert_frame(*decode_heif(*demuxer.get_byte_stream()), kIdentityMatrix,
                                        {.duration = get_frame_duration(options.max_frames_per_second)}));
     return;
   }
@@ -156,10 +167,7 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
   std::ignore = take_damage_report();  // No packet of `demuxer` has been read yet.
   const LibavPacket packet(av_packet_alloc());
   check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
-  if (const auto matrix = find_stream_matrix(demuxer.get_stream(), *packet)) {
-    converter.set_stream_matrix(*matrix);
-  }
-  StreamDecoder decoder(demuxer.get_stream(), converter, get_frame_duration(rate), is_file(options.url));
+  StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate), is_file(options.url));
   do {
     decoder.decode_packet(*packet, on_picture);
   } while (demuxer.read_packet(*packet));

@@ -18,6 +18,11 @@ class Demuxer {
   // The default is the stream of the first video packet.
   void select_stream(int index) { stream_index_ = index; }
 
+  // MPEG-TS has no length for a frame, and counts its packets modulo 16. Requires read_header().
+  [[nodiscard]] bool is_transport_stream() const {
+    return std::string_view(input_->iformat->name) == "mpegts";
+  }
+
   // Returns false at the end of the input.
   [[nodiscard]] bool read_packet(AVPacket& packet);
   // Requires that a packet has been read.

@@ -62,17 +62,8 @@ BasicPlane<Byte> flip_vertically(const BasicPlane<Byte>& plane, bool is_flipped)
 
 }  // namespace
 
-void FrameConverter::set_stream_matrix(const DisplayMatrix& matrix) {
-  display_matrix_ = stream_matrix_ = matrix;
-}
-
-Buffer FrameConverter::convert_frame(const AVFrame& frame, PictureHeader header) {
-  const AVFrameSideData* matrix = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX);
-  if (matrix != nullptr && matrix->size == sizeof(DisplayMatrix)) {
-    std::memcpy(display_matrix_.data(), matrix->data, matrix->size);
-  } else if (frame.key_frame != 0) {
-    display_matrix_ = stream_matrix_;
-  }
+Buffer FrameConverter::convert_frame(const AVFrame& frame, const DisplayMatrix& matrix,
+                                     PictureHeader header) {
   const double pixel_aspect =
       frame.sample_aspect_ratio.num > 0 ? std::clamp(av_q2d(frame.sample_aspect_ratio), 0.25, 4.0) : 1;
   const PictureSize size = limit_picture_size(
@@ -80,10 +71,9 @@ Buffer FrameConverter::convert_frame(const AVFrame& frame, PictureHeader header)
   scale_frame(frame, size);
 
   // The matrix maps (x, y) to (m[0] x + m[3] y, m[1] x + m[4] y). It is rounded to a quarter turn.
-  const bool is_transposed =
-      std::abs(std::int64_t{display_matrix_[1]}) > std::abs(std::int64_t{display_matrix_[0]});
-  const bool is_x_reversed = display_matrix_[is_transposed ? 3 : 0] < 0;
-  const bool is_y_reversed = display_matrix_[is_transposed ? 1 : 4] < 0;
+  const bool is_transposed = std::abs(std::int64_t{matrix[1]}) > std::abs(std::int64_t{matrix[0]});
+  const bool is_x_reversed = matrix[is_transposed ? 3 : 0] < 0;
+  const bool is_y_reversed = matrix[is_transposed ? 1 : 4] < 0;
   header.size = is_transposed ? PictureSize{size.height, size.width} : size;
   return create_picture(header, [&](const MutablePictureView& picture) {
     for (std::size_t index = 0; index < picture.planes.size(); ++index) {

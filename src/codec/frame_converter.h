@@ -12,19 +12,14 @@ class FrameConverter {
   // `max_height` is that of limit_picture_size().
   explicit FrameConverter(int max_height) : max_height_(max_height) {}
 
-  // Sets the orientation of frames that have none of their own.
-  void set_stream_matrix(const DisplayMatrix& matrix);
   // `header` supplies the timestamp and the duration. Throws std::runtime_error for an unsupported frame.
-  [[nodiscard]] Buffer convert_frame(const AVFrame& frame, PictureHeader header);
+  [[nodiscard]] Buffer convert_frame(const AVFrame& frame, const DisplayMatrix& matrix, PictureHeader header);
 
  private:
   // Writes `frame` at `size` to scaled_frame_.
   void scale_frame(const AVFrame& frame, PictureSize size);
 
   int max_height_;
-  DisplayMatrix stream_matrix_ = {1, 0, 0, 0, 1};
-  // A frame's matrix replaces the stream's until the next key frame, as in H.264.
-  DisplayMatrix display_matrix_ = stream_matrix_;
   std::unique_ptr<AVFilterGraph, LibavDeleter<avfilter_graph_free>> graph_;
   std::string graph_description_;
   LibavFrame scaled_frame_{av_frame_alloc()};

@@ -61,6 +61,17 @@ def test_rotation_of_the_container_is_applied(tmp_path, degrees):
     assert_matches_ffmpeg(picture, tmp_path / "rotated.mp4")
 
 
+@pytest.mark.parametrize("flip", ["0", "horizontal", "vertical", "horizontal+vertical"])
+def test_h264_orientation_message_is_applied(tmp_path, flip):
+    path = tmp_path / "rotated.ts"
+    for degrees in [0, 90, 180, 270]:
+        run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", "-vf", "scale=128:96,setsar=1", "-pix_fmt",
+                   "yuv420p", "-c:v", "libx264", "-bsf:v",
+                   f"h264_metadata=display_orientation=insert:rotate={degrees}:flip={flip}", path)
+        [picture] = decode_pictures(path)
+        assert_matches_ffmpeg(picture, path)
+
+
 @pytest.mark.parametrize("orientation", range(1, 9))
 def test_exif_orientation_of_a_photograph_is_applied(tmp_path, orientation):
     exif = b"Exif\0\0II*\0" + struct.pack("<IHHHIII", 8, 1, 0x0112, 3, 1, orientation, 0)

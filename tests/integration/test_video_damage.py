@@ -1,11 +1,16 @@
 """After any loss in its input, each picture of privacy-relay-codec is either exact or obscured whole."""
+import fcntl
 import random
+import re
+import socket
+import struct
 import subprocess
+import termios
 
 import numpy
 import pytest
 
-from cluster import start_child
+from cluster import start_child, wait_until
 from network_link import NetworkLink, run_in_network_namespace
 from test_video_codec import CODEC, DECODE_PIPE, decode_pictures, parse_pictures, run_codec
 from test_video_network import wait_for_listener
@@ -50,6 +55,56 @@ def test_lost_datagram(tmp_path, encoder):
         path.write_bytes(content[:offset] + content[offset + 7 * TS_PACKET_BYTES:])
         classes = classify_pictures(decode_pictures(path), intact_pictures)
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
+
+
+@pytest.mark.parametrize("encoder", [
+    "h265", "h265_reordered",
+    pytest.param("h264_reordered", marks=pytest.mark.xfail(
+        raises=AssertionError, reason="libav does not report 1 to 2% of these losses in H.264"))])
+def test_loss_that_the_continuity_counter_does_not_show(tmp_path, encoder):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, encoder)
+    content, intact_pictures = path.read_bytes(), decode_pictures(path)
+    offsets = [int(packet["pos"]) for packet in probe_video(path)["packets"]]
+    lost_bytes = 16 * TS_PACKET_BYTES
+    loss_offsets = [offset for start, end in zip(offsets[:20], offsets[1:])
+                    for offset in range(start + TS_PACKET_BYTES, end - lost_bytes, TS_PACKET_BYTES)]
+    for offset in random.Random(1).sample(loss_offsets, 12):
+        path.write_bytes(content[:offset] + content[offset + lost_bytes:])
+        classes = classify_pictures(decode_pictures(path), intact_pictures)
+        assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (offset, classes)
+
+
+@pytest.mark.parametrize("pixel_format, parameters", [
+    ("yuv420p", "wpp=0:ctu=16"), ("yuv420p", "slices=3:amp=1:rect=1:tskip=1:weightb=1"),
+    ("yuv420p", "lossless=1"), ("yuv420p", "scaling-list=default:temporal-layers=1"),
+    ("yuv420p10le", "open-gop=0"), ("yuv422p10le", "aq-mode=3"), ("yuv444p", "signhide=0"),
+    ("gray", "sao=0")])
+def test_intact_h265_passes_the_check_of_its_slices(tmp_path, pixel_format, parameters):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=330x202:rate=30,noise=alls=20:allf=t", "-frames:v", 20,
+               "-pix_fmt", pixel_format, *X265[:-1], f"{X265[-1]}:crf=20:keyint=8:{parameters}",
+               tmp_path / "clip.mp4")
+    run_ffmpeg("-i", tmp_path / "clip.mp4", "-c", "copy", tmp_path / "clip.ts")
+    pictures = decode_pictures(tmp_path / "clip.ts")
+    assert classify_pictures(pictures, decode_pictures(tmp_path / "clip.mp4")) == "i" * 20
+
+
+def test_frame_that_a_disconnection_may_have_truncated_is_obscured(tmp_path):
+    """The codec cannot know whether the last frame is complete, so the last case truncates nothing."""
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, "h265")
+    content, intact_pictures = path.read_bytes(), decode_pictures(path)
+    start, end = (int(packet["pos"]) for packet in probe_video(path)["packets"][50:52])
+    for byte_count in [*range(start + 4 * TS_PACKET_BYTES, end, 8 * TS_PACKET_BYTES), end]:
+        with socket.create_server(("127.0.0.1", 0)) as server, (tmp_path / "pictures").open("wb") as output:
+            server.settimeout(30)
+            url = f"tcp://127.0.0.1:{server.getsockname()[1]}"
+            with start_child([CODEC, "decode", url, 720, 30], stdout=output), server.accept()[0] as peer:
+                peer.sendall(content[:byte_count])
+                wait_until(lambda: fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+                peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # Sends RST.
+        classes = classify_pictures(parse_pictures((tmp_path / "pictures").read_bytes()), intact_pictures)
+        assert re.fullmatch("i{48,50}o*", classes), (byte_count, classes)
 
 
 def test_damaged_h265_metadata_does_not_mirror_later_pictures(tmp_path):
