@@ -44,6 +44,8 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
       creator_(options.creator),
       handler_(handler),
       timer_(runtime.create_timer([this] { update_state(); })),
+      may_switch_stream_(!options.placement),
+      first_sequence_(options.first_sequence),
       next_sequence_(options.first_sequence) {
   if (options.placement) {
     placement_ = *options.placement;
@@ -66,6 +68,7 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   }
   source.state = Source::State::kAccepted;
   source.status = update;
+  may_switch_stream_ = may_switch_stream_ && update.epoch() == 0;
   stream_token_ = update.stream_token();
   format_ = update.format() == wire::FRAME_FORMAT_PICTURE ? FrameFormat::kPicture : FrameFormat::kSynthetic;
   frames_per_second_ = update.frames_per_second();
@@ -137,7 +140,7 @@ void StreamCursor::request_location() {
   request.set_token(get_token_(creator_));
   request.set_stream_token(stream_token_);
   request.set_creator_id(to_integer(creator_));
-  request.set_stream_id(get_placement().stream_id());
+  request.set_stream_id(is_locating_creator_ ? 0 : placement_.stream_id());
   request_ = controllers_.send_request(MessageType::kLocateRequest, request, kLocateTimeout,
                                        [this](const auto& response) { handle_location(response); });
 }
@@ -154,10 +157,23 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     return;
   }
   schedule_update();
+  const bool may_switch = !is_first && may_switch_stream_ && !end_sequence_ && !is_replaced_;
+  if (std::exchange(is_locating_creator_, false)) {
+    if (may_switch && response.has_placement() && response.placement().stream_id() < placement_.stream_id()) {
+      switch_stream(response.placement());
+      return;
+    }
+  } else if (may_switch && response.error().code() == wire::UNKNOWN_STREAM) {
+    is_locating_creator_ = true;
+    request_location();
+    return;
+  }
   if (!is_first && response.placement().generation() <= placement_.generation()) {
     controllers_.rotate_controller();
   }
-  if (response.has_error()) {
+  if (!is_first && response.error().code() == wire::STREAM_REPLACED) {
+    is_replaced_ = is_replaced_ || (stall_time_ && !end_sequence_);
+  } else if (response.has_error()) {
     const bool is_refusal = stall_time_ && response.error().code() != wire::UNAVAILABLE;
     refusal_time_ = is_refusal ? std::optional(refusal_time_.value_or(location_time_)) : std::nullopt;
     if (is_first || location_time_ - refusal_time_.value_or(location_time_) >= kUnknownStreamTimeout) {
@@ -174,6 +190,17 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
       end_sequence_ = SequenceNumber{response.placement().end_sequence()};
     }
   }
+}
+
+void StreamCursor::switch_stream(const wire::Placement& placement) {
+  placement_ = placement;
+  current_ = nullptr;
+  sources_.clear();
+  stream_token_.clear();
+  next_sequence_ = first_sequence_;
+  is_subscribed_ = false;
+  stall_time_.reset();
+  refusal_time_.reset();
 }
 
 void StreamCursor::schedule_update() {

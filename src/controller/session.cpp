@@ -112,6 +112,7 @@ bool Session::handle_relay_message(const Message& message) {
     case MessageType::kRelayLoad:
       return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
         context_.health.handle_load(*relay_, load);
+        release_replaced_streams(load);
         if (context_.leader) {
           context_.leader->handle_load(*relay_);
         }
@@ -145,6 +146,18 @@ bool Session::handle_worker_message(const Message& message) {
          handle_proto<wire::WorkerHeartbeat>(message, [this](const auto& heartbeat) {
            context_.health.handle_heartbeat(*worker_, heartbeat);
          });
+}
+
+void Session::release_replaced_streams(const wire::RelayLoad& load) {
+  for (int index = 0; index < std::min(load.stream_ids_size(), load.creator_ids_size()); ++index) {
+    if (context_.stream_ends.is_replaced(StreamId{load.stream_ids(index)},
+                                         CreatorId{load.creator_ids(index)})) {
+      wire::ReleaseStream release;
+      release.set_stream_id(load.stream_ids(index));
+      release.set_reason(wire::RELEASE_REPLACED);
+      send_proto(MessageType::kReleaseStream, release);
+    }
+  }
 }
 
 void Session::record_ends(const wire::StreamEnds& ends) {

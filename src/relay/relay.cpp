@@ -20,6 +20,7 @@ namespace {
 // Each period of delay in noticing isolation adds to the black frames of every stream on the relay.
 constexpr Duration kReadinessPeriod = 20ms;
 constexpr Duration kLoadReportPeriod = 200ms;
+constexpr Duration kStreamListPeriod = 1s;
 // The leader must shed before the queues of the remaining workers grow, so such a loss is reported at once.
 constexpr double kUrgentSlotLoss = 0.1;
 constexpr Duration kDrainTimeout = 5s;
@@ -234,7 +235,13 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);
     load_.mutable_pool()->set_slot_count(pool_size.slot_count);
     dispatcher_->fill_pool_report(*load_.mutable_pool());
+    if (context_.runtime.now() >= next_stream_list_time_) {
+      next_stream_list_time_ = context_.runtime.now() + kStreamListPeriod;
+      streams_.list_streams(load_);
+    }
     links_.broadcast(MessageType::kRelayLoad, load_);
+    load_.clear_stream_ids();
+    load_.clear_creator_ids();
   }
 
   // Members are destroyed in reverse order: sessions refer to streams, and streams hold routes and faces.
@@ -255,6 +262,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
   Ejection ejection_{kReadinessPeriod};
   wire::RelayLoad load_;
+  TimePoint next_stream_list_time_ = TimePoint::min();
   RelayHealth reported_health_ = RelayHealth::kHealthy;
   std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
   bool has_been_ready_ = false;

@@ -38,7 +38,7 @@ class Subscriber:
         self._stream_token = b""
         self._timeout = timeout
         self._clock = Clock()
-        self._cursor = first_sequence
+        self._first_sequence = self._cursor = first_sequence
         self._end_sequence: int | None = None
         self._placement = messages.Placement()
         self._links: dict[str, SubscriberLink] = {}
@@ -60,7 +60,7 @@ class Subscriber:
     async def __aenter__(self) -> "Subscriber":
         if self._task:
             raise RuntimeError("a Subscriber can be opened only once")
-        self._adopt_placement(await self._locate_stream())
+        self._adopt_placement(await self._locate_stream(0))
         self._task = asyncio.create_task(self._run_subscription())
         self._task.add_done_callback(lambda _: self._changed.set())
         try:
@@ -236,8 +236,33 @@ class Subscriber:
         self._placement = placement
         return True
 
-    async def _locate_stream(self) -> messages.Placement:
-        request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, self.stream_id,
+    def _is_unopened(self) -> bool:
+        return self._epoch == 0 and self._end_sequence is None and not self._is_replaced
+
+    def _switch_stream(self, placement: messages.Placement) -> None:
+        while self._links:
+            self._links.popitem()[1].close()
+        self._placement, self._cursor, self._stream_token = placement, self._first_sequence, b""
+        self._is_accepted, self._stall_time = False, math.inf
+        self._current = self._add_link(messages.get_addresses(placement)[0])
+
+    async def _locate_followed_stream(self) -> messages.Placement:
+        try:
+            return await self._locate_stream(self.stream_id)
+        except RelayError as error:
+            if error.code != ErrorCode.UNKNOWN_STREAM or not self._is_unopened():
+                raise
+            # No publisher has opened the located grant, and an older stream of the creator may be live.
+            try:
+                placement = await self._locate_stream(0)
+            except RelayError as creator_error:
+                raise creator_error if creator_error.code == ErrorCode.UNAVAILABLE else error
+            if placement.stream_id < self.stream_id and self._is_unopened():
+                self._switch_stream(placement)
+            return placement
+
+    async def _locate_stream(self, stream_id: int) -> messages.Placement:
+        request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, stream_id,
                                          self._stream_token)
         response = await self._cluster.request_placement(request, self._timeout)
         if not response.placement:
@@ -260,7 +285,7 @@ class Subscriber:
                 backoff = backoff or Backoff(0.03 if have_all_failed else 0.2, 1)
                 await asyncio.sleep(backoff.draw_delay())
             try:
-                placement = await self._locate_stream()
+                placement = await self._locate_followed_stream()
                 unknown_time = math.inf
                 # A smaller stream ID is the answer of a deposed leader.
                 self._is_replaced |= placement.stream_id > self.stream_id and self._end_sequence is None
@@ -268,6 +293,7 @@ class Subscriber:
                     self._cluster.skip_controller()
             except RelayError as error:
                 self._cluster.skip_controller()
+                self._is_replaced |= error.code == ErrorCode.STREAM_REPLACED and self._end_sequence is None
                 if error.code == ErrorCode.UNKNOWN_STREAM:
                     if not self._frame_time <= unknown_time <= clock.now:
                         unknown_time = clock.now

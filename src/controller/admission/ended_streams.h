@@ -8,32 +8,23 @@
 
 namespace privacy_relay::controller {
 
-// Why the leader has recently removed each stream. The frame counts are in StreamEndLog.
+// The last placements of the streams that the leader has recently removed. The frame counts are in
+// StreamEndLog, and StreamLedger says which can resume.
 class EndedStreams {
  public:
-  // As long as a publisher tries to resume.
-  static constexpr Duration kResumeDuration = 60s;
   // As long as a relay keeps an ended stream.
   static constexpr Duration kLocateDuration = 5s;
 
-  enum class Cause : std::uint8_t {
-    kEnded,     // By its publisher, or because it was never opened.
-    kTimedOut,  // Its publisher may be offline or on another relay, and may resume.
-    kReplaced,  // Final, even if the replacement ends first.
-  };
-
   struct Record {
     wire::Placement placement;
-    Cause cause{};
     TimePoint end_time;
   };
 
-  void add_stream(TimePoint now, const wire::Placement& placement, Cause cause) {
+  void add_stream(TimePoint now, const wire::Placement& placement) {
     const StreamId id{placement.stream_id()};
     Record& record = records_[id];
-    if (record.cause != Cause::kReplaced &&
-        (cause == Cause::kReplaced || placement.generation() >= record.placement.generation())) {
-      record = {placement, cause, now};
+    if (placement.generation() >= record.placement.generation()) {
+      record = {placement, now};
       end_times_.emplace_back(now, id);
     }
     expire_streams(now);
@@ -41,7 +32,7 @@ class EndedStreams {
 
   void expire_streams(TimePoint now) {
     while (!end_times_.empty() &&
-           (end_times_.size() > kMaxStreamCount || now - end_times_.front().first > kResumeDuration)) {
+           (end_times_.size() > kMaxStreamCount || now - end_times_.front().first > kRetention)) {
       // A stream that was resumed and has ended again has a later entry.
       const auto record = records_.find(end_times_.front().second);
       if (record != records_.end() && record->second.end_time == end_times_.front().first) {
@@ -56,12 +47,8 @@ class EndedStreams {
     return entry == records_.end() ? nullptr : &entry->second;
   }
 
-  [[nodiscard]] bool has_cause(StreamId stream, Cause cause) const {
-    const Record* record = find_record(stream);
-    return record != nullptr && record->cause == cause;
-  }
-
  private:
+  static constexpr Duration kRetention = 60s;
   static constexpr std::size_t kMaxStreamCount = 100'000;
 
   std::map<StreamId, Record> records_;

@@ -43,8 +43,10 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       announced_at_(runtime_.now()),
       last_stream_id_(term.number << kTermShift),
       lease_holders_(runtime_, context.store, context.registry_options),
+      ledger_(runtime_, context.store, ends_, term.number),
       installer_(runtime_, term.number, table_),
-      reconciler_(runtime_, term.number, table_, allocations_, installer_, ends_, lease_holders_, metrics),
+      reconciler_(runtime_, term.number, table_, allocations_, installer_, context.ends, ledger_,
+                  lease_holders_, metrics),
       rebalancer_(runtime_, table_, allocations_, installer_, metrics),
       outliers_(
           allocations_, [this](const RelayMember& node) { announce_to(node); }, metrics),
@@ -168,6 +170,7 @@ void Leader::on_tick() {
       return;
     }
     rebuilt_at_ = runtime_.now();
+    ledger_.start_resume_period();
     spdlog::info("rebuilt {} streams from the relays' inventories", table_.get_streams().size());
   }
   reconciler_.repair_streams();
@@ -200,7 +203,7 @@ void Leader::on_tick() {
 
 void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
-  reconciler_.get_ended_streams().expire_streams(runtime_.now());
+  reconciler_.expire_removed_streams();
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
   }

@@ -20,6 +20,9 @@ class Leader {
   // Exactly one of the two arguments is not null.
   using Reply = std::function<void(const wire::Assignment*, const wire::Error*)>;
 
+  // What has authorized a request.
+  enum class Credential : std::uint8_t { kToken, kStreamToken };
+
   // The parts of the controller that outlive a term.
   struct Context {
     Runtime& runtime;
@@ -27,7 +30,7 @@ class Leader {
     const registry::RegistryOptions& registry_options;
     HealthMonitor& health;
     PoolCapacity& capacity;
-    const StreamEndLog& ends;
+    StreamEndLog& ends;
     std::string ticket_key;
   };
 
@@ -46,10 +49,10 @@ class Leader {
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
   // The requests must be valid and authorized.
   void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
-  void resume_stream(const wire::TicketContent& ticket, const Reply& reply);
+  void resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
-  void locate_stream(CreatorId creator, StreamId followed_stream, const Reply& reply);
+  void locate_stream(CreatorId creator, StreamId followed_stream, Credential credential, const Reply& reply);
 
   // Includes the capacity reserved for streams that no relay has reported yet.
   [[nodiscard]] double get_admitted_frames_per_second() const;
@@ -69,13 +72,11 @@ class Leader {
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
   [[nodiscard]] bool is_capacity_known() const;
-  [[nodiscard]] bool may_be_on_unreported_relay(StreamId id) const;
-  // Returns UNKNOWN_STREAM, which is final, or UNAVAILABLE if an unreachable relay may have the stream.
-  [[nodiscard]] wire::Error make_unknown_stream_error(StreamId id, const std::string& description) const;
+  // True if stream `id`, which is not admitted, may resume or may be on an unreachable relay. An `id` of 0
+  // stands for any stream of `creator`.
+  [[nodiscard]] bool may_continue(CreatorId creator, StreamId id) const;
   // Returns the newer stream of `creator` that keeps stream `id`, which is not admitted, from resuming.
   [[nodiscard]] StreamRecord* find_replacement(CreatorId creator, StreamId id) const;
-  // True if the stream, which is not admitted, would be admitted again for its ticket.
-  [[nodiscard]] bool may_resume(StreamId id) const;
   // The load of the previous leader that no inventory has listed yet.
   [[nodiscard]] double get_unreported_frames_per_second() const;
   [[nodiscard]] double get_frame_capacity() const { return capacity_.get_total() / dispatches_per_frame_; }
@@ -109,6 +110,7 @@ class Leader {
   double recent_frame_limit_ = 0;  // What get_frame_limit() may soon return to.
 
   registry::LeaseHolders lease_holders_;
+  StreamLedger ledger_;
   AdmittedStreams table_;
   RelayAllocations allocations_;
   StreamInstaller installer_;

@@ -40,6 +40,16 @@ wire::Error make_outdated_error() {
   return make_retry_error(wire::UNAVAILABLE, "the leader has no ready relay, or has been replaced");
 }
 
+wire::Error make_replaced_error() {
+  return make_error(wire::STREAM_REPLACED, "the creator has started a newer stream");
+}
+
+wire::Error make_unknown_stream_error(CreatorId creator, StreamId id) {
+  return make_error(wire::UNKNOWN_STREAM,
+                    id == StreamId{} ? fmt::format("creator {} has no live stream", to_integer(creator))
+                                     : fmt::format("stream {} has ended or expired", to_integer(id)));
+}
+
 void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
   reply(nullptr, &error);
 }
@@ -148,7 +158,7 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   }
 }
 
-void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply) {
+void Leader::resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply) {
   if (!rebuilt_at_) {
     send_refusal(reply, make_rebuilding_error());
     return;
@@ -171,14 +181,20 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
       streams.find_stream([&](const StreamRecord& stream) { return is_duplicate_grant(stream, ticket); });
   const bool has_duplicate = duplicate != nullptr;
   const StreamRecord* replacement = find_replacement(creator, id);
-  if (reconciler_.get_ended_streams().has_cause(id, EndedStreams::Cause::kReplaced) ||
+  if (ends_.is_replaced(id, creator) || ends_.has_end_from(id, creator) ||
       (replacement != nullptr && replacement != duplicate)) {
-    send_refusal(reply, make_error(wire::STREAM_REPLACED, "the creator has started a newer stream"));
+    send_refusal(reply, make_replaced_error());
     return;
   }
-  if (!has_duplicate && !may_resume(id)) {
-    send_refusal(reply, make_unknown_stream_error(
-                            id, fmt::format("stream {} has ended or expired", ticket.stream_id())));
+  // Only a stream that is known to be open outlives its token.
+  const StreamLedger::State state = ledger_.get_state(creator, id);
+  const bool may_resume = state == StreamLedger::State::kResumable ||
+                          (state == StreamLedger::State::kUnrecorded && credential == Credential::kToken);
+  if (!has_duplicate && !may_resume) {
+    send_refusal(reply, may_continue(creator, id)
+                            ? make_retry_error(wire::UNAVAILABLE,
+                                               "the leader cannot tell yet whether the stream has expired")
+                            : make_unknown_stream_error(creator, id));
     return;
   }
   const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
@@ -196,47 +212,38 @@ void Leader::resume_stream(const wire::TicketContent& ticket, const Reply& reply
     return;
   }
   if (has_duplicate) {
-    installer_.remove_stream(*duplicate, wire::RELEASE_UNUSED);
+    reconciler_.remove_duplicate_grant(*duplicate);
   }
   term_.previous_frames_per_second -= load.frames_per_second;
   create_stream(create_assignment(ticket.stream_id(), ticket), pair, false, reply);
 }
 
-// The leader has seen the end of any stream of its own term. Without the time limit, an unused ticket of an
-// earlier term would bypass admission at any later time.
-bool Leader::may_resume(StreamId id) const {
-  const EndedStreams& ended_streams = reconciler_.get_ended_streams();
-  const bool may_be_unreported = id != StreamId{} && get_admission_term(id) != term_.number &&
-                                 runtime_.now() - *rebuilt_at_ <= EndedStreams::kResumeDuration;
-  return !ended_streams.has_cause(id, EndedStreams::Cause::kReplaced) &&
-         (may_be_unreported || ended_streams.has_cause(id, EndedStreams::Cause::kTimedOut));
-}
-
-bool Leader::may_be_on_unreported_relay(StreamId id) const {
-  return get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder();
-}
-
-wire::Error Leader::make_unknown_stream_error(StreamId id, const std::string& description) const {
-  if (may_be_on_unreported_relay(id)) {
-    return make_retry_error(wire::UNAVAILABLE, "the leader has not reached a relay that may have the stream");
+bool Leader::may_continue(CreatorId creator, StreamId id) const {
+  if (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder()) {
+    return true;
   }
-  return make_error(wire::UNKNOWN_STREAM, description);
+  if (id != StreamId{}) {
+    return ledger_.get_state(creator, id) != StreamLedger::State::kEnded;
+  }
+  return !ledger_.is_loaded() || ledger_.may_have_stream(creator, StreamId{last_stream_id_ + 1}) ||
+         get_unreported_frames_per_second() > 0;
 }
 
 StreamRecord* Leader::find_replacement(CreatorId creator, StreamId id) const {
-  const bool may_continue = may_resume(id) || (id != StreamId{} && may_be_on_unreported_relay(id));
+  const bool requires_opened = id != StreamId{} && may_continue(creator, id);
   return table_.get_creator_streams(creator).find_stream([&](const StreamRecord& stream) {
-    return stream.get_id() > id && (stream.epoch > 0 || !may_continue);
+    return stream.get_id() > id && (stream.epoch > 0 || !requires_opened);
   });
 }
 
 void Leader::end_stream(StreamId id) {
   if (StreamRecord* stream = table_.find_stream(id)) {
-    reconciler_.remove_stream(*stream, EndedStreams::Cause::kEnded);
+    reconciler_.remove_stream(*stream, PlacementReconciler::Cause::kEnded);
   }
 }
 
-void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Reply& reply) {
+void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credential credential,
+                           const Reply& reply) {
   if (!rebuilt_at_) {
     send_refusal(reply, make_rebuilding_error());
     return;
@@ -252,6 +259,9 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Re
   if (stream == nullptr) {
     stream = find_replacement(creator, followed_stream);
   }
+  const bool is_replaced = stream == nullptr
+                               ? ends_.is_replaced(followed_stream, creator)
+                               : followed_stream != StreamId{} && stream->get_id() != followed_stream;
   if (end != nullptr || (is_retained && stream == nullptr)) {
     wire::Assignment assignment;
     wire::Placement& placement = *assignment.mutable_placement();
@@ -260,15 +270,24 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, const Re
       end->fill_placement(followed_stream, placement);
     }
     reply(&assignment, nullptr);
+  } else if (is_replaced && credential == Credential::kStreamToken) {
+    send_refusal(reply, make_replaced_error());  // The token permits nothing on the newer stream.
+  } else if (is_replaced && stream == nullptr) {
+    wire::Assignment assignment;
+    assignment.mutable_placement()->set_stream_id(to_integer(ends_.get_replacement(creator)));
+    assignment.mutable_placement()->set_creator_id(to_integer(creator));
+    reply(&assignment, nullptr);
   } else if (stream == nullptr ? may_be_outdated(followed_stream) : !health_.has_contact()) {
     send_refusal(reply, make_outdated_error());
-  } else if (stream == nullptr && may_resume(followed_stream)) {
+  } else if (stream == nullptr && may_continue(creator, followed_stream)) {
     // UNKNOWN_STREAM would end the subscription.
-    send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream's publisher may still resume it"));
-  } else if (stream == nullptr) {
     send_refusal(
-        reply, make_unknown_stream_error(followed_stream,
-                                         fmt::format("creator {} has no live stream", to_integer(creator))));
+        reply,
+        make_retry_error(
+            wire::UNAVAILABLE,
+            "the stream's publisher may still resume it, or use a relay that the leader has not reached"));
+  } else if (stream == nullptr) {
+    send_refusal(reply, make_unknown_stream_error(creator, followed_stream));
   } else if (!stream->is_disclosed) {
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "the stream is being installed on its relays"));
   } else if (followed_stream == StreamId{} && streams.successor != nullptr) {
@@ -297,6 +316,7 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
   assignment.set_publish_token(derive_stream_token(Action::kPublish, id, creator, ticket_key_));
   assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
   StreamRecord& stream = table_.insert(assignment);
+  ledger_.record_admission(assignment.placement());
   stream.is_deferred = is_deferred;
   installer_.place_stream(stream, pair);
   reply_when_installed(stream, reply);

@@ -12,7 +12,7 @@ constexpr Duration kOrphanTimeout = 10s;
 // As long as a relay can keep its registry lease without the controllers, by default.
 constexpr Duration kOrphanReservationDuration = 180s;
 
-using Cause = EndedStreams::Cause;
+using Cause = PlacementReconciler::Cause;
 
 Cause get_timeout_cause(bool may_have_publisher) {
   return may_have_publisher ? Cause::kTimedOut : Cause::kEnded;
@@ -44,7 +44,7 @@ bool is_valid(const wire::Assignment& assignment) {
 
 PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
                                          RelayAllocations& allocations, StreamInstaller& installer,
-                                         const StreamEndLog& ends,
+                                         StreamEndLog& ends, StreamLedger& ledger,
                                          const registry::LeaseHolders& lease_holders, const Metrics& metrics)
     : runtime_(runtime),
       term_(term),
@@ -52,6 +52,7 @@ PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, A
       allocations_(allocations),
       installer_(installer),
       ends_(ends),
+      ledger_(ledger),
       lease_holders_(lease_holders),
       failover_counter_(metrics.add_counter("failovers_total", "Streams that moved to their standby.")),
       standby_replacement_counter_(
@@ -115,6 +116,10 @@ void PlacementReconciler::handle_disconnection(RelayAllocation& relay) {
 }
 
 void PlacementReconciler::repair_streams() {
+  // The inventories may have arrived before the ledger's records of the older streams.
+  if (ledger_.is_loaded() && !std::exchange(has_recorded_openings_, true)) {
+    record_openings();
+  }
   detect_availability_changes();
   for (std::size_t count = 0; count < kMaxRepairCount && !repair_queue_.empty(); ++count) {
     if (StreamRecord* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value())) {
@@ -156,11 +161,43 @@ double PlacementReconciler::get_orphaned_frames_per_second() const {
   return total;
 }
 
+bool PlacementReconciler::is_relay_reachable(const std::string& address) const {
+  const auto entry = allocations_.get_all().find(address);
+  return entry != allocations_.get_all().end() && entry->second.is_synchronized() &&
+         entry->second.node->is_live;
+}
+
+void PlacementReconciler::expire_removed_streams() {
+  ended_streams_.expire_streams(runtime_.now());
+  const auto is_reachable = [this](const std::string& address) { return is_relay_reachable(address); };
+  // A publisher may have moved to a standby that the leader had already replaced, so any relay counts.
+  const auto& addresses = lease_holders_.get_addresses();
+  ledger_.expire_streams({is_reachable, !addresses || !std::ranges::all_of(*addresses, is_reachable)});
+}
+
 void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
-  ended_streams_.add_stream(runtime_.now(), stream.assignment.placement(), cause);
+  const wire::Placement& placement = stream.assignment.placement();
+  ended_streams_.add_stream(runtime_.now(), placement);
+  std::vector<std::string> unreachable_relays;
+  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
+    if (relay != nullptr && !is_relay_reachable(relay->endpoint.address())) {
+      unreachable_relays.push_back(relay->endpoint.address());
+    }
+  }
+  const bool may_be_opened = stream.is_disclosed && stream.epoch == 0 && !unreachable_relays.empty();
+  if (cause == Cause::kTimedOut || may_be_opened) {
+    ledger_.record_timeout(placement, unreachable_relays);
+  } else {
+    ledger_.record_end(placement);
+  }
   const wire::ReleaseReason reason =
       ends_.contains(stream.get_id()) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED;
   installer_.remove_stream(stream, cause == Cause::kReplaced ? wire::RELEASE_REPLACED : reason);
+}
+
+void PlacementReconciler::remove_duplicate_grant(StreamRecord& stream) {
+  ledger_.record_end(stream.assignment.placement());
+  installer_.remove_stream(stream, wire::RELEASE_UNUSED);
 }
 
 void PlacementReconciler::release_successor(CreatorId creator) {
@@ -169,14 +206,31 @@ void PlacementReconciler::release_successor(CreatorId creator) {
   }
 }
 
+void PlacementReconciler::record_opening(const wire::Placement& placement) {
+  const StreamId id{placement.stream_id()};
+  const CreatorId creator{placement.creator_id()};
+  if (ledger_.may_have_stream(creator, id) ||
+      (get_admission_term(id) == term_ && ledger_.may_lack_records())) {
+    ends_.add_replacement(id, creator);
+  }
+}
+
+void PlacementReconciler::record_openings() {
+  for (const auto& [id, stream] : table_.get_streams()) {
+    if (stream.epoch > 0) {
+      record_opening(stream.assignment.placement());
+    }
+  }
+}
+
 void PlacementReconciler::remove_replaced_stream(const StreamRecord& opened) {
+  record_opening(opened.assignment.placement());
   StreamRecord* other =
       table_.get_creator_streams(opened.get_creator()).find_stream([&](const StreamRecord& stream) {
         return &stream != &opened;
       });
   if (other != nullptr && other->is_grant_of(opened.assignment.request_id()) && other->epoch == 0) {
-    // Two leaders have granted one request. The publisher uses only one grant, which may have the lower ID.
-    installer_.remove_stream(*other, wire::RELEASE_UNUSED);
+    remove_duplicate_grant(*other);  // It may have the higher ID.
   } else if (other != nullptr && other->get_id() < opened.get_id()) {
     remove_stream(*other, Cause::kReplaced);
   }
@@ -253,13 +307,20 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
 StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status) {
   const wire::Placement& placement = status.assignment().placement();
   const StreamId id{placement.stream_id()};
+  const CreatorId creator{placement.creator_id()};
   if (status.state() == wire::STREAM_ENDED) {
-    ended_streams_.add_stream(runtime_.now(), placement, get_timeout_cause(status.is_abandoned()));
+    ended_streams_.add_stream(runtime_.now(), placement);
+    if (status.is_abandoned()) {
+      ledger_.record_timeout(placement, {});
+    }
+    if (status.epoch() > 0) {
+      record_opening(placement);
+    }
   }
   // This leader has removed such a stream, rightly so unless a publisher is still using it. The inventory
   // may have crossed the release, after which the relay would never end the stream.
   const EndedStreams::Record* record = ended_streams_.find_record(id);
-  const bool is_replaced = ended_streams_.has_cause(id, Cause::kReplaced);
+  const bool is_replaced = ends_.is_replaced(id, creator);
   const bool was_removed =
       get_admission_term(id) == term_ ||
       (record != nullptr && !is_replaced && record->placement.generation() >= placement.generation());
@@ -270,7 +331,6 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
                             ends_.contains(id) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED);
     return nullptr;
   }
-  const CreatorId creator{placement.creator_id()};
   const StreamRecord* replacement = table_.get_creator_streams(creator).find_stream(
       [id](const StreamRecord& other) { return other.get_id() > id && other.epoch > 0; });
   if (is_replaced || replacement != nullptr) {
@@ -279,6 +339,7 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   }
   release_successor(creator);
   StreamRecord& stream = table_.insert(status.assignment());
+  ledger_.record_admission(placement);
   adopted_frames_per_second_ += stream.pool_load.frames_per_second;
   adopt_placement(stream, placement);
   return &stream;

@@ -4,6 +4,7 @@
 #include "controller/admission/ended_streams.h"
 #include "controller/admission/stream_end_log.h"
 #include "controller/admission/stream_installer.h"
+#include "controller/admission/stream_ledger.h"
 #include "registry/lease_holders.h"
 
 namespace privacy_relay::controller {
@@ -12,9 +13,16 @@ namespace privacy_relay::controller {
 // reports, and replaces relays that can no longer serve.
 class PlacementReconciler {
  public:
+  enum class Cause : std::uint8_t {
+    kEnded,     // By its publisher, or because it was never opened.
+    kTimedOut,  // Its publisher may be offline or on another relay, and may resume.
+    kReplaced,  // Final, even if the replacement ends first.
+  };
+
   PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
-                      RelayAllocations& allocations, StreamInstaller& installer, const StreamEndLog& ends,
-                      const registry::LeaseHolders& lease_holders, const Metrics& metrics);
+                      RelayAllocations& allocations, StreamInstaller& installer, StreamEndLog& ends,
+                      StreamLedger& ledger, const registry::LeaseHolders& lease_holders,
+                      const Metrics& metrics);
 
   void handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory);
   void handle_status(RelayAllocation& relay, const wire::StreamStatus& status);
@@ -25,13 +33,16 @@ class PlacementReconciler {
   // Ends the streams whose primary is gone and has no lease, unless the publisher has moved or asked to
   // resume.
   void expire_orphans();
-  void remove_stream(StreamRecord& stream, EndedStreams::Cause cause);
+  // Forgets the removed streams that cannot resume and that no relay can have.
+  void expire_removed_streams();
+  void remove_stream(StreamRecord& stream, Cause cause);
+  // Two leaders have granted one request, and the publisher uses the other grant.
+  void remove_duplicate_grant(StreamRecord& stream);
   // Makes room for another stream of `creator`. A publisher that has the released grant can resume it.
   void release_successor(CreatorId creator);
   // Gives a stream whose publisher is still there a new pair if both relays are lost.
   void resume_stream(StreamRecord& stream);
 
-  [[nodiscard]] EndedStreams& get_ended_streams() { return ended_streams_; }
   [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
   // True if a relay that has sent no inventory may be serving streams of an earlier term.
   [[nodiscard]] bool has_unreported_lease_holder() const {
@@ -51,6 +62,10 @@ class PlacementReconciler {
 
   OrphanedLoad& get_orphaned_load(const RelayAllocation& relay);
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
+  [[nodiscard]] bool is_relay_reachable(const std::string& address) const;
+  // Makes the end of the creator's older streams final, also of those that are not admitted at the moment.
+  void record_opening(const wire::Placement& placement);
+  void record_openings();
   // Removes the creator's other stream if it is older than `opened`, or a second grant of the same request.
   void remove_replaced_stream(const StreamRecord& opened);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
@@ -64,7 +79,8 @@ class PlacementReconciler {
   AdmittedStreams& table_;
   RelayAllocations& allocations_;
   StreamInstaller& installer_;
-  const StreamEndLog& ends_;
+  StreamEndLog& ends_;
+  StreamLedger& ledger_;
   const registry::LeaseHolders& lease_holders_;
   std::set<std::string> reported_relays_;  // The addresses that have sent an inventory in this term.
   EndedStreams ended_streams_;
@@ -72,6 +88,7 @@ class PlacementReconciler {
   absl::btree_map<StreamId, TimePoint> orphaned_since_;
   std::map<std::string, OrphanedLoad> orphaned_loads_;  // By relay address.
   double adopted_frames_per_second_ = 0;
+  bool has_recorded_openings_ = false;
   prometheus::Counter& failover_counter_;
   prometheus::Counter& standby_replacement_counter_;
   prometheus::Counter& orphan_counter_;

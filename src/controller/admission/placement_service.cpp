@@ -127,25 +127,26 @@ bool PlacementService::handle_request(const wire::ResumeRequest& request, Respon
     send_refusal(reply, make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid"));
     return false;
   }
-  if (!authorize_request({Action::kPublish, CreatorId{ticket->creator_id()}, request.token(),
-                          StreamId{ticket->stream_id()}, request.stream_token()},
-                         reply)) {
-    return false;
+  const auto credential =
+      authorize_request({Action::kPublish, CreatorId{ticket->creator_id()}, request.token(),
+                         StreamId{ticket->stream_id()}, request.stream_token()},
+                        reply);
+  if (credential) {
+    resume_stream(*ticket, request, *credential, reply);
   }
-  resume_stream(*ticket, request, reply);
-  return true;
+  return credential.has_value();
 }
 
 bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
   const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
   const CreatorId creator{request.creator_id()};
   const StreamId stream{request.stream_id()};
-  if (!authorize_request({Action::kSubscribe, creator, request.token(), stream, request.stream_token()},
-                         reply)) {
-    return false;
+  const auto credential = authorize_request(
+      {Action::kSubscribe, creator, request.token(), stream, request.stream_token()}, reply);
+  if (credential) {
+    locate_stream(creator, stream, *credential, reply);
   }
-  locate_stream(creator, stream, reply);
-  return true;
+  return credential.has_value();
 }
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
@@ -178,13 +179,13 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
 }
 
 void PlacementService::resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
-                                     const Leader::Reply& reply) {
+                                     Leader::Credential credential, const Leader::Reply& reply) {
   if (!leader_) {
     send_refusal(reply, make_not_leader_error());
     return;
   }
   if (!request.has_end_sequence() && !ends_.contains(StreamId{ticket.stream_id()})) {
-    leader_->resume_stream(ticket, reply);
+    leader_->resume_stream(ticket, credential, reply);
     return;
   }
   // Either answer tells the publisher that its stream has ended, so both wait for the store. A new end also
@@ -208,7 +209,8 @@ void PlacementService::resume_stream(const wire::TicketContent& ticket, const wi
   });
 }
 
-void PlacementService::locate_stream(CreatorId creator, StreamId stream, const Leader::Reply& reply) {
+void PlacementService::locate_stream(CreatorId creator, StreamId stream, Leader::Credential credential,
+                                     const Leader::Reply& reply) {
   // For a recent end, only the leader knows which relays may still have the last frames.
   const StreamEndLog::Entry* end = ends_.find_end(stream, creator);
   if (end != nullptr && runtime_.now() - end->record_time > EndedStreams::kLocateDuration) {
@@ -219,7 +221,7 @@ void PlacementService::locate_stream(CreatorId creator, StreamId stream, const L
     // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
     send_refusal(reply, make_replaced_leader_error());
   } else if (leader_) {
-    leader_->locate_stream(creator, stream, reply);
+    leader_->locate_stream(creator, stream, credential, reply);
   } else {
     send_refusal(reply, make_not_leader_error());
   }
@@ -247,27 +249,28 @@ Leader::Reply PlacementService::create_reply(const char* request_name, std::uint
   };
 }
 
-bool PlacementService::authorize_request(const Credentials& credentials, const Leader::Reply& reply) {
+std::optional<Leader::Credential> PlacementService::authorize_request(const Credentials& credentials,
+                                                                      const Leader::Reply& reply) {
   const auto& [action, creator, token, stream, stream_token] = credentials;
   if (is_canary_id(creator)) {
     send_refusal(reply, make_error(wire::MALFORMED, fmt::format("creator_id is {}; it must be below 2^63",
                                                                 to_integer(creator))));
-    return false;
+    return std::nullopt;
   }
   const std::optional<std::string> denial = authorizer_.find_denial(token, action, creator);
   if (denial &&
       !is_same_stream_token(derive_stream_token(action, stream, creator, ticket_key_), stream_token)) {
     send_refusal(reply, make_error(wire::UNAUTHORIZED, *denial));
-    return false;
+    return std::nullopt;
   }
   RateLimiter& quota =
       quotas_.get_limiter(get_quota_key(denial ? stream_token : token, to_integer(creator)), runtime_.now());
   if (!quota.has_tokens(runtime_.now())) {
     send_refusal(reply, make_unavailable_error("the token has sent too many requests for this creator"));
-    return false;
+    return std::nullopt;
   }
   quota.consume_tokens(1, 0);
-  return true;
+  return denial ? Leader::Credential::kStreamToken : Leader::Credential::kToken;
 }
 
 }  // namespace privacy_relay::controller

@@ -40,12 +40,14 @@ class PlacementService {
 
   void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
+                     Leader::Credential credential, const Leader::Reply& reply);
+  void locate_stream(CreatorId creator, StreamId stream, Leader::Credential credential,
                      const Leader::Reply& reply);
-  void locate_stream(CreatorId creator, StreamId stream, const Leader::Reply& reply);
   [[nodiscard]] Leader::Reply create_reply(const char* request_name, std::uint64_t request_id,
                                            bool includes_ticket, Respond respond);
-  // Charges the token's quota. Returns false after it has sent a refusal.
-  [[nodiscard]] bool authorize_request(const Credentials& credentials, const Leader::Reply& reply);
+  // Charges the token's quota. Returns nullopt after it has sent a refusal.
+  [[nodiscard]] std::optional<Leader::Credential> authorize_request(const Credentials& credentials,
+                                                                    const Leader::Reply& reply);
 
   const Runtime& runtime_;
   const Election& election_;

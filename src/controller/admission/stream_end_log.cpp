@@ -53,6 +53,39 @@ const StreamEndLog::Entry* StreamEndLog::find_end(StreamId stream, CreatorId cre
   return entry != entries_.end() && entry->second.creator == creator ? &entry->second : nullptr;
 }
 
+bool StreamEndLog::has_end_from(StreamId stream, CreatorId creator) const {
+  const auto entry = ends_by_creator_.lower_bound({creator, stream});
+  return entry != ends_by_creator_.end() && entry->first == creator;
+}
+
+void StreamEndLog::add_replacement(StreamId stream, CreatorId creator) {
+  if (insert_replacement(stream, creator)) {
+    unstored_replacements_.emplace(creator, stream);
+  }
+}
+
+StreamId StreamEndLog::get_replacement(CreatorId creator) const {
+  const auto entry = replacements_.find(creator);
+  return entry == replacements_.end() ? StreamId{} : entry->second;
+}
+
+bool StreamEndLog::insert_replacement(StreamId stream, CreatorId creator) {
+  if (stream <= get_replacement(creator)) {
+    return false;
+  }
+  replacements_[creator] = stream;
+  replacement_order_.emplace_back(creator, stream);
+  if (replacement_order_.size() > kMaxEndCount) {
+    const auto oldest = replacement_order_.front();
+    replacement_order_.pop_front();
+    unstored_replacements_.erase(oldest);
+    if (get_replacement(oldest.first) == oldest.second) {
+      replacements_.erase(oldest.first);
+    }
+  }
+  return true;
+}
+
 bool StreamEndLog::insert_entry(const wire::StreamEnd& end) {
   const StreamId stream{end.stream_id()};
   const Entry entry{CreatorId{end.creator_id()}, SequenceNumber{end.end_sequence()}, runtime_.now()};
@@ -60,7 +93,9 @@ bool StreamEndLog::insert_entry(const wire::StreamEnd& end) {
     return false;
   }
   order_.push_back(stream);
+  ends_by_creator_.emplace(entry.creator, stream);
   if (order_.size() > kMaxEndCount) {
+    ends_by_creator_.erase({entries_.at(order_.front()).creator, order_.front()});
     entries_.erase(order_.front());
     unstored_ends_.erase(order_.front());
     order_.pop_front();
@@ -83,7 +118,8 @@ wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
 void StreamEndLog::send_request() {
   size_gauge_.Set(static_cast<double>(order_.size()));
   unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
-  const bool is_append = has_read_log_ && !unstored_ends_.empty() && callbacks_.is_leader();
+  const bool is_append =
+      has_read_log_ && !(unstored_ends_.empty() && unstored_replacements_.empty()) && callbacks_.is_leader();
   if (is_request_pending_ || (has_read_log_ && !is_append && runtime_.now() - request_time_ < kPollPeriod)) {
     return;
   }
@@ -105,6 +141,12 @@ void StreamEndLog::add_append(store::StoreTransaction& transaction) const {
   for (auto entry = unstored_ends_.begin();
        entry != unstored_ends_.end() && batch.ends_size() < kMaxBatchEndCount; ++entry) {
     *batch.add_ends() = get_end(entry->first);
+  }
+  for (auto entry = unstored_replacements_.begin();
+       entry != unstored_replacements_.end() && batch.replacements_size() < kMaxBatchEndCount; ++entry) {
+    wire::StreamEnds::Replacement& replacement = *batch.add_replacements();
+    replacement.set_creator_id(to_integer(entry->first));
+    replacement.set_stream_id(to_integer(entry->second));
   }
   const std::string key = get_next_key(batches_.empty() ? kKeyPrefix : batches_.back().key);
   transaction.conditions.push_back({key, 0});
@@ -150,7 +192,14 @@ void StreamEndLog::read_batch(const store::StoreEntry& entry) {
       }
     }
   }
-  batches_.push_back({entry.key, entry.modification_revision, static_cast<std::size_t>(batch.ends_size())});
+  for (const wire::StreamEnds::Replacement& replacement : batch.replacements()) {
+    const StreamId stream{replacement.stream_id()};
+    const CreatorId creator{replacement.creator_id()};
+    insert_replacement(stream, creator);
+    unstored_replacements_.erase({creator, stream});
+  }
+  batches_.push_back({entry.key, entry.modification_revision,
+                      static_cast<std::size_t>(batch.ends_size() + batch.replacements_size())});
   stored_end_count_ += batches_.back().end_count;
   while (batches_.size() > kMaxBatchCount || stored_end_count_ - batches_.front().end_count >= kMaxEndCount) {
     stored_end_count_ -= batches_.front().end_count;

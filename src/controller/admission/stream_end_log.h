@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <functional>
@@ -15,13 +16,14 @@
 
 namespace privacy_relay::controller {
 
-// The frame counts of recently ended streams, for subscribers that have lost their relays (P2).
+// The frame counts of recently ended streams, for subscribers that have lost their relays (P2), and the
+// streams that have replaced others.
 //
 // The store holds them as a log of batches. Every controller follows the log, and the leader appends the
 // ends that are not in it yet. A relay repeats an end until it is there (journal/stream-ends.md).
 class StreamEndLog {
  public:
-  // About 15 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
+  // About 20 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
   static constexpr std::size_t kMaxEndCount = 200'000;
   // Batches have the keys kKeyPrefix + "/" + 16 hexadecimal digits. A value at kKeyPrefix itself, which
   // release 0.2.0 wrote, is the first batch.
@@ -54,6 +56,16 @@ class StreamEndLog {
   // Returns null if the end is unknown, or the stream belongs to another creator.
   [[nodiscard]] const Entry* find_end(StreamId stream, CreatorId creator) const;
   [[nodiscard]] bool contains(StreamId stream) const { return entries_.contains(stream); }
+  // True if `stream` or a newer stream of `creator` has ended.
+  [[nodiscard]] bool has_end_from(StreamId stream, CreatorId creator) const;
+
+  // Records that `stream` has been opened, which is final for the creator's older streams.
+  void add_replacement(StreamId stream, CreatorId creator);
+  // Returns the newest such stream of `creator`, or 0.
+  [[nodiscard]] StreamId get_replacement(CreatorId creator) const;
+  [[nodiscard]] bool is_replaced(StreamId stream, CreatorId creator) const {
+    return stream != StreamId{} && stream < get_replacement(creator);
+  }
 
  private:
   struct Batch {
@@ -64,6 +76,8 @@ class StreamEndLog {
 
   // Returns false if the stream's end is already known.
   bool insert_entry(const wire::StreamEnd& end);
+  // Returns false if this replacement or a newer one is already known.
+  bool insert_replacement(StreamId stream, CreatorId creator);
   [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
   void send_request();
   void add_append(store::StoreTransaction& transaction) const;
@@ -76,6 +90,10 @@ class StreamEndLog {
   absl::btree_map<StreamId, Entry> entries_;
   std::deque<StreamId> order_;  // Of entries_, oldest first.
   std::map<StreamId, std::vector<EndCallback>> unstored_ends_;
+  absl::btree_set<std::pair<CreatorId, StreamId>> ends_by_creator_;  // Of entries_.
+  absl::btree_map<CreatorId, StreamId> replacements_;
+  std::deque<std::pair<CreatorId, StreamId>> replacement_order_;  // Oldest first.
+  absl::btree_set<std::pair<CreatorId, StreamId>> unstored_replacements_;
 
   std::deque<Batch> batches_;  // Those that the store should retain, oldest first.
   std::size_t stored_end_count_ = 0;

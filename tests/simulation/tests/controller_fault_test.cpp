@@ -256,7 +256,7 @@ TEST_P(UnreachableRelaysTest, UnopenedGrantOfANewLeaderDoesNotReplaceTheStream) 
   EXPECT_EQ(locate_stream(placement.stream_id()).error().code(), wire::UNAVAILABLE);
 }
 
-TEST_P(UnreachableRelaysTest, NewLeaderDeniesTheStreamOnceTheLeasesHaveEnded) {
+TEST_P(UnreachableRelaysTest, NewLeaderDeniesTheStreamOnceTheLeasesHaveEndedAndItCannotResume) {
   elect_partitioned_leader();
   publisher.reset();
   for (const wire::RelayEndpoint& relay : {placement.primary(), placement.standby()}) {
@@ -264,6 +264,12 @@ TEST_P(UnreachableRelaysTest, NewLeaderDeniesTheStreamOnceTheLeasesHaveEnded) {
     get_relay_host(relay).kill();
     network.run_for(10s);
   }
+  const std::uint64_t creator_id = placement.creator_id();
+  placement.set_creator_id(creator_id + 1);
+  EXPECT_EQ(locate_stream(0).error().code(), wire::UNKNOWN_STREAM);
+  placement.set_creator_id(creator_id);
+  EXPECT_EQ(locate_stream(0).error().code(), wire::UNAVAILABLE);
+  network.run_for(35s);
   EXPECT_EQ(locate_stream(0).error().code(), wire::UNKNOWN_STREAM);
 }
 

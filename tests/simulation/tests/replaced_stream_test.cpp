@@ -1,0 +1,63 @@
+// A creator has an older stream and a newer grant.
+#include <gmock/gmock.h>
+
+#include "simulation/tests/client_fixture.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+class ReplacedStreamTest : public ClientFixture {
+ protected:
+  ReplacedStreamTest() : ClientFixture(5) {}
+};
+
+TEST_F(ReplacedStreamTest, EndsOnRelaysThatAreCutOffFromTheLeader) {
+  start_publisher();
+  network.run_for(1s);
+  start_subscription();
+  publish_frames(10);
+  const wire::Placement placement = subscription->get_placement();
+  for (const SimulatedNode& relay : cluster.get_nodes(NodeKind::kRelay)) {
+    if (relay.address == placement.primary().address() || relay.address == placement.standby().address()) {
+      network.partition(*relay.runtime, *cluster.get_node(find_leader()).runtime);
+    }
+  }
+  publish_frames(150);
+  ASSERT_GE(subscriber_events.verified_count, 155);
+
+  PublisherEvents newer_events;
+  const Publisher newer_publisher(publisher_host, publisher_session,
+                                  {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token},
+                                  newer_events);
+  ASSERT_TRUE(network.run_until([&] { return newer_events.is_open; }, 5s));
+  network.run_for(3s);
+  EXPECT_THAT(publisher_events.result, testing::Optional(testing::HasSubstr("replaced")));
+  EXPECT_THAT(subscriber_events.result, testing::Optional(testing::HasSubstr("replaced")));
+  EXPECT_FALSE(newer_events.result);
+}
+
+TEST_F(ReplacedStreamTest, SubscriberOfAGrantThatIsNeverOpenedGetsTheOlderStream) {
+  start_publisher();
+  network.run_for(1s);
+  partition_from(publisher_host, NodeKind::kRelay);
+  partition_from(publisher_host, NodeKind::kController);
+  publish_frames(900);
+  wire::AdmitRequest request;
+  request.set_creator_id(1);
+  request.set_frames_per_second(30);
+  request.set_bytes_per_second(1e5);
+  const auto pending_request =
+      subscriber_session.send_request(MessageType::kAdmitRequest, request, 1s, [](const auto&) {});
+  publish_frames(10);
+  start_subscription();
+  publish_frames(10);
+  ASSERT_GT(subscription->get_placement().stream_id(), publisher->get_placement().stream_id());
+  network.heal_all();
+  publish_frames(600);
+  finish_stream();
+  expect_every_frame();
+  EXPECT_GT(subscriber_events.verified_count, 150);
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
