@@ -27,4 +27,9 @@ Result check_system_call(Result result, std::string_view operation) {
       check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0600), "open " + path.string()));
 }
 
+// Makes the directory's entries durable. Throws std::system_error.
+inline void sync_directory(const std::filesystem::path& path) {
+  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync " + path.string());
+}
+
 }  // namespace privacy_relay

@@ -9,6 +9,7 @@
 #include <ctime>
 #include <stdexcept>
 
+#include "store_supervisor/file_shredder.h"
 #include "store_supervisor/member_directory.h"
 
 namespace privacy_relay::store_supervisor {
@@ -58,8 +59,8 @@ void Eraser::run(const std::stop_token& stop_token) {
       // The delay is random, so that two members that both failed to lock do not collide again.
       sleep_unless_stopped(stop_token, delay + Duration(loop_.generate_random() % kPollPeriod.count()));
       delay = kPollPeriod;
-      shredder_.track_files(replica_path_);
-      shredder_.shred_deleted_files();
+      link_replica_files(replica_path_);
+      shred_deleted_files(replica_path_);
       // A time in the future, after a step of the wall clock, is due too.
       const bool is_due = std::abs(std::time(nullptr) - erasure_time_) >= options_.erasure_period.count();
       if (is_due && try_lock_erasure(stop_token)) {
@@ -101,7 +102,7 @@ void Eraser::run_round(const std::stop_token& stop_token) {
   const std::vector<fs::path> old_database_copies = list_files(database_directory, [](const fs::path& path) {
     return path.filename() != "db" && path.extension() != ".snap";
   });
-  shredder_.track_files(database_directory);
+  link_replica_files(replica_path_);
 
   client_.compact_history(options_.index, revision);
   // etcd answers no request while it defragments, and controllers use only the leader.
@@ -120,7 +121,7 @@ void Eraser::run_round(const std::stop_token& stop_token) {
       sleep_unless_stopped(stop_token, kPollPeriod);
     }
   }
-  shredder_.shred_deleted_files();
+  shred_deleted_files(replica_path_);
   write_erasure_time(replica_path_, start_time);
   erasure_time_ = start_time;
   spdlog::info("erased the values that were deleted before Unix time {}", start_time);

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "store_supervisor/etcd_command.h"
-#include "store_supervisor/file_shredder.h"
 #include "store_supervisor/member_client.h"
 
 namespace privacy_relay::store_supervisor {
@@ -34,7 +33,6 @@ class Eraser {
   MemberOptions options_;
   std::filesystem::path replica_path_;
   MemberClient client_;
-  FileShredder shredder_;
   std::atomic<std::int64_t> erasure_time_;
   std::atomic<bool> is_erasing_ = false;
   std::jthread thread_;

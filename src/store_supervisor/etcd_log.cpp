@@ -9,6 +9,7 @@
 
 #include "process/system_call.h"
 #include "store_supervisor/etcd_log_segment.h"
+#include "store_supervisor/file_shredder.h"
 
 namespace privacy_relay::store_supervisor {
 namespace {
@@ -60,6 +61,13 @@ std::optional<LogSummary> read_log_summary(const std::filesystem::path& etcd_dir
   return summary.last_position.index == 0 ? std::nullopt : std::optional(summary);
 }
 
+void truncate_log(const std::filesystem::path& etcd_directory) {
+  const std::filesystem::path path = list_segments(etcd_directory).at(0);
+  const std::size_t valid_byte_count = read_segment(path).valid_byte_count;
+  overwrite_file(path, static_cast<off_t>(valid_byte_count));
+  std::filesystem::resize_file(path, valid_byte_count);
+}
+
 void commit_log_for_recovery(const std::filesystem::path& etcd_directory, std::uint64_t term) {
   const std::uint64_t index = read_log_summary(etcd_directory).value().last_position.index + 1;
   const std::filesystem::path path = list_segments(etcd_directory).front();
@@ -80,7 +88,7 @@ void commit_log_for_recovery(const std::filesystem::path& etcd_directory, std::u
   std::string records = encode_log_record(etcd_log::Record::ENTRY, entry, segment.checksum);
   records += encode_log_record(etcd_log::Record::HARD_STATE, hard_state, segment.checksum);
 
-  std::filesystem::resize_file(path, segment.valid_byte_count);
+  truncate_log(etcd_directory);
   const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND);
   if (write(file.get(), records.data(), records.size()) != std::ssize(records)) {
     throw std::runtime_error("cannot append to " + path.string());

@@ -28,6 +28,9 @@ struct LogSummary {
 // `etcd_directory` has no log or no entry.
 [[nodiscard]] std::optional<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory);
 
+// Removes what follows the last intact record: a torn record, and up to 64 MB of preallocated space.
+void truncate_log(const std::filesystem::path& etcd_directory);
+
 // Prepares the log for `etcd --force-new-cluster`, which discards the entries after the stored commit
 // index although they may be acknowledged: etcd does not sync that index, and followers learn it late.
 // Appends an entry of `term` that makes this member a voter if it is a learner, and commits the whole log.

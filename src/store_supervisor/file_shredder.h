@@ -1,25 +1,22 @@
+// Overwrites files with zeros, because a deletion alone leaves their content in free blocks. A second hard
+// link to each of etcd's files keeps its blocks allocated after etcd deletes it, also across a crash.
+// Functions throw std::system_error after an I/O error.
 #pragma once
 
 #include <sys/types.h>
 
 #include <filesystem>
-#include <map>
-
-#include "base/file_descriptor.h"
 
 namespace privacy_relay::store_supervisor {
 
-// Overwrites files with zeros after their deletion, which alone would leave their content in free blocks.
-// It keeps them open until then. Methods throw std::system_error after an I/O error.
-class FileShredder {
- public:
-  // Starts to track every regular file below `directory`.
-  void track_files(const std::filesystem::path& directory);
-  // Overwrites the tracked files that have no name any more. A file with a hard link elsewhere is kept.
-  void shred_deleted_files();
-
- private:
-  std::map<ino_t, FileDescriptor> files_;
-};
+// Adds a link in `replica_path`/links for each file below `replica_path`/member that has none.
+void link_replica_files(const std::filesystem::path& replica_path);
+// Overwrites and removes the linked files that etcd has deleted. A file with a hard link elsewhere is kept.
+// It may run beside link_replica_files(), but not beside itself.
+void shred_deleted_files(const std::filesystem::path& replica_path);
+// Removes `directory`. Each file is overwritten before its last link is removed.
+void shred_directory(const std::filesystem::path& directory);
+// Overwrites the file from `offset` to its end.
+void overwrite_file(const std::filesystem::path& path, off_t offset);
 
 }  // namespace privacy_relay::store_supervisor

@@ -7,12 +7,15 @@
 #include <stdexcept>
 #include <thread>
 
+#include "store_supervisor/file_shredder.h"
 #include "store_supervisor/store_authorities.h"
 
 namespace privacy_relay::store_supervisor {
 
 void LocalEtcd::start(const std::filesystem::path& replica_path, bool accepts_controllers,
                       const std::vector<std::string>& extra_arguments) {
+  replica_path_ = replica_path;
+  link_new_files();
   authorities_ = read_store_authorities(options_.key_directory);
   if (!(std::ofstream(replica_path / kEtcdAuthorityFile) << authorities_ << std::flush)) {
     throw std::runtime_error("cannot write " + (replica_path / kEtcdAuthorityFile).string());
@@ -37,8 +40,20 @@ void LocalEtcd::stop() {
 void LocalEtcd::sleep_unless_exited(Duration duration) const {
   if (!process_) {
     std::this_thread::sleep_for(duration);
-  } else if (const std::optional<std::string> cause = process_->wait_for_exit(duration)) {
+    return;
+  }
+  link_new_files();
+  if (const std::optional<std::string> cause = process_->wait_for_exit(duration)) {
     throw std::runtime_error(*cause);
+  }
+}
+
+// It fails while etcd renames a directory. A lasting failure stops each erasure, which Eraser reports.
+void LocalEtcd::link_new_files() const {
+  try {
+    link_replica_files(replica_path_);
+  } catch (const std::system_error& error) {
+    spdlog::debug("etcd's files were not linked: {}", error.what());
   }
 }
 

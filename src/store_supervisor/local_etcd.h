@@ -19,7 +19,8 @@ class LocalEtcd {
   void start(const std::filesystem::path& replica_path, bool accepts_controllers,
              const std::vector<std::string>& extra_arguments = {});
   void stop();
-  // Throws std::runtime_error with etcd's message if it exits within `duration`.
+  // Throws std::runtime_error with etcd's message if it exits within `duration`. It first links etcd's new
+  // files, so that they can be overwritten after etcd deletes them.
   void sleep_unless_exited(Duration duration) const;
 
   // True if the store CAs differ from those that etcd was started with. It reads them only at startup.
@@ -28,8 +29,11 @@ class LocalEtcd {
   void set_partitioned(bool is_partitioned);
 
  private:
+  void link_new_files() const;
+
   MemberOptions options_;
   int lock_descriptor_;
+  std::filesystem::path replica_path_;
   std::string authorities_;
 
   std::mutex mutex_;  // Guards `is_partitioned_` and changes of `process_`.

@@ -1,5 +1,8 @@
 #include "store_supervisor/member_directory.h"
 
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
 #include <fstream>
 #include <vector>
 
@@ -13,23 +16,20 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kReplicaPrefix = "replica-";
+constexpr std::string_view kReservedTermPrefix = "reserved-term-";
 constexpr const char* kBootstrapMarker = "bootstrapping";
 constexpr const char* kErasureTimeFile = "erasure-time";
 // The etcd of a killed supervisor holds the lock while the kernel frees its memory.
 constexpr Duration kLockTimeout = 5s;
 
-std::vector<fs::path> list_replicas(const fs::path& directory) {
+std::vector<fs::path> list_entries(const fs::path& directory, std::string_view prefix) {
   std::vector<fs::path> paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.path().filename().string().starts_with(kReplicaPrefix)) {
+    if (entry.path().filename().string().starts_with(prefix)) {
       paths.push_back(entry.path());
     }
   }
   return paths;
-}
-
-void sync_directory(const fs::path& path) {
-  check_system_call(fsync(open_file(path, O_RDONLY | O_DIRECTORY).get()), "fsync " + path.string());
 }
 
 }  // namespace
@@ -39,15 +39,16 @@ MemberDirectory::MemberDirectory(const fs::path& path)
   sync_directory(path_ / "..");
 }
 
-std::optional<MemberDirectory::Replica> MemberDirectory::find_most_recent_replica() const {
-  std::optional<Replica> most_recent;
-  for (const fs::path& path : list_replicas(path_)) {
-    const std::optional<LogSummary> log = read_log_summary(path);
-    if (log && (!most_recent || log->last_position > most_recent->log.last_position)) {
-      most_recent = Replica{path, *log};
+std::vector<MemberDirectory::Replica> MemberDirectory::read_replicas() const {
+  std::vector<Replica> replicas;
+  for (const fs::path& path : list_entries(path_, kReplicaPrefix)) {
+    if (const std::optional<LogSummary> log = read_log_summary(path)) {
+      replicas.push_back({path, *log, read_recovery_history(path, log->last_position)});
     }
   }
-  return most_recent;
+  std::ranges::sort(replicas, std::greater{},
+                    [](const Replica& replica) { return replica.log.last_position; });
+  return replicas;
 }
 
 fs::path MemberDirectory::create_replica(std::int64_t erasure_time) const {
@@ -67,17 +68,14 @@ fs::path MemberDirectory::create_replica(std::int64_t erasure_time) const {
 }
 
 void MemberDirectory::remove_replicas_except(const fs::path& kept_path) const {
-  for (const fs::path& path : list_replicas(path_)) {
+  for (const fs::path& path : list_entries(path_, kReplicaPrefix)) {
     if (path != kept_path) {
       // The log goes first and at once: a partly removed replica must not look usable after a crash.
       if (fs::exists(path / "member")) {
         fs::rename(path / "member", path / "removed");
         sync_directory(path);
       }
-      FileShredder shredder;
-      shredder.track_files(path);
-      fs::remove_all(path);
-      shredder.shred_deleted_files();
+      shred_directory(path);
     }
   }
 }
@@ -93,6 +91,30 @@ void MemberDirectory::set_bootstrapping(bool is_bootstrapping) const {
     return;
   }
   sync_directory(path_);
+}
+
+std::uint64_t MemberDirectory::get_reserved_term() const {
+  std::uint64_t highest_term = 0;
+  for (const fs::path& path : list_entries(path_, kReservedTermPrefix)) {
+    if (std::uint64_t term = 0;
+        absl::SimpleAtoi(path.filename().string().substr(kReservedTermPrefix.size()), &term)) {
+      highest_term = std::max(highest_term, term);
+    }
+  }
+  return highest_term;
+}
+
+void MemberDirectory::set_reserved_term(std::uint64_t term) const {
+  const fs::path marker_path = path_ / (std::string(kReservedTermPrefix) + std::to_string(term));
+  if (term != 0) {
+    const FileDescriptor marker = open_file(marker_path, O_WRONLY | O_CREAT);
+    sync_directory(path_);
+  }
+  for (const fs::path& path : list_entries(path_, kReservedTermPrefix)) {
+    if (path != marker_path) {
+      fs::remove(path);
+    }
+  }
 }
 
 std::int64_t read_erasure_time(const fs::path& replica_path) {

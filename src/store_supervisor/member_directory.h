@@ -1,10 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "store_supervisor/etcd_log.h"
+#include "store_supervisor/recovery_history.h"
 
 namespace privacy_relay::store_supervisor {
 
@@ -16,6 +17,7 @@ class MemberDirectory {
   struct Replica {
     std::filesystem::path path;
     LogSummary log;
+    RecoveryHistory history;
   };
 
   // Throws if another process uses `path`.
@@ -24,14 +26,19 @@ class MemberDirectory {
   // etcd inherits it, so that the directory stays locked until etcd has exited too.
   [[nodiscard]] int get_lock_descriptor() const { return lock_.get(); }
 
-  // Requires that etcd is stopped.
-  [[nodiscard]] std::optional<Replica> find_most_recent_replica() const;
+  // The replicas that have a log, the most recent first. Requires that etcd is stopped.
+  [[nodiscard]] std::vector<Replica> read_replicas() const;
   [[nodiscard]] std::filesystem::path create_replica(std::int64_t erasure_time) const;
   // Overwrites their files.
   void remove_replicas_except(const std::filesystem::path& kept_path) const;
 
   [[nodiscard]] bool is_bootstrapping() const;
   void set_bootstrapping(bool is_bootstrapping) const;
+
+  // The highest term that a seed may have used since this member last voted, or 0. It is part of the name of
+  // an empty file, which a full disk can also create.
+  [[nodiscard]] std::uint64_t get_reserved_term() const;
+  void set_reserved_term(std::uint64_t term) const;
 
  private:
   std::filesystem::path path_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store_supervisor/etcd_log.h"
+#include "store_supervisor/recovery_history.h"
 
 namespace privacy_relay::store_supervisor {
 
@@ -28,6 +29,8 @@ struct MemberStatus {
   // While voting: see Eraser.
   std::int64_t erasure_time = 0;
   bool is_erasing = false;
+  // Of the running replica, or of `log`. A joining member copies the leader's recoveries.
+  RecoveryHistory history;
 
   // The remaining fields are set while waiting. `log` and `is_bootstrapping` are fixed within a session.
   std::uint64_t session_id = 0;
@@ -36,6 +39,8 @@ struct MemberStatus {
   bool is_bootstrapping = false;
   // The session ID of every member, once this member has seen all of them waiting.
   std::vector<std::uint64_t> observed_session_ids;
+  // See MemberDirectory. A supervisor of an earlier release reports none.
+  std::optional<std::uint64_t> reserved_term;
 
   bool operator==(const MemberStatus&) const = default;
 };
@@ -50,6 +55,8 @@ struct SeedDecision {
   std::string refusal;
   // Above every term that a member has seen.
   std::uint64_t min_term = 0;
+  // See Recovery.
+  LogPosition branch_position;
 };
 
 // Selects the member with the most recent log. `members` has every member, and all are waiting.

@@ -5,8 +5,11 @@
 
 #include <algorithm>
 #include <ctime>
+#include <span>
 #include <stdexcept>
 #include <thread>
+
+#include "store_supervisor/file_shredder.h"
 
 namespace privacy_relay::store_supervisor {
 namespace {
@@ -22,6 +25,11 @@ constexpr Duration kMaxJoinDelay = 150ms;
 constexpr Duration kLeaderTimeout = 1500ms;
 // A learner that cannot see a leader among the others for this long starts again.
 constexpr Duration kContactTimeout = 3s;
+// A seed with a majority of voters waits this long for the rest, because its restart pauses a store of two.
+constexpr Duration kLastVoterTimeout = 5s;
+// Each recovery skips more terms than the elections after the previous one can have used. It also skips a
+// random number, so that two recoveries from copies of the same disks share no term.
+constexpr std::uint64_t kRecoveryTermStride = std::uint64_t{1} << 32U;
 
 std::size_t count_voters(const std::vector<EtcdMember>& members) {
   return static_cast<std::size_t>(std::ranges::count(members, false, &EtcdMember::is_learner));
@@ -34,6 +42,21 @@ std::int64_t find_earliest_erasure_time(const std::vector<std::optional<MemberSt
     time = status && status->has_leader ? std::min(time, status->erasure_time) : time;
   }
   return time;
+}
+
+// Throws if `replica` may hold an acknowledged write that a log with `recoveries` and `current_term` lacks.
+void check_replica_is_contained(const MemberDirectory::Replica& replica, std::uint64_t cluster_id,
+                                const std::vector<Recovery>& recoveries, std::uint64_t current_term) {
+  if (replica.log.cluster_id != cluster_id) {
+    throw std::runtime_error(fmt::format("{} holds data of cluster {:x}, but the others form cluster {:x}",
+                                         replica.path.string(), replica.log.cluster_id, cluster_id));
+  }
+  const LogPosition position = replica.history.last_write_position;
+  if (position.term > current_term || is_excluded(position, recoveries)) {
+    throw std::runtime_error(fmt::format(
+        "{} has log entries that a recovery left out, up to term {}, index {}; it is left unchanged",
+        replica.path.string(), position.term, position.index));
+  }
 }
 
 // etcd compares the peer URLs with the cluster's, and uses the names only to find itself.
@@ -79,6 +102,7 @@ void StoreSupervisor::run() {
     try {
       const std::filesystem::path replica_path = wait_and_start();
       directory_.remove_replicas_except(replica_path);
+      directory_.set_reserved_term(0);  // The log has the latest recovery's term now.
       spdlog::info("voting");
       retry_delay = kMinRetryDelay;
       monitor_voter(replica_path);
@@ -105,21 +129,52 @@ MemberStatus StoreSupervisor::get_status() const {
 }
 
 std::filesystem::path StoreSupervisor::wait_and_start() {
-  const std::optional<Replica> replica = directory_.find_most_recent_replica();
-  MemberStatus status{.session_id = loop_.generate_random(),
-                      .log = replica ? std::optional(replica->log) : std::nullopt,
-                      .is_bootstrapping = directory_.is_bootstrapping()};
-  while (true) {
+  const std::vector<Replica> replicas = directory_.read_replicas();
+  MemberStatus status{.history = replicas.empty() ? RecoveryHistory() : replicas[0].history,
+                      .session_id = loop_.generate_random(),
+                      .log = replicas.empty() ? std::nullopt : std::optional(replicas[0].log),
+                      .is_bootstrapping = directory_.is_bootstrapping(),
+                      .reserved_term = directory_.get_reserved_term()};
+  for (std::uint64_t term = 0;;) {
     publish_status(status);
     const Statuses statuses = client_.get_supervisor_statuses();
     if (const std::optional<std::size_t> contact_index = find_contact(statuses)) {
-      return join_cluster(*contact_index, statuses, replica);
+      return join_cluster(*contact_index, statuses, replicas);
     }
     const std::optional<SeedDecision> decision = agree_on_seed(statuses, status);
-    if (decision && decision->seed_index == options_.index) {
-      return seed_cluster(replica, decision->min_term);
+    std::uint64_t highest_reserved_term = 0;
+    for (const std::optional<MemberStatus>& member : statuses) {
+      highest_reserved_term = std::max(highest_reserved_term, member ? member->reserved_term.value_or(0) : 0);
     }
+    if (decision && decision->seed_index == options_.index) {
+      if (replicas.empty()) {
+        return seed_cluster({}, {});
+      }
+      if (const std::uint64_t min_term = std::max(decision->min_term, highest_reserved_term);
+          term < min_term) {
+        term = min_term + kRecoveryTermStride + loop_.generate_random() % kRecoveryTermStride;
+      }
+      // The next recovery may lack this disk, and must still select a higher term.
+      const auto reservation_count = std::ranges::count_if(
+          statuses, [&](const auto& member) { return member->reserved_term.value_or(term) == term; });
+      if (reservation_count > std::ssize(statuses) / 2) {
+        return seed_cluster(replicas, {decision->branch_position, term});
+      }
+    }
+    reserve_term(std::max(term, highest_reserved_term), status);
     sleep_while_running(kRecoveryPollPeriod);
+  }
+}
+
+// A member that cannot write stays in its session, so that the others can recover with its agreement.
+void StoreSupervisor::reserve_term(std::uint64_t term, MemberStatus& status) const {
+  try {
+    if (term > status.reserved_term) {
+      directory_.set_reserved_term(term);
+      status.reserved_term = term;
+    }
+  } catch (const std::system_error& error) {
+    status.detail = fmt::format("cannot reserve term {}: {}", term, error.what());
   }
 }
 
@@ -161,33 +216,23 @@ std::optional<std::size_t> StoreSupervisor::find_contact(const Statuses& statuse
 }
 
 std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, const Statuses& statuses,
-                                                    const std::optional<Replica>& old_replica) {
+                                                    const std::vector<Replica>& replicas) {
   publish_status({.state = MemberState::kJoining});
   join_counter_.Increment();
   const std::optional<store::EtcdStatus> contact = client_.get_etcd_status(contact_index);
   if (!contact) {
     throw std::runtime_error(fmt::format("etcd of member {} does not answer", contact_index));
   }
-  if (old_replica && old_replica->log.cluster_id != contact->cluster_id) {
-    throw std::runtime_error(fmt::format("{} holds data of cluster {:x}, but the others form cluster {:x}",
-                                         old_replica->path.string(), old_replica->log.cluster_id,
-                                         contact->cluster_id));
+  recoveries_ = statuses[contact_index]->history.recoveries;
+  for (const Replica& replica : replicas) {
+    check_replica_is_contained(replica, contact->cluster_id, recoveries_, contact->term);
   }
-  // The removal commits without this member, which proves that a quorum of the others has the whole log.
-  for (const EtcdMember& member : client_.list_members(contact_index)) {
-    if (member.peer_url == options_.get_peer_url() || member.name == options_.get_name()) {
-      client_.remove_member(contact_index, member.id);
-    }
-  }
-  // etcd allows one learner at a time, and drops the second of two simultaneous membership changes without
-  // a reply. The random delay keeps two members from colliding and waiting for that timeout.
-  do {
-    sleep_while_running(Duration(loop_.generate_random() % kMaxJoinDelay.count()));
-  } while (std::ranges::any_of(client_.list_members(contact_index), &EtcdMember::is_learner));
+  wait_for_learner_slot(contact_index);
   const std::vector<EtcdMember> members = client_.add_learner(contact_index, options_.get_peer_url());
-  directory_.remove_replicas_except(old_replica ? old_replica->path : "");
+  directory_.remove_replicas_except(replicas.empty() ? "" : replicas[0].path);
   directory_.set_bootstrapping(false);
   std::filesystem::path path = directory_.create_replica(find_earliest_erasure_time(statuses));
+  write_recoveries(path, recoveries_);
   etcd_.start(path, true, {"--initial-cluster-state=existing", format_initial_cluster(members, options_)});
 
   TimePoint last_contact_time = loop_.now();
@@ -215,23 +260,44 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, c
   }
 }
 
-// A one-member cluster would acknowledge writes from one disk, so it refuses controllers. They are served
-// by the other members once those vote, and by this one after a restart of its etcd.
-std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>& replica,
-                                                    std::uint64_t min_term) {
+// etcd allows one learner at a time. This member's own may appear late, from a request that timed out.
+void StoreSupervisor::wait_for_learner_slot(std::size_t contact_index) {
+  for (bool is_slot_free = false; !is_slot_free;) {
+    // etcd drops the second of two simultaneous membership changes without a reply. The random delay keeps
+    // two members from colliding and waiting for that timeout.
+    sleep_while_running(Duration(loop_.generate_random() % kMaxJoinDelay.count()));
+    is_slot_free = true;
+    for (const EtcdMember& member : client_.list_members(contact_index)) {
+      if (member.peer_url == options_.get_peer_url() || member.name == options_.get_name()) {
+        // The removal commits without this member, which proves that a quorum of the others has the whole
+        // log.
+        client_.remove_member(contact_index, member.id);
+      } else if (member.is_learner) {
+        publish_status({.state = MemberState::kJoining,
+                        .detail = fmt::format("waiting for the learner at {}", member.peer_url)});
+        is_slot_free = false;
+      }
+    }
+  }
+  publish_status({.state = MemberState::kJoining});
+}
+
+// A one-member cluster would acknowledge writes from one disk, so it refuses controllers until a majority
+// votes, and then restarts its etcd.
+std::filesystem::path StoreSupervisor::seed_cluster(const std::vector<Replica>& replicas,
+                                                    const Recovery& recovery) {
   publish_status({.state = MemberState::kSeeding});
   seed_counter_.Increment();
-  directory_.remove_replicas_except(replica ? replica->path : "");
-  std::filesystem::path path = replica ? replica->path : directory_.create_replica(std::time(nullptr));
-  if (replica) {
-    spdlog::info("recovering the cluster from term {}, index {}", replica->log.last_position.term,
-                 replica->log.last_position.index);
-    // The wall clock also orders this term after those of a disk that is missing now and returns later.
-    const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-    commit_log_for_recovery(path, std::max(min_term, static_cast<std::uint64_t>(unix_time / 1ms)));
+  std::filesystem::path path;
+  if (!replicas.empty()) {
+    path = replicas[0].path;
+    recover_log(replicas, recovery);
     etcd_.start(path, false, {"--force-new-cluster"});
   } else {
     spdlog::info("no member has data; creating a new cluster");
+    recoveries_.clear();
+    directory_.remove_replicas_except("");
+    path = directory_.create_replica(std::time(nullptr));
     directory_.set_bootstrapping(true);
     etcd_.start(path, false, {fmt::format("--initial-cluster-token={}", loop_.generate_random())});
   }
@@ -248,17 +314,68 @@ std::filesystem::path StoreSupervisor::seed_cluster(const std::optional<Replica>
       client_.update_peer_url(options_.index, member.id, options_.get_peer_url());
     }
   }
-  last_leader_time_ = loop_.now();
-  for (std::size_t voter_count = 1; voter_count < options_.stores.size();) {
-    sleep_while_running(kRecoveryPollPeriod);
-    if (poll_etcd(MemberState::kSeeding, path)) {
-      voter_count = count_voters(client_.list_members(options_.index));
-    }
-    directory_.set_bootstrapping(directory_.is_bootstrapping() && voter_count == 1);
-  }
-  directory_.set_bootstrapping(false);
+  wait_for_voters(path);
   restart_etcd(path);
   return path;
+}
+
+void StoreSupervisor::recover_log(const std::vector<Replica>& replicas, const Recovery& recovery) {
+  const Replica& seed = replicas[0];
+  recoveries_ = seed.history.recoveries;
+  for (const Replica& replica : std::span(replicas).subspan(1)) {
+    check_replica_is_contained(replica, seed.log.cluster_id, recoveries_, seed.log.current_term);
+  }
+  directory_.remove_replicas_except(seed.path);
+  spdlog::info("recovering the cluster from term {}, index {}", seed.log.last_position.term,
+               seed.log.last_position.index);
+  // On a full disk, these two make room for the following files.
+  shred_deleted_files(seed.path);
+  truncate_log(seed.path);
+  std::erase_if(recoveries_,
+                [&](const Recovery& earlier) { return earlier.branch_position >= recovery.branch_position; });
+  recoveries_.push_back(recovery);
+  pin_last_write_position(seed.path, seed.history.last_write_position);
+  write_recoveries(seed.path, recoveries_);
+  commit_log_for_recovery(seed.path, recovery.term);
+}
+
+void StoreSupervisor::wait_for_voters(const std::filesystem::path& replica_path) {
+  last_leader_time_ = loop_.now();
+  for (TimePoint last_minority_time = loop_.now();;) {
+    sleep_while_running(kRecoveryPollPeriod);
+    if (!poll_etcd(MemberState::kSeeding, replica_path)) {
+      continue;
+    }
+    const std::vector<EtcdMember> members = client_.list_members(options_.index);
+    const std::size_t voter_count = count_voters(members);
+    if (voter_count > 1) {
+      directory_.set_bootstrapping(false);
+      unpin_last_write_position(replica_path);
+    }
+    if (voter_count <= options_.stores.size() / 2) {
+      remove_failed_learner(members);
+      last_minority_time = loop_.now();
+    } else if (voter_count >= options_.stores.size() ||
+               loop_.now() - last_minority_time > kLastVoterTimeout) {
+      return;
+    }
+  }
+}
+
+// Only a seed does this, because the learner may just have been promoted: the seed counts the voters again
+// before it accepts controllers.
+void StoreSupervisor::remove_failed_learner(const std::vector<EtcdMember>& members) {
+  const auto learner = std::ranges::find_if(members, &EtcdMember::is_learner);
+  if (learner == members.end()) {
+    return;
+  }
+  const auto is_joining = [](const std::optional<MemberStatus>& status) {
+    return status && status->state == MemberState::kJoining && status->detail.empty();
+  };
+  if (std::ranges::none_of(client_.get_supervisor_statuses(), is_joining)) {
+    spdlog::warn("removing the learner at {}, whose supervisor is not joining", learner->peer_url);
+    client_.remove_member(options_.index, learner->id);
+  }
 }
 
 void StoreSupervisor::monitor_voter(const std::filesystem::path& replica_path) {
@@ -294,7 +411,8 @@ std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
                   .is_leader = status && status->is_leader(),
                   .has_leader = has_leader,
                   .erasure_time = erasure_time,
-                  .is_erasing = eraser_ && eraser_->is_erasing()});
+                  .is_erasing = eraser_ && eraser_->is_erasing(),
+                  .history = {.recoveries = recoveries_}});
   erasure_time_gauge_.Set(static_cast<double>(erasure_time));
   if (status) {
     database_bytes_gauge_.Set(static_cast<double>(status->database_bytes));

@@ -41,13 +41,18 @@ class StoreSupervisor {
   // The phases throw std::exception to stop etcd and wait again. Each returns the running replica's path.
   std::filesystem::path wait_and_start();
   std::filesystem::path join_cluster(std::size_t contact_index, const Statuses& statuses,
-                                     const std::optional<Replica>& old_replica);
-  std::filesystem::path seed_cluster(const std::optional<Replica>& replica, std::uint64_t min_term);
+                                     const std::vector<Replica>& replicas);
+  std::filesystem::path seed_cluster(const std::vector<Replica>& replicas, const Recovery& recovery);
   [[noreturn]] void monitor_voter(const std::filesystem::path& replica_path);
 
   // Returns the decision once every member has observed the same sessions; updates `status`.
   [[nodiscard]] std::optional<SeedDecision> agree_on_seed(const Statuses& statuses,
                                                           MemberStatus& status) const;
+  void reserve_term(std::uint64_t term, MemberStatus& status) const;
+  void recover_log(const std::vector<Replica>& replicas, const Recovery& recovery);
+  void wait_for_voters(const std::filesystem::path& replica_path);
+  void remove_failed_learner(const std::vector<EtcdMember>& members);
+  void wait_for_learner_slot(std::size_t contact_index);
   [[nodiscard]] std::optional<std::size_t> find_contact(const Statuses& statuses) const;
   // Polls the local etcd and publishes its status. Throws if only a full recovery can restore a quorum.
   std::optional<store::EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
@@ -64,6 +69,7 @@ class StoreSupervisor {
   MemberDirectory directory_;
   MemberClient client_;
   LocalEtcd etcd_;
+  std::vector<Recovery> recoveries_;  // Of the running replica.
   TimePoint last_leader_time_;
   std::optional<Eraser> eraser_;  // While voting.
   std::atomic<bool> is_stop_requested_ = false;

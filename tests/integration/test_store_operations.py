@@ -1,5 +1,6 @@
 """Erasure, CA replacement, host names, TLS versions and the choice of etcd, on real store members."""
 import base64
+import contextlib
 import os
 import shutil
 import signal
@@ -33,9 +34,34 @@ def read_range(member, prefix):
     return [base64.b64decode(entry["value"]) for entry in response.get("kvs", [])]
 
 
-def find_files(cluster, values):
-    return [path for member in cluster.stores for path in member.data_directory.rglob("*")
-            if path.is_file() and any(value in path.read_bytes() for value in values)]
+def open_files(members, values, pattern="**/*"):
+    """Open the files that contain one of `values`. A running member may delete a file at any time."""
+    files = []
+    for path in (path for member in members for path in member.data_directory.glob(pattern)):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            file = path.open("rb")
+            content = file.read()
+            if any(value in content for value in values):
+                files.append(file)
+    return files
+
+
+def is_overwritten(file):
+    content = os.pread(file.fileno(), os.fstat(file.fileno()).st_size, 0)
+    return content and content == bytes(len(content))
+
+
+def test_file_that_etcd_deleted_before_a_crash_is_overwritten(store):
+    member = store.stores[1]
+    write_value(member, "test/key", "a value to erase")
+    [database] = wait_until(lambda: open_files([member], [b"a value to erase"], "*/member/snap/db"))
+    os.kill(member.pid, signal.SIGSTOP)  # Only the supervisor; etcd runs on.
+    wait_until(lambda: call_etcd(member, "maintenance/defragment", {}, timeout=20) is not None)
+    member.kill()
+    assert not is_overwritten(database)
+    member.start()
+    member.wait_until_ready()
+    assert is_overwritten(database)
 
 
 def test_deleted_face_is_erased_from_every_file(store):
@@ -50,20 +76,23 @@ def test_deleted_face_is_erased_from_every_file(store):
     call_etcd(member, "kv/deleterange", {"key": encode_text("registry/0/log/"),
                                          "range_end": encode_text("registry/0/log0")})
     deletion_time = time.time()
-    # etcd commits its database file in batches, and a killed member has the last batch only in its log.
-    wait_until(lambda: any(not path.suffix for path in find_files(store, ciphertexts)))
-    restart_members(store, "--erasure-period", 1)
+
+    # etcd commits its database file in batches. Without --erasure-period, no erasure can precede the search.
+    def open_log_and_database(node):
+        files = open_files([node], ciphertexts, "*/member/*/*")
+        return {os.path.splitext(file.name)[1] for file in files} == {".wal", ""} and files
     # The descriptors keep the disk blocks readable after the files are deleted.
-    old_files = [path.open("rb") for path in find_files(store, ciphertexts)]
-    assert {os.path.splitext(file.name)[1] for file in old_files} == {".wal", ""}
+    old_files = [file for node in store.stores for file in wait_until(lambda: open_log_and_database(node))]
+    restart_members(store, "--erasure-period", 1)
+    old_files += open_files(store.stores, ciphertexts)
 
     wait_until(lambda: all(get_status(node)["erasure_time"] > deletion_time for node in store.stores), 150)
     for member in store.stores:
         member.pause()
-    assert find_files(store, ciphertexts) == []
+    assert open_files(store.stores, ciphertexts) == []
     for file in old_files:
         with file:
-            assert not file.read().strip(b"\0"), file.name
+            assert is_overwritten(file), file.name
 
     # A new member copies the leader's data.
     member.kill()
@@ -75,7 +104,7 @@ def test_deleted_face_is_erased_from_every_file(store):
     assert get_status(member)["erasure_time"] > deletion_time
     for other in store.stores:
         other.pause()
-    assert find_files(store, ciphertexts) == []
+    assert open_files(store.stores, ciphertexts) == []
     for other in store.stores:
         other.resume()
     assert store.run_command("face", "get", "--creator", 2, check=False).returncode == 0

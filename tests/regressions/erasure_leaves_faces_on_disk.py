@@ -26,7 +26,7 @@ from harness.store import get_store_status
 from harness.variant import Variant
 from harness.volumes import mount_volume
 
-VARIANTS = [Variant(seconds=280, xfail="intermittent")]
+VARIANTS = [Variant(seconds=280)]
 
 
 ERASURE_PERIOD_SECONDS = 70

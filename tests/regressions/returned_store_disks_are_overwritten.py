@@ -6,7 +6,7 @@ puts the two current disks back and starts them. Member 2 has kept its own disk,
 history under a higher term. It becomes the seed, and the two current disks are overwritten, although no write
 was acknowledged in that history.
 
---control: the operator also empties member 2's directory, which the runbook does not mention.
+--control: the operator also empties member 2's directory before the start.
 """
 
 import shutil
@@ -20,7 +20,7 @@ from harness.faces import register_face
 from harness.operations import erase_state, start_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=40)]
 
 
 CREATORS = range(1, 21)
@@ -71,8 +71,16 @@ def main():
         time.sleep(15)
         holders = list_holders()
         print(f"disks with the last face, 15 s after the start: {holders}\nalarms: {list_alarms()}")
-        print("face get:", cluster.time_command("face", "get", "--creator", CREATORS[-1], "--timeout", 3))
-    return not holders
+        if not set(stores[:2]) <= set(holders):
+            return True
+        if not IS_CONTROL:
+            # The runbook's step for "log entries that a recovery left out".
+            cluster.terminate_nodes(stores[2:])
+            erase_state(cluster, stores[2:])
+            start_nodes(cluster, stores[2:])
+        wait_until(lambda: list_alarms() == [0, 0, 0], 60, "the end of the registry alarm")
+        cluster.run_command("face", "get", "--creator", CREATORS[-1]).check_returncode()
+    return False
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ from harness.store import describe_stores
 from harness.tcp_proxy import route_store_through_proxies
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70, xfail="intermittent")]
+VARIANTS = [Variant(seconds=70)]
 
 
 MAX_RESTART_COUNT = 6

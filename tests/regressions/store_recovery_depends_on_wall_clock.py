@@ -10,6 +10,7 @@ old. --control: the clock is always correct. Requires libfaketime.
 
 import json
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -21,7 +22,7 @@ from harness.faces import register_face
 from harness.operations import kill_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=55, xfail="intermittent")]
+VARIANTS = [Variant(seconds=55)]
 
 
 def main():
@@ -39,7 +40,13 @@ def main():
             time.sleep(3)
 
         register_face(cluster, 1)
+        # A write that only the seeder has received would make its returned disk wait for an operator.
+        for name in cluster.list_nodes("controller"):
+            cluster.signal_node(name, signal.SIGSTOP)
+        time.sleep(2)
         kill_nodes(cluster, stores)
+        for name in cluster.list_nodes("controller"):
+            cluster.signal_node(name, signal.SIGCONT)
         commands = dict(cluster.commands)
         for name in stores:
             cluster.commands[name] = [

@@ -22,7 +22,7 @@ from harness.outcome import require_success
 from harness.store import describe_stores, get_store_status
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60, xfail="strict"), Variant("--crash", seconds=60, xfail="intermittent")]
+VARIANTS = [Variant(seconds=60), Variant("--crash", seconds=60)]
 
 
 IS_CRASH = "--crash" in sys.argv

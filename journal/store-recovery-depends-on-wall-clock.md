@@ -1,0 +1,32 @@
+# The order of store recoveries depended on the wall clock
+
+Suspected in a review of this journal, and reproduced by an independent model test in 2 of 2 runs.
+
+## Symptom
+
+A recovery with a clock 10 minutes ahead crashed while seeding. The next one lacked the seed's disk, and acknowledged a deletion. When the disk
+returned it won, and the deletion was lost. Only one disk was ever bad.
+
+## Cause
+
+A seed wrote its term only to its own disk, so a recovery without that disk could not know it. Unix milliseconds stood in for that knowledge.
+
+## Fix
+
+The seed publishes its term while it still waits, every waiting member stores the highest that it sees, and the seed goes on once a majority
+has. All three members take part in each recovery, so one lost disk cannot hide a term. The term is in the name of an empty file, because a member with a full
+disk must not block the others. Each term is 2^32 above the highest known one, which leaves room for the failed seed's own elections, plus a random
+number below 2^32, which separates recoveries from copies of the same disks.
+
+My first design fixed each member's proposal for its session. That is wrong: a seed can use the term, crash and return with an empty disk while the
+others stay in their sessions, and the same term is then selected again.
+
+## Cost
+
+Two more polls of 40 ms and a directory sync in each recovery of the whole store.
+
+## Tests
+
+`tests/regressions/store_recovery_depends_on_wall_clock.py`, with libfaketime. It now pauses the controllers before the first crash, because an entry
+that only the seed had received would make its disk [wait for an operator](returned-store-disks-are-overwritten.md).
+`test_disk_of_a_failed_seed_does_not_win_over_later_writes` covers the reservation itself.
