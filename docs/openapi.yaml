@@ -162,6 +162,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '412': {$ref: '#/components/responses/OverridesChanged'}
+        '428': {$ref: '#/components/responses/InvalidRequest'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/workers/{name}/quarantine:
     parameters:
@@ -171,6 +172,7 @@ paths:
       summary: Keep a worker in quarantine
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '404': {$ref: '#/components/responses/NotFound'}
@@ -187,6 +189,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '412': {$ref: '#/components/responses/OverridesChanged'}
+        '428': {$ref: '#/components/responses/InvalidRequest'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/workers/{name}/drain:
     parameters:
@@ -196,6 +199,7 @@ paths:
       summary: Send a worker no new frames
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '404': {$ref: '#/components/responses/NotFound'}
@@ -212,6 +216,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '412': {$ref: '#/components/responses/OverridesChanged'}
+        '428': {$ref: '#/components/responses/InvalidRequest'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/relays/{name}/drain:
     parameters:
@@ -221,6 +226,7 @@ paths:
       summary: Move every stream off a relay
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '404': {$ref: '#/components/responses/NotFound'}
@@ -237,6 +243,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '412': {$ref: '#/components/responses/OverridesChanged'}
+        '428': {$ref: '#/components/responses/InvalidRequest'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/faces/{creator}:
     parameters:
@@ -343,12 +350,15 @@ components:
     requestId:
       name: request_id
       in: query
-      description: A retry with the same value is not applied twice
-      schema: {type: string, pattern: '^[A-Za-z0-9_-]+$'}
+      description: >-
+        New for each write. A retry with the same value and content is not applied twice. Without expected_version,
+        that holds until 7 later writes to the creator.
+      schema: {type: string, maxLength: 128, pattern: '^[A-Za-z0-9_-]+$'}
     expectedOverrideVersion:
       name: expected_version
       in: query
-      description: The version in GET /v1/overrides. It keeps a delayed removal from undoing a later override.
+      required: true
+      description: The version in GET /v1/overrides, or an undo_version. It keeps a delayed removal from undoing a later override.
       schema: {$ref: '#/components/schemas/Decimal'}
   responses:
     OverridesChanged:
@@ -607,6 +617,9 @@ components:
         kind: {$ref: '#/components/schemas/OverrideKind'}
         target: {type: string}
         is_set: {type: boolean}
+        undo_version:
+          description: Present if this request alone set the override. A removal that expects it undoes no other change.
+          type: string
     FaceVersion:
       type: object
       additionalProperties: false

@@ -29,9 +29,9 @@ Overrides::Overrides(Runtime& runtime, registry::Registry& registry, std::functi
   });
 }
 
-void Overrides::apply_change(Change change, std::function<void(Outcome)> on_done) {
+void Overrides::apply_change(Change change, std::function<void(Result)> on_done) {
   if (!version_ || waiting_changes_.size() >= kMaxWaitingChangeCount) {
-    on_done(Outcome::kUnavailable);
+    on_done({Outcome::kUnavailable});
     return;
   }
   waiting_changes_.push_back({std::move(change), std::move(on_done), runtime_.now() + kQueueTimeout});
@@ -83,30 +83,40 @@ void Overrides::write_changes() {
       written_changes.push_back(std::move(pending));
     }
   }
+  for (PendingChange& pending : written_changes) {
+    const Entry& entry = pending.change.entry;
+    const auto has_same_entry = [&entry](const PendingChange& other) { return other.change.entry == entry; };
+    pending.can_undo = entries.contains(entry) && !entries_.contains(entry) &&
+                       std::ranges::count_if(written_changes, has_same_entry) == 1;
+  }
   if (can_write && (has_direct_overrides || !written_changes.empty())) {
     replaced_version_ = version_;
     registry_.write_overrides(make_list(entries, written_changes), *version_,
                               [this, written_changes, version = *version_](const FaceResult& result) {
-                                finish_write(written_changes, version, result.status);
+                                finish_write(written_changes, version, result);
                               });
   }
   for (const auto& [pending, outcome] : refused_changes) {
-    pending.on_done(outcome);
+    pending.on_done({outcome});
   }
 }
 
 void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVersion replaced_version,
-                             FaceStatus status) {
+                             const FaceResult& result) {
   if (replaced_version_ == replaced_version) {
     replaced_version_.reset();
   }
-  if (status == FaceStatus::kConflict) {
+  if (result.status == FaceStatus::kConflict) {
     waiting_changes_.insert(waiting_changes_.begin(), changes.begin(), changes.end());
     write_changes();
     return;
   }
   for (const PendingChange& pending : changes) {
-    pending.on_done(status == FaceStatus::kOk ? Outcome::kStored : Outcome::kUnavailable);
+    if (result.status == FaceStatus::kOk) {
+      pending.on_done({Outcome::kStored, pending.can_undo ? std::optional(result.version) : std::nullopt});
+    } else {
+      pending.on_done({Outcome::kUnavailable});
+    }
   }
 }
 

@@ -32,11 +32,18 @@ class Overrides {
     std::optional<std::uint64_t> direct_id;       // The DirectOverride that this change makes unnecessary.
   };
 
+  struct Result {
+    Outcome outcome = Outcome::kUnavailable;
+    // The version that the change created, if it alone set the override. A removal that expects this version
+    // undoes no other change.
+    std::optional<FaceVersion> undo_version;
+  };
+
   // `on_change` runs after the entries have changed.
   Overrides(Runtime& runtime, registry::Registry& registry, std::function<void()> on_change);
 
   // After kUnavailable the change may be in effect, or may take effect later.
-  void apply_change(Change change, std::function<void(Outcome)> on_done);
+  void apply_change(Change change, std::function<void(Result)> on_done);
 
   [[nodiscard]] bool contains(wire::OverrideKind kind, const std::string& target) const {
     return !entries_.empty() && entries_.contains({kind, target});
@@ -49,14 +56,15 @@ class Overrides {
  private:
   struct PendingChange {
     Change change;
-    std::function<void(Outcome)> on_done;
+    std::function<void(Result)> on_done;
     TimePoint deadline;
+    bool can_undo = false;
   };
 
   void read_record();
   void write_changes();
   void finish_write(const std::vector<PendingChange>& changes, FaceVersion replaced_version,
-                    FaceStatus status);
+                    const FaceResult& result);
   // Returns the outcome if `change` is refused. Otherwise it applies the change to `entries`.
   [[nodiscard]] std::optional<Outcome> try_change(const Change& change, bool has_other_changes,
                                                   std::set<Entry>& entries) const;

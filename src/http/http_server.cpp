@@ -1,7 +1,9 @@
 #include "http/http_server.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 
 #include "http/http_connection.h"
 #include "http/router.h"
@@ -80,6 +82,21 @@ class HttpServer::Implementation {
   std::map<std::uint64_t, std::shared_ptr<HttpConnection>> connections_;
   std::unique_ptr<Listener> listener_;
 };
+
+std::optional<std::string> HttpRequest::find_unsupported_parameter(
+    std::initializer_list<std::string_view> names) const {
+  for (const auto& [name, value] : query_parameters) {
+    if (std::ranges::find(names, name) == names.end()) {
+      return fmt::format("unknown query parameter '{}'", absl::CHexEscape(name));
+    }
+  }
+  if (method != "GET" && method != "HEAD" &&
+      (headers.contains("if-match") || headers.contains("if-none-match") ||
+       headers.contains("if-unmodified-since"))) {
+    return "conditional headers are not supported; use the query parameter expected_version";
+  }
+  return std::nullopt;
+}
 
 std::string HttpRequest::get_bearer_token() const {
   const std::string prefix = "Bearer ";

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "http/http_message.h"
@@ -25,6 +26,10 @@ struct HttpRequest {
 
   // Returns the token of "Authorization: Bearer <token>", or an empty string.
   [[nodiscard]] std::string get_bearer_token() const;
+  // Returns an error for a query parameter that is not in `names`, and for a conditional header unless the
+  // method is GET or HEAD. A condition that the server ignored would make a write unconditional.
+  [[nodiscard]] std::optional<std::string> find_unsupported_parameter(
+      std::initializer_list<std::string_view> names) const;
 };
 
 // Sends the response. It may be copied, and invoked later on the loop's thread. It does nothing after the

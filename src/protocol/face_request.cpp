@@ -1,8 +1,30 @@
 #include "protocol/face_request.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 namespace privacy_relay {
+
+// One hash over all fields. XXH3 combines its seed linearly with an input of up to 8 bytes, so using
+// expected_version as the seed would make different writes with short request IDs collide.
+std::uint64_t compute_fingerprint(const FaceWrite& write) {
+  const std::string fields = fmt::format("{} {} {}{}", to_integer(write.expected_version),
+                                         write.request_id.size(), write.request_id, write.reference);
+  return XXH3_64bits(fields.data(), fields.size());
+}
+
+// Each write replaced the version of the one before it, or version 0.
+std::optional<FaceVersion> find_retried_version(FaceWrite write,
+                                                const std::vector<CommittedWrite>& recent_writes) {
+  write.expected_version = FaceVersion{};
+  for (const CommittedWrite& committed : recent_writes) {
+    if (committed.fingerprint == compute_fingerprint(write)) {
+      return write.expected_version;
+    }
+    write.expected_version = committed.version;
+  }
+  return std::nullopt;
+}
 
 std::optional<std::string> find_reference_error(std::string_view reference) {
   if (reference.size() < kMinReferenceBytes || reference.size() > kMaxReferenceBytes) {

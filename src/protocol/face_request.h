@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 
@@ -26,6 +27,18 @@ struct FaceWrite {
   bool allows_stale_conflict = false;
 };
 
+// Identifies a write in its creator's record.
+[[nodiscard]] std::uint64_t compute_fingerprint(const FaceWrite& write);
+
+struct CommittedWrite {
+  std::uint64_t fingerprint = 0;
+  FaceVersion version{};
+};
+
+// Returns the expected_version with which one of `recent_writes` had the request ID and content of `write`.
+[[nodiscard]] std::optional<FaceVersion> find_retried_version(
+    FaceWrite write, const std::vector<CommittedWrite>& recent_writes);
+
 // Returns the limit that `write` violates, if any.
 [[nodiscard]] std::optional<std::string> find_write_error(const FaceWrite& write);
 // Like find_write_error(), for a face that is registered: it must not be empty.
@@ -41,8 +54,9 @@ enum class FaceStatus : std::uint8_t {
 struct FaceResult {
   FaceStatus status = FaceStatus::kUnavailable;
   FaceVersion version{};
-  std::string reference;  // Only for a read. Empty if the creator has no face.
-  std::string error;      // The cause, unless the status is kOk.
+  std::string reference;                      // Only for a read. Empty if the creator has no face.
+  std::string error;                          // The cause, unless the status is kOk.
+  std::vector<CommittedWrite> recent_writes;  // Only for a read within a controller.
 };
 
 using FaceResultCallback = std::function<void(FaceResult)>;

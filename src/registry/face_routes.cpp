@@ -39,20 +39,13 @@ std::string check_reference(std::string reference, const ReferenceCheck& find_fo
   return reference;
 }
 
-// A misspelled expected_version must not turn a conditional write into an unconditional one.
 void check_query_parameters(const HttpRequest& request, std::initializer_list<std::string_view> names) {
-  for (const auto& [name, value] : request.query_parameters) {
-    if (std::ranges::find(names, name) == names.end()) {
-      throw RequestError(400, fmt::format("unknown query parameter '{}'", absl::CHexEscape(name)));
-    }
+  if (const std::optional<std::string> error = request.find_unsupported_parameter(names)) {
+    throw RequestError(400, *error);
   }
 }
 
 std::optional<FaceVersion> parse_expected_version(const HttpRequest& request) {
-  if (request.headers.contains("if-match") || request.headers.contains("if-none-match")) {
-    throw RequestError(400,
-                       "conditional headers are not supported; use the query parameter expected_version");
-  }
   const auto parameter = request.query_parameters.find("expected_version");
   if (parameter == request.query_parameters.end()) {
     return std::nullopt;
@@ -176,10 +169,15 @@ class FaceRoutes {
     }
     // This request may have waited in a paused controller while its client gave up and wrote again, so it
     // must not replace the version that is current now. Only a client that still waits follows a redirect.
-    registry_.read_face(creator, [&registry = registry_, write, reply](const FaceResult& current) {
+    registry_.read_face(creator, [&registry = registry_, write, reply](const FaceResult& current) mutable {
       if (current.status != FaceStatus::kOk) {
         reply(make_result_response(write.creator, current));
       } else if (current.version == FaceVersion{}) {
+        execute_write(registry, write, reply);
+      } else if (const std::optional<FaceVersion> version =
+                     find_retried_version(write, current.recent_writes)) {
+        // It writes nothing, and waits for the acknowledgment of the first attempt.
+        write.expected_version = *version;
         execute_write(registry, write, reply);
       } else {
         reply(make_redirect_response(write, current.version));

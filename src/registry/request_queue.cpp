@@ -1,7 +1,6 @@
 #include "registry/request_queue.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <utility>
 
@@ -22,14 +21,6 @@ constexpr Duration kLoadTimeout = 1s;
 // Longer than a store election. A committed write may wait one lease in addition.
 constexpr Duration kStoreTimeout = 3s;
 
-// One hash over all fields. XXH3 combines its seed linearly with an input of up to 8 bytes, so using
-// expected_version as the seed would make different writes with short request IDs collide.
-std::uint64_t compute_fingerprint(const FaceWrite& write) {
-  const std::string fields = fmt::format("{} {} {}{}", to_integer(write.expected_version),
-                                         write.request_id.size(), write.request_id, write.reference);
-  return XXH3_64bits(fields.data(), fields.size());
-}
-
 std::optional<FaceVersion> find_committed_version(const wire::FaceRecord& record, std::uint64_t fingerprint) {
   for (int index = 0; index < std::min(record.write_fingerprints_size(), record.write_versions_size());
        ++index) {
@@ -38,6 +29,17 @@ std::optional<FaceVersion> find_committed_version(const wire::FaceRecord& record
     }
   }
   return std::nullopt;
+}
+
+FaceResult make_read_result(const wire::FaceRecord& record) {
+  FaceResult result{
+      .status = FaceStatus::kOk, .version = FaceVersion{record.version()}, .reference = record.reference()};
+  for (int index = 0; index < std::min(record.write_fingerprints_size(), record.write_versions_size());
+       ++index) {
+    result.recent_writes.push_back(
+        {record.write_fingerprints(index), FaceVersion{record.write_versions(index)}});
+  }
+  return result;
 }
 
 FaceResult make_unavailable_result(std::string error) {
@@ -144,8 +146,7 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
   if (record == nullptr || !is_current) {
     return std::nullopt;
   }
-  return FaceResult{
-      .status = FaceStatus::kOk, .version = FaceVersion{record->version()}, .reference = record->reference()};
+  return make_read_result(*record);
 }
 
 std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& batch) {

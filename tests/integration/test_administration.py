@@ -42,12 +42,36 @@ def test_every_operation_follows_the_specification(cluster):
         body = {("PUT", "/v1/faces/{creator}"): b"f" * 16, ("POST", "/v1/faces/import"): {"faces": []}}.get(
             (method, path))
         response = leader.send_request(method, get_example_path(path), body, token=token)
+        if "428" in SPECIFICATION["paths"][path][method.lower()]["responses"]:
+            assert response.status == 428, (method, path, response)
+            validate_response(method, path, response)
+            query = f"?expected_version={leader.get_json('/v1/overrides')['version']}"
+            response = leader.send_request(method, get_example_path(path) + query, token=token)
         assert response.status == (307 if is_face and method == "DELETE" else 200), (method, path, response)
         validate_response(method, path, response)
         for other_token in (None, cluster.issue_token("publish", 7)):
             response = leader.send_request(method, get_example_path(path), body, token=other_token)
             assert response.status == (403 if other_token else 401), (method, path, response)
             validate_response(method, path, response)
+
+
+def test_removal_needs_the_current_version_and_only_a_new_override_has_an_undo_version(shared_cluster):
+    controller = shared_cluster.controllers[0]
+
+    def change_override(method, query=""):
+        return controller.send_request(method, "/v1/creators/7/black" + query,
+                                       token=shared_cluster.issue_token("admin"))
+
+    undo_version = change_override("PUT").json()["undo_version"]
+    assert "undo_version" not in change_override("PUT").json()
+    version = controller.get_json("/v1/overrides")["version"]
+    for query, expected_status in [("", 428), (f"?expected_version={undo_version}", 412),
+                                   (f"?expectedVersion={version}", 400),
+                                   (f"?expected_version={version}&override_id=1", 400)]:
+        assert change_override("DELETE", query).status == expected_status, query
+        assert controller.get_json("/v1/overrides")["overrides"], query
+    assert change_override("DELETE", f"?expected_version={version}").status == 200
+    wait_until(lambda: list_admin_records(shared_cluster, "overrides") == [])
 
 
 @pytest.mark.parametrize("arguments, expected", [

@@ -96,6 +96,25 @@ def test_write_without_a_version_is_redirected_and_can_be_retried(shared_cluster
     assert read_face(first, 3) == SECOND_FACE
 
 
+def test_retry_without_a_version_is_recognized_until_seven_later_writes(shared_cluster):
+    def write_face(index, controller):
+        method, face = ("DELETE", None) if index % 2 else ("PUT", FIRST_FACE)
+        response = send_face_request(controller, method, 33, face, f"?request_id=write-{index}")
+        if response.status == 307:
+            query = response.headers["location"].removeprefix("/v1/faces/33")
+            response = send_face_request(controller, method, 33, face, query)
+        assert response.status == 200, response
+        return response.json()["version"]
+
+    first, second, third = shared_cluster.controllers
+    versions = []
+    for index in range(12):
+        versions.append(write_face(index, first))
+        assert [write_face(earlier, second) for earlier in range(index + 1)[-7:]] == versions[-7:]
+        assert read_face(third, 33) == (None if index % 2 else FIRST_FACE)
+    assert len(set(versions)) == 12
+
+
 @pytest.mark.sanitized
 def test_bad_requests_name_the_cause_and_change_nothing(shared_cluster):
     controller = shared_cluster.controllers[0]

@@ -193,6 +193,81 @@ def test_follower_shows_the_whole_cluster_and_controls_work_by_keyboard(cluster,
     wait_for_output(cluster, 82, None)
 
 
+def force_black(browser, creator=None):
+    if creator is not None:
+        browser.find_element(By.ID, "creator").send_keys(Keys.CONTROL, "a", Keys.NULL, str(creator))
+    browser.find_element(By.ID, "force-black").send_keys(Keys.ENTER)
+    browser.find_element(By.ID, "confirm").click()
+
+
+def wait_for_outcome(browser, text):
+    script = "return document.getElementById('outcome')?.innerText ?? ''"
+    wait_until(lambda: text in browser.execute_script(script), description=text)
+
+
+def list_override_targets(cluster):
+    return sorted(entry["target"] for entry in list_admin_records(cluster, "overrides"))
+
+
+def test_undo_removes_only_the_override_that_the_page_has_set(cluster, browser):
+    open_page(cluster, browser, cluster.controllers[0])
+    undo_button = browser.find_element(By.ID, "undo")
+    cluster.run_command("admin", "force-black", 1)
+    force_black(browser, 1)
+    wait_for_outcome(browser, "force-black 1: done")
+    assert not undo_button.is_displayed()
+
+    force_black(browser, 2)
+    wait_for_outcome(browser, "force-black 2: done")
+    cluster.run_command("admin", "force-black", 2)
+    undo_button.click()
+    wait_for_outcome(browser, "Undo force-black 2: NOT confirmed, because the overrides have changed")
+
+    force_black(browser, 3)
+    wait_for_outcome(browser, "force-black 3: done")
+    undo_button.click()
+    wait_for_outcome(browser, "Undo force-black 3: done")
+    assert "Undo force-black 2: NOT confirmed" in get_text(browser, "outcome")
+
+    find_button(browser, "overrides", "Undo force black 1").send_keys(Keys.ENTER)
+    cluster.run_command("admin", "force-black", 1)
+    browser.find_element(By.ID, "confirm").click()
+    wait_for_outcome(browser, "Undo force-black 1: NOT confirmed")
+    assert list_override_targets(cluster) == ["1", "2"]
+
+
+def test_creator_id_is_neither_shortened_nor_clipped(cluster, browser):
+    creator = str(2**63 - 1)
+    open_page(cluster, browser, cluster.controllers[0])
+    force_black(browser, f" {creator}")
+    wait_for_outcome(browser, ": done")
+    assert list_override_targets(cluster) == [creator]
+    field = browser.find_element(By.ID, "creator")
+    assert field.get_property("scrollWidth") <= field.get_property("clientWidth")
+    force_black(browser, "1" * 20)
+    wait_for_outcome(browser, "NOT confirmed, because the creator ID must be")
+    assert list_override_targets(cluster) == [creator]
+
+
+def test_move_to_another_controller_keeps_the_creator_and_the_unconfirmed_change(cluster, browser):
+    start_admitted_publisher(cluster, 42)
+    controller = find_follower(cluster)
+    open_page(cluster, browser, controller)
+    wait_until(lambda: "verified" in get_text(browser, "picture-caption"))
+    browser.find_element(By.ID, "creator").send_keys("7")
+    browser.find_element(By.ID, "force-black").send_keys(Keys.ENTER)
+    confirm_button = browser.find_element(By.ID, "confirm")
+    controller.pause()
+    confirm_button.click()
+    wait_until(lambda: controller.http_address not in browser.current_url)
+    find_button(browser, "streams", "Force black 42")
+    assert browser.find_element(By.ID, "creator").get_property("value") == "427"
+    assert "force-black 427: NOT confirmed" in get_text(browser, "outcome")
+    force_black(browser)
+    wait_for_outcome(browser, "force-black 427: done")
+    assert "NOT confirmed" not in get_text(browser, "outcome")
+
+
 def test_controls_fit_a_phone(cluster, browser):
     browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
                             {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True})

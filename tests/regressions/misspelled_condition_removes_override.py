@@ -14,7 +14,7 @@ from harness.operations import run_checked
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 PATH = "/v1/creators/7/black"

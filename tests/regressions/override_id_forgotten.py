@@ -21,7 +21,8 @@ def send_request(cluster, method, path):
 def main():
     with LocalCluster(2, 2) as cluster:
         send_request(cluster, "PUT", "/v1/creators/42/black?override_id=1")
-        send_request(cluster, "DELETE", "/v1/creators/42/black")
+        version = send_request(cluster, "GET", "/v1/overrides")["version"]
+        send_request(cluster, "DELETE", f"/v1/creators/42/black?expected_version={version}")
         for index in range(100 if IS_CONTROL else 1024):
             send_request(cluster, "PUT", f"/v1/creators/{100 + index}/black?override_id={index + 2}")
         cluster.request_http("controller-0", "PUT", "/v1/creators/42/black?override_id=1", timeout=10)

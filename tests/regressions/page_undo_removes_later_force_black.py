@@ -26,7 +26,7 @@ from harness.outcome import require_success
 from harness.summaries import format_summary, list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=100, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=100, core_count=2)]
 
 
 MAX_ROUND_COUNT = 4

@@ -17,7 +17,7 @@ from harness.operations import run_checked
 from harness.outcome import require_success
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def send_registration(cluster):

@@ -76,8 +76,8 @@ void SimulatedAdministrator::send_change() {
       .is_present = !is_undoing_,
       .expected_version = node.controller->get_overrides().get_version()};
   node.controller->get_overrides().apply_change(
-      change, [this, index = change_index_](controller::Overrides::Outcome outcome) {
-        if (outcome == controller::Overrides::Outcome::kStored && index == change_index_) {
+      change, [this, index = change_index_](controller::Overrides::Result result) {
+        if (result.outcome == controller::Overrides::Outcome::kStored && index == change_index_) {
           finish_change();
         }
       });

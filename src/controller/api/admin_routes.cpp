@@ -155,6 +155,19 @@ bool is_known_node(const Controller& controller, wire::OverrideKind kind, const 
 void change_override(Controller& controller, const OverrideResource& resource, const HttpRequest& request,
                      const HttpReply& reply) {
   const bool is_present = request.method == "PUT";
+  if (const std::optional<std::string> error =
+          is_present && resource.kind == wire::OVERRIDE_CREATOR_BLACK
+              ? request.find_unsupported_parameter({"expected_version", "override_id"})
+              : request.find_unsupported_parameter({"expected_version"})) {
+    reply(make_error_response(400, *error));
+    return;
+  }
+  // The request may have waited in a paused controller while the override was removed and set again.
+  if (!is_present && !request.query_parameters.contains("expected_version")) {
+    reply(make_error_response(
+        428, "nothing was removed; pass the version in GET /v1/overrides as expected_version"));
+    return;
+  }
   std::string target = request.path_parameters.at("target");
   if (resource.kind == wire::OVERRIDE_CREATOR_BLACK) {
     const std::optional<CreatorId> creator = parse_creator_id(target);
@@ -168,7 +181,7 @@ void change_override(Controller& controller, const OverrideResource& resource, c
         404, fmt::format("none of the connected {} is named {}", resource.collection, target)));
     return;
   }
-  const Json body{{"kind", resource.name}, {"target", target}, {"is_set", is_present}};
+  Json body{{"kind", resource.name}, {"target", target}, {"is_set", is_present}};
   Overrides::Change change{.entry = {resource.kind, target}, .is_present = is_present};
   std::uint64_t expected_version = 0;
   std::uint64_t override_id = 0;
@@ -180,11 +193,15 @@ void change_override(Controller& controller, const OverrideResource& resource, c
   if (request.query_parameters.contains("expected_version")) {
     change.expected_version = FaceVersion{expected_version};
   }
-  if (override_id != 0 && is_present && resource.kind == wire::OVERRIDE_CREATOR_BLACK) {
+  if (override_id != 0) {
     change.direct_id = override_id;
   }
-  controller.get_overrides().apply_change(std::move(change), [body, reply](auto outcome) {
+  controller.get_overrides().apply_change(std::move(change), [body, reply](Overrides::Result result) mutable {
+    const Overrides::Outcome outcome = result.outcome;
     if (outcome == Overrides::Outcome::kStored) {
+      if (result.undo_version) {
+        body["undo_version"] = std::to_string(to_integer(*result.undo_version));
+      }
       const HttpResponse response = make_json_response(body);
       spdlog::info("changed an override: {}", response.body);
       reply(response);

@@ -1,9 +1,11 @@
 // Overrides, with confirmation and undo.
 import { getElement, setText } from "/dom.js";
+import { showConfirmedChange, showUnconfirmedChange, UNKNOWN_OUTCOME_TEXT } from "/outcome.js";
 import { sendRequest } from "/session.js";
 
 // A change can wait for a relay's lease to expire.
 const CHANGE_TIMEOUT_MS = 30000;
+const PRECONDITION_FAILED_STATUS = 412;
 
 const OVERRIDES = {
   "force-black": {
@@ -24,14 +26,15 @@ const OVERRIDES = {
   },
 };
 
+let refreshTables = null;
+
+// `callback` runs after each change, so that the buttons have the new version of the overrides.
+export function setRefreshCallback(callback) {
+  refreshTables = callback;
+}
+
 // Replaces "*". A function as the replacement keeps "$" in `value` literal.
 const fillTemplate = (template, value) => template.replace("*", () => value);
-
-function showOutcome(text, undoChange = null) {
-  getElement("outcome").hidden = false;
-  setText("outcome-text", text);
-  Object.assign(getElement("undo"), { hidden: !undoChange, onclick: undoChange });
-}
 
 function askForConfirmation(question, label) {
   const dialog = getElement("confirmation");
@@ -42,24 +45,33 @@ function askForConfirmation(question, label) {
   return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue === "confirm"); });
 }
 
-async function sendChange(description, method, path, undoChange) {
-  showOutcome(`${description}: in progress.`);
+// `makeUndo` gets the response's body, and returns the function that undoes the change, if there is one.
+async function sendChange(description, method, path, makeUndo = () => null) {
+  showUnconfirmedChange(description);
   try {
-    await sendRequest(path, { method, timeoutMs: CHANGE_TIMEOUT_MS });
-    showOutcome(`${description}: done.`, undoChange);
+    const body = await (await sendRequest(path, { method, timeoutMs: CHANGE_TIMEOUT_MS })).json();
+    await refreshTables();
+    showConfirmedChange(description, makeUndo(body));
   } catch (error) {
-    showOutcome(`${description}: NOT confirmed, because ${error.message}.`);
+    const advice = error.status === PRECONDITION_FAILED_STATUS ? "Check the list of overrides, and undo it there." :
+      error.status < 500 ? "" : UNKNOWN_OUTCOME_TEXT;
+    showUnconfirmedChange(description, `NOT confirmed, because ${error.message}. ${advice}`);
   }
 }
 
-function changeOverride(kind, target, isSet) {
-  const path = `/v1/${fillTemplate(OVERRIDES[kind].path, encodeURIComponent(target))}`;
-  return sendChange(`${isSet ? "" : "Undo "}${kind} ${target}`, isSet ? "PUT" : "DELETE", path,
-    isSet ? () => changeOverride(kind, target, false) : null);
-}
+const makeOverridePath = (kind, target) => `/v1/${fillTemplate(OVERRIDES[kind].path, encodeURIComponent(target))}`;
 
-// Returns the button that sets the override, or that removes it if `isSet`.
-export function makeOverrideAction(kind, target, isSet) {
+// It fails if the overrides have changed since `version`, so it cannot remove one that was set later.
+const removeOverride = (kind, target, version) =>
+  sendChange(`Undo ${kind} ${target}`, "DELETE", `${makeOverridePath(kind, target)}?expected_version=${version}`);
+
+const setOverride = (kind, target) => sendChange(`${kind} ${target}`, "PUT", makeOverridePath(kind, target),
+  ({ undo_version: version }) => version ? () => removeOverride(kind, target, version) : null);
+
+// Returns the button that sets the override. With `version`, the version of a list that has the override, the button
+// removes it.
+export function makeOverrideAction(kind, target, version = null) {
+  const isSet = version !== null;
   const { label, effect, undoEffect } = OVERRIDES[kind];
   const text = isSet ? `Undo ${label.toLowerCase()}` : label;
   return {
@@ -67,7 +79,7 @@ export function makeOverrideAction(kind, target, isSet) {
     text,
     async run() {
       if (await askForConfirmation(fillTemplate(isSet ? undoEffect : effect, target), text)) {
-        await changeOverride(kind, target, !isSet);
+        await (isSet ? removeOverride(kind, target, version) : setOverride(kind, target));
       }
     },
   };
@@ -82,5 +94,3 @@ export const makeForgetAction = ({ role, name }) => ({
     }
   },
 });
-
-getElement("dismiss").addEventListener("click", () => { getElement("outcome").hidden = true; });

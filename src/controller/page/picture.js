@@ -30,7 +30,7 @@ function startSelection() {
   getElement("force-black").disabled = !getCreator();
 }
 
-export const hasSelection = () => selectionCount > 1;
+export const hasSelection = () => selectionCount > 1 || Boolean(getCreator());
 
 export function selectCreator(creator) {
   getElement("creator").value = creator;
@@ -60,4 +60,4 @@ export async function refreshPicture() {
 
 startSelection();
 getElement("creator").addEventListener("input", startSelection);
-getElement("force-black").addEventListener("click", () => makeOverrideAction("force-black", getCreator(), false).run());
+getElement("force-black").addEventListener("click", () => makeOverrideAction("force-black", getCreator()).run());

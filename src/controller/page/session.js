@@ -1,5 +1,6 @@
 // The admin token, requests to this controller, and the move to another controller.
 import { getElement, setText } from "/dom.js";
+import { listUnconfirmedChanges, showUnconfirmedChange, UNKNOWN_OUTCOME_TEXT } from "/outcome.js";
 
 const REQUEST_TIMEOUT_MS = 2500;
 const MAX_TOKEN_LENGTH = 2048;
@@ -53,13 +54,15 @@ export async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TI
   if ([401, 403].includes(response.status) && token === sessionStorage.token) {
     signOut(`The controller refused the token: ${error}. Enter a new one.`);
   }
-  throw new Error(error);
+  throw Object.assign(new Error(error), { status: response.status });
 }
 
 export const fetchJson = async (path) => (await sendRequest(path)).json();
 
-export const makePageUrl = (address) =>
-  `https://${address}/#${new URLSearchParams({ token: sessionStorage.token, search: getElement("search").value })}`;
+export const makePageUrl = (address) => `https://${address}/#${new URLSearchParams([
+  ["token", sessionStorage.token], ["search", getElement("search").value], ["creator", getElement("creator").value],
+  ...listUnconfirmedChanges().map((description) => ["unconfirmed", description]),
+])}`;
 
 // Loads the page from the first of `addresses` that answers. Does nothing if none does.
 export async function moveToController(addresses) {
@@ -75,6 +78,12 @@ export async function moveToController(addresses) {
 function readFragment() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   getElement("search").value = parameters.get("search") ?? "";
+  if (parameters.get("creator")) {
+    Object.assign(getElement("creator"), { value: parameters.get("creator") }).dispatchEvent(new Event("input"));
+  }
+  for (const description of parameters.getAll("unconfirmed")) {
+    showUnconfirmedChange(description, `NOT confirmed by the previous controller. ${UNKNOWN_OUTCOME_TEXT}`);
+  }
   signIn(parameters.get("token") ?? sessionStorage.token ?? "");
   history.replaceState(null, "", location.pathname);
 }

@@ -1,4 +1,5 @@
 // The verdict, the figures and their age.
+import { setRefreshCallback } from "/actions.js";
 import { formatInteger, getElement, renderList, setText } from "/dom.js";
 import { hasSelection, refreshPicture, selectCreator } from "/picture.js";
 import { fetchJson, hasToken, makePageUrl, moveToController, showError } from "/session.js";
@@ -13,6 +14,8 @@ const VERDICTS = { healthy: "Healthy", degraded: "Degraded", failing: "Failing",
 const histories = { "blank-history": [], "delay-history": [] };
 let lastOverview = null;
 let lastOverviewTime = 0;
+let refreshCount = 0;
+let lastRenderedRefresh = 0;
 
 // A suspended device stops performance.now(), so the age is measured on the wall clock.
 const getAgeMs = () => Math.abs(Date.now() - lastOverviewTime);
@@ -61,14 +64,19 @@ function renderVerdict() {
 }
 
 async function refreshStatus() {
+  const refreshIndex = ++refreshCount;
   try {
     const overviewPath = `/v1/overview?${new URLSearchParams({ search: getSearchText() })}`;
-    const [overview, { workers }, { relays }, { overrides }] = await Promise.all(
+    const [overview, { workers }, { relays }, { overrides, version }] = await Promise.all(
       [overviewPath, "/v1/workers", "/v1/relays", "/v1/overrides"].map(fetchJson));
+    if (refreshIndex < lastRenderedRefresh) {
+      return;
+    }
+    lastRenderedRefresh = refreshIndex;
     lastOverview = overview;
     lastOverviewTime = Date.now();
     renderFigures(overview);
-    renderTables({ overview, workers, relays, overrides });
+    renderTables({ overview, workers, relays, overrides, version });
     renderVerdict();
     if (!hasSelection() && overview.streams.length) {
       selectCreator(overview.streams[0].creator_id);
@@ -95,6 +103,7 @@ async function runPeriodically(refresh, periodMs) {
   setTimeout(runPeriodically, periodMs, refresh, periodMs);
 }
 
+setRefreshCallback(refreshStatus);
 runPeriodically(refreshStatus, STATUS_PERIOD_MS);
 runPeriodically(refreshPicture, PICTURE_PERIOD_MS);
 setInterval(renderVerdict, PICTURE_PERIOD_MS);

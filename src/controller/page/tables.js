@@ -126,10 +126,10 @@ function renderControlNodes(overview) {
     [...makeRows("controller", overview.controllers), ...makeRows("store", overview.store.members)]);
 }
 
-export function renderTables({ overview, workers, relays, overrides }) {
+export function renderTables({ overview, workers, relays, overrides, version }) {
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
   const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
-  const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target));
+  const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target) ? version : null);
   renderStreams(overview, makeAction, isSet);
   renderWorkers(workers, overview, makeAction, isSet);
   renderRelays(relays, overview, makeAction);

@@ -162,7 +162,7 @@ Overrides::Outcome ControlPlane::set_override(std::size_t controller_index, Over
                                               bool is_present) {
   std::optional<Overrides::Outcome> outcome;
   controllers[controller_index]->get_overrides().apply_change(
-      {std::move(entry), is_present}, [&outcome](Overrides::Outcome result) { outcome = result; });
+      {std::move(entry), is_present}, [&outcome](Overrides::Result result) { outcome = result.outcome; });
   std::ignore = wait_until([&outcome] { return outcome.has_value(); }, 10s);
   return outcome.value();
 }

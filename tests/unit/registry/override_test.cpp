@@ -55,7 +55,7 @@ TEST_F(OverrideTest, ConcurrentChangesOnEveryControllerAllApplyWithinOneLeaseOfA
   for (std::size_t index = 0; index < 60; ++index) {
     controllers[index % 3].overrides->apply_change(
         {{wire::OVERRIDE_CREATOR_BLACK, std::to_string(index)}},
-        [&](Outcome outcome) { stored_count += outcome == Outcome::kStored ? 1 : 0; });
+        [&](auto result) { stored_count += result.outcome == Outcome::kStored ? 1 : 0; });
   }
   network.run_for(100ms);
   EXPECT_EQ(controllers[0].overrides->get_entries().size(), 60);

@@ -115,8 +115,8 @@ class RandomFaultTest : public testing::TestWithParam<std::uint64_t>, public Reg
     if (RegistryController& controller = controllers[draw_index(controllers.size())]; controller.overrides) {
       controller.overrides->apply_change(
           {.entry = {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}},
-          [this, creator](controller::Overrides::Outcome outcome) {
-            if (outcome == controller::Overrides::Outcome::kStored) {
+          [this, creator](controller::Overrides::Result result) {
+            if (result.outcome == controller::Overrides::Outcome::kStored) {
               black_creators_.push_back(creator);
             }
           });

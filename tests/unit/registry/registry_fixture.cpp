@@ -196,8 +196,8 @@ bool RegistryCluster::keeps_all_leases(Duration duration) {
 controller::Overrides::Outcome RegistryCluster::change_override(std::size_t controller_index,
                                                                 controller::Overrides::Change change) {
   const auto outcome = std::make_shared<std::optional<controller::Overrides::Outcome>>();
-  controllers[controller_index].overrides->apply_change(std::move(change),
-                                                        [outcome](auto result) { *outcome = result; });
+  controllers[controller_index].overrides->apply_change(
+      std::move(change), [outcome](auto result) { *outcome = result.outcome; });
   EXPECT_TRUE(network.run_until([&] { return outcome->has_value(); }, 60s));
   return outcome->value_or(controller::Overrides::Outcome::kUnavailable);
 }
