@@ -22,7 +22,7 @@ from harness.wire import (
     Fixed64, WireConnection, admit_stream, open_publisher, request_placement,
 )
 
-VARIANTS = [Variant(seconds=100, xfail="strict")]
+VARIANTS = [Variant(seconds=100)]
 
 
 FRAME = create_frame(random.Random(1), [])

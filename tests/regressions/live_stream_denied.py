@@ -21,7 +21,7 @@ from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.summaries import format_intervals
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=125, xfail="strict")]
+VARIANTS = [Variant(seconds=125)]
 
 
 def main():

@@ -16,7 +16,7 @@ from harness.outcome import require_condition
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=55, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=55, core_count=2)]
 
 
 MAX_ROUND_COUNT = 2 if IS_CONTROL else 4

@@ -19,7 +19,7 @@ from harness.wire import (
     format_error, open_publisher, request_placement,
 )
 
-VARIANTS = [Variant(seconds=25, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 def request_subscription(cluster, grant, token, stream_token=b""):

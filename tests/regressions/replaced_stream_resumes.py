@@ -23,7 +23,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60, xfail="strict"), Variant("--leader-change", seconds=60, xfail="strict")]
+VARIANTS = [Variant(seconds=60), Variant("--leader-change", seconds=60)]
 
 
 def main():

@@ -21,7 +21,7 @@ from harness.processes import set_parent_death_signal
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30)]
 
 
 class DelayingProxy:
