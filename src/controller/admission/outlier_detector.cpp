@@ -29,8 +29,12 @@ void OutlierDetector::run_round(TimePoint now) {
   const auto get_delay = [](const RelayAllocation* relay) -> const wire::CanaryDelay& {
     return relay->node->load.canary_delay();
   };
-  const auto median = relays.begin() + (std::ssize(relays) - 1) / 2;
-  std::ranges::nth_element(relays, median, {},
+  // Relays that are cut off from the workers are no peers, even if they are the majority.
+  const auto cut_off_relays =
+      std::ranges::partition(relays, [&](auto* relay) { return get_delay(relay).has_usable_worker(); });
+  const auto peers_end = cut_off_relays.size() < relays.size() ? cut_off_relays.begin() : relays.end();
+  const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
+  std::ranges::nth_element(relays.begin(), median, peers_end, {},
                            [&](auto* relay) { return get_higher_delay(get_delay(relay)); });
   peer_delay_ = get_higher_delay(get_delay(*median));
 

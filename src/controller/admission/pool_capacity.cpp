@@ -97,6 +97,7 @@ PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& 
   std::vector<double> worker_counts;
   std::vector<double> slot_counts;
   std::vector<double> face_load_seconds;
+  bool has_ready_relay = false;
   for (const auto& [address, relay] : membership.relays) {
     const wire::PoolReport& report = relay.load.pool();
     if (!relay.is_live || relay.load.is_ejected() || report.interval_seconds() <= 0) {
@@ -114,7 +115,9 @@ PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& 
     rates.squared_service_seconds += frequency * report.squared_service_seconds();
     rates.queue_wait_seconds += frequency * report.queue_wait_seconds();
     rates.worker_share += frequency * report.worker_share();
-    if (relay.load.is_ready()) {
+    has_ready_relay = has_ready_relay || relay.load.is_ready();
+    // A relay without a usable worker may be cut off, so it counts only if no relay has one.
+    if (relay.load.is_ready() && report.slot_count() > 0) {
       worker_counts.push_back(report.worker_count());
       slot_counts.push_back(report.slot_count());
       face_load_seconds.push_back(report.face_load_seconds());
@@ -124,6 +127,9 @@ PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& 
     worker_count_ = select_median(worker_counts);
     slot_count_ = select_median(slot_counts);
     face_load_seconds_ = select_median(face_load_seconds);
+  } else if (has_ready_relay) {
+    worker_count_ = 0;
+    slot_count_ = 0;
   }
   return rates;
 }

@@ -204,6 +204,48 @@ TEST_F(GrayRelayTest, RelayThatReachesNoWorkerIsEjectedAlthoughThatUsesUpTheRese
   EXPECT_LT(get_blank_seconds(), 1);
 }
 
+TEST_F(GrayRelayTest, MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream) {
+  run_scenario([&](Duration time) {
+    SimulatedCluster& cluster = run->get_cluster();
+    for (const SimulatedNode& worker : cluster.get_nodes(NodeKind::kWorker)) {
+      for (std::uint32_t index = 0; index < 3 && time / 100ms == 60; ++index) {
+        run->get_network().partition(*cluster.get_node({NodeKind::kRelay, index}).runtime, *worker.runtime);
+      }
+    }
+  });
+  EXPECT_EQ(count_empty_relays(), 3);
+  EXPECT_EQ(get_field("shed_streams"), 0);
+  EXPECT_LT(get_blank_seconds(), 3);
+}
+
+TEST_F(GrayRelayTest, OutageOfEveryWorkerMovesNothing) {
+  for (options.seed = 1; options.seed <= 5; ++options.seed) {
+    run_scenario([&](Duration time) {
+      for (const SimulatedNode& worker : run->get_cluster().get_nodes(NodeKind::kWorker)) {
+        if (time / 100ms == 60 || time / 100ms == 90) {
+          run->get_network().set_isolated(*worker.runtime, time < 7s);
+        }
+      }
+    });
+    EXPECT_GT(get_blank_seconds(), 10);
+    EXPECT_EQ(get_field("moved_streams"), 0) << "seed " << options.seed;
+  }
+}
+
+TEST_F(GrayRelayTest, RestartOfEveryWorkerMovesNothing) {
+  bench::Event& event = scenario.events.emplace_back();
+  event.start = 4s;
+  event.end = 8s;
+  event.target = NodeKind::kWorker;
+  event.action = bench::EventAction::kKill;
+  event.count = scenario.worker_count;
+  for (options.seed = 1; options.seed <= 5; ++options.seed) {
+    run_scenario();
+    EXPECT_GT(get_blank_seconds(), 10);
+    EXPECT_EQ(get_field("moved_streams"), 0) << "seed " << options.seed;
+  }
+}
+
 TEST_F(GrayRelayTest, StreamsLeaveAGrayRelayWithoutControllers) {
   kill_controllers();
   add_pauses(1);

@@ -1,0 +1,14 @@
+# Most relays lost the workers, and the other relays' streams were shed too
+
+- **Found by** two independent model tests, of frames and of request histories.
+- **Symptom.** With 2 of 3 relays cut off from the workers, the capacity was 0 and all 6 streams were shed for the whole partition. Release
+  0.3.0 had recovered all of them in 4.4 s.
+- **Cause.** In 0.3.0 a relay without workers was not ready. Ejection replaced that rule, and judges a relay against the median of all relays.
+  A cut-off majority was its own median, so it stayed ready, and its slot count of 0 was the median too.
+- **Fix.** Both medians leave out the relays without a usable worker, unless no relay has one. The existing rule then ejects them.
+  In the same case the healthy relay's streams have 0 of 900 frames black, and the others are visible again after 0.28 s.
+- **Rejected, on paper.** Restoring the rule of 0.3.0: when all workers fail, it makes every relay unready, and streams gather on the first to recover.
+- **Cost.** The remaining relays get all streams, as in 0.3.0, and shed the newest if those do not fit. Relays that reach only some of
+  the workers still lower the median.
+- **Tests.** `GrayRelayTest.MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream`, and the regression case
+  `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` and `RestartOfEveryWorkerMovesNothing` check the opposite direction.
