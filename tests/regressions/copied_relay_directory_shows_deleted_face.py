@@ -22,7 +22,7 @@ from harness.summaries import list_frames
 from harness.variant import Variant
 from harness.volumes import mount_volume
 
-VARIANTS = [Variant(seconds=40, xfail="intermittent")]
+VARIANTS = [Variant(seconds=40)]
 
 
 VOLUME_SIZE = "1G"  # One flexible block group. With N groups the inode numbers are equal less often.

@@ -1,6 +1,7 @@
 #include "directory/relay_state_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
@@ -60,6 +61,31 @@ TEST_F(RelayStateFileTest, IdIsNewWhileThePreviousProcessMayRun) {
   const wire::StoredRelayState copy = open_file(3)->get_initial_state();
   EXPECT_EQ(copy.disk_id(), 3);
   EXPECT_THAT(copy.previous_identities(), testing::IsEmpty());
+}
+
+TEST_F(RelayStateFileTest, CopyWithTheSameInodeNumberIsANewRelay) {
+  ASSERT_EQ(store_list(*open_file(1)), Status::STORAGE_DURABLE);
+  wire::StoredRelayState original;
+  ASSERT_TRUE(original.ParseFromString(read_file(path_, 100)));
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // File times have a resolution of up to 10 ms.
+  for (const std::string address : {"r:1", "other:1"}) {
+    state_directory_ = directory_.get_path() / address;
+    path_ = state_directory_ / "direct-overrides" / "relay.0";
+    open_file(2);
+    struct stat status {};
+    ASSERT_EQ(stat((path_.string() + ".lock").c_str(), &status), 0);
+    original.set_lock_inode(status.st_ino);
+    write_content(original.SerializeAsString());
+    const wire::StoredRelayState copy = open_file(3, address)->get_initial_state();
+    EXPECT_EQ(copy.disk_id(), 3);
+    EXPECT_THAT(copy.previous_identities(), testing::IsEmpty());
+    EXPECT_EQ(copy.list().SerializeAsString(), list_.SerializeAsString());
+  }
+}
+
+TEST_F(RelayStateFileTest, FileOfAnEarlierReleaseAtANewAddressEndsNoIdentity) {
+  write_content("\x0a\x03r:1");
+  EXPECT_THAT(open_file(1, "other:1")->get_initial_state().previous_identities(), testing::IsEmpty());
 }
 
 TEST_F(RelayStateFileTest, NewNameKeepsTheIdentityAndNewAddressReplacesIt) {
