@@ -21,6 +21,7 @@ ChangeRecorder::ChangeRecorder(const std::filesystem::path& path, const Metrics&
                                            "Writes that are missing from this controller's change record.")) {
   record_.try_operation([this](ChangeRecord& record) {
     initial_revision_ = std::max(initial_revision_, record.read_progress().revision);
+    initial_term_ = record.read_progress().term;
   });
   writer_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
 }

@@ -21,6 +21,7 @@ class ChangeRecorder {
 
   // The highest revision that the record or its marker had at startup.
   [[nodiscard]] std::uint64_t get_initial_revision() const { return initial_revision_; }
+  [[nodiscard]] std::uint64_t get_initial_term() const { return initial_term_; }
 
   void record_batch(const wire::LogBatch& batch);
   // Also syncs the record, so call it periodically.
@@ -33,6 +34,7 @@ class ChangeRecorder {
   RevisionMarker marker_;
   RecoveringFile<ChangeRecord> record_;
   std::uint64_t initial_revision_;
+  std::uint64_t initial_term_ = 0;
   prometheus::Counter& dropped_counter_;
 
   std::mutex mutex_;

@@ -51,6 +51,8 @@ void run_controller(const ControllerFlags& flags) {
        .listen_address = flags.get_bind_address(addresses.address),
        .ticket_key = load_ticket_key(config.key_directory),
        .face_key = face_key,
+       .recorded_term = change_recorder.get_initial_term(),
+       .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
        .on_batch_applied = [&](const wire::LogBatch& batch) { change_recorder.record_batch(batch); },
        .recorded_revision = change_recorder.get_initial_revision()},
       node.get_metrics());

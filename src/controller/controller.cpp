@@ -18,6 +18,7 @@ class Controller::Implementation {
                  const ControllerOptions& options, const Metrics& metrics)
       : runtime_(runtime),
         metrics_(metrics),
+        on_elected_(options.on_elected),
         dispatches_per_frame_(config.verifier == VerifierKind::kChecker ? 1 : 2),
         registry_options_{.controller_addresses = config.get_controller_addresses(),
                           .controller_index = options.index,
@@ -73,7 +74,9 @@ class Controller::Implementation {
               auto& sessions = connection->get_peer_role() == Role::kWorker ? worker_sessions_ : sessions_;
               sessions[id] = std::make_shared<Session>(context_, id, std::move(connection));
             })),
-        housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {}
+        housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
+    election_.observe_term(options.recorded_term);
+  }
 
   // The leader answers its waiting clients through sessions and the placement service.
   ~Implementation() { leader_.reset(); }
@@ -102,6 +105,7 @@ class Controller::Implementation {
   Election::Callbacks create_election_callbacks() {
     return {.on_elected =
                 [this](const Election::Term& term) {
+                  on_elected_(term.number);
                   leader_ = std::make_unique<Leader>(leader_context_, term, dispatches_per_frame_, metrics_);
                 },
             .on_deposed = [this] { leader_.reset(); },
@@ -120,6 +124,7 @@ class Controller::Implementation {
 
   Runtime& runtime_;
   Metrics metrics_;
+  std::function<void(std::uint64_t)> on_elected_;
   double dispatches_per_frame_;
   // Declared before the registry, which refers to their connections until it is destroyed.
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;

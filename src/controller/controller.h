@@ -27,6 +27,9 @@ struct ControllerOptions {
   std::string listen_address;  // Empty selects the configured address.
   std::string ticket_key;      // Equal on all controllers.
   std::string face_key;        // Equal on all controllers; passed to the Registry.
+  // The highest term that an earlier process saw. A store that was rolled back has a lower one.
+  std::uint64_t recorded_term = 0;
+  std::function<void(std::uint64_t term)> on_elected = [](std::uint64_t) {};
   std::function<void(const wire::LogBatch&)> on_batch_applied;  // See RegistryOptions.
   std::uint64_t recorded_revision = 0;                          // See RegistryOptions.
 };

@@ -77,8 +77,9 @@ void Election::run_round() {
 
 bool Election::should_take_over() const {
   // A record with this controller's index was written by an earlier process, or in a term that it has lost.
+  // One with an outdated term is from a rollback of the store, and its leader could reuse stream IDs.
   return last_read_at_ &&
-         (record_revision_ == 0 || record_.has_resigned() ||
+         (record_revision_ == 0 || record_.has_resigned() || record_.term() < highest_term_ ||
           record_.controller_index() == controller_index_ ||
           unchanged_duration_ >=
               (callbacks_.is_leader_responsive() ? kResponsiveTakeoverTimeout : kTakeoverTimeout));

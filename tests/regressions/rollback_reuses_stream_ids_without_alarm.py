@@ -20,7 +20,7 @@ from harness.operations import erase_state, start_nodes
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict")]
+VARIANTS = [Variant(seconds=30)]
 
 
 def main():
