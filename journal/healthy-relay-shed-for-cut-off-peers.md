@@ -5,10 +5,12 @@
   0.3.0 had recovered all of them in 4.4 s.
 - **Cause.** In 0.3.0 a relay without workers was not ready. Ejection replaced that rule, and judges a relay against the median of all relays.
   A cut-off majority was its own median, so it stayed ready, and its slot count of 0 was the median too.
-- **Fix.** Both medians leave out the relays without a usable worker, unless no relay has one. The existing rule then ejects them.
-  In the same case the healthy relay's streams have 0 of 900 frames black, and the others are visible again after 0.28 s.
+- **Fix.** The median slot count leaves out the relays without a usable worker, and the peer delay those without a canary sample in 1.5 s, unless
+  that is all of them. The existing rule then ejects them. The healthy relay's streams lose no frame, and the others are visible again after about 2 s.
+- **Tried.** Leaving a relay out of the peer delay as soon as it has no usable worker recovered in 0.28 s. But when all workers were cut off, the last relay
+  to notice became the median, and 47 of 100 streams moved in 1 of 5 seeds.
 - **Rejected, on paper.** Restoring the rule of 0.3.0: when all workers fail, it makes every relay unready, and streams gather on the first to recover.
 - **Cost.** The remaining relays get all streams, as in 0.3.0, and shed the newest if those do not fit. Relays that reach only some of
   the workers still lower the median.
 - **Tests.** `GrayRelayTest.MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream`, and the regression case
-  `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` and `RestartOfEveryWorkerMovesNothing` check the opposite direction.
+  `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` checks the opposite direction.

@@ -30,9 +30,9 @@ void OutlierDetector::run_round(TimePoint now) {
     return relay->node->load.canary_delay();
   };
   // Relays that are cut off from the workers are no peers, even if they are the majority.
-  const auto cut_off_relays =
-      std::ranges::partition(relays, [&](auto* relay) { return get_delay(relay).has_usable_worker(); });
-  const auto peers_end = cut_off_relays.size() < relays.size() ? cut_off_relays.begin() : relays.end();
+  const auto first_cut_off = std::partition(relays.begin(), relays.end(),
+                                            [&](auto* relay) { return !is_cut_off(get_delay(relay)); });
+  const auto peers_end = first_cut_off == relays.begin() ? relays.end() : first_cut_off;
   const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
   std::ranges::nth_element(relays.begin(), median, peers_end, {},
                            [&](auto* relay) { return get_higher_delay(get_delay(relay)); });

@@ -75,13 +75,13 @@ TEST_F(StreamLedgerTest, StreamThatWasReplacedAfterItsTimeoutNeverResumes) {
 }
 
 TEST_F(StreamLedgerTest, NextLeaderDoesNotAdoptAReplacedStream) {
-  plane.network.set_isolated(primary.runtime, true);
-  plane.network.run_for(3s);
+  const wire::StreamStatus status = primary.streams.at(placement.stream_id());
   abandon_stream(open_newer_stream());
   plane.network.run_for(70s);
+  // The relay has missed the release.
+  primary.releases.clear();
+  primary.streams[placement.stream_id()] = status;
   restart_leader();
-  plane.network.heal_all();
-  plane.network.run_for(3s);
   EXPECT_TRUE(plane.list_streams().empty());
   EXPECT_EQ(primary.releases[placement.stream_id()], wire::RELEASE_REPLACED);
 }
