@@ -38,6 +38,12 @@ class Controller::Implementation {
                             if (leader_) {
                               leader_->end_stream(stream);
                             }
+                          },
+                      .on_replacement_read =
+                          [this](CreatorId creator) {
+                            if (leader_) {
+                              leader_->remove_replaced_streams(creator);
+                            }
                           }},
                      metrics),
         leader_context_{runtime,   store,        registry_options_, health_,

@@ -52,6 +52,8 @@ class Leader {
   void resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
+  // A new leader may have adopted them before it read their replacement from the store.
+  void remove_replaced_streams(CreatorId creator);
   void locate_stream(CreatorId creator, StreamId followed_stream, Credential credential, const Reply& reply);
 
   // Includes the capacity reserved for streams that no relay has reported yet.

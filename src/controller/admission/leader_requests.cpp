@@ -242,6 +242,15 @@ void Leader::end_stream(StreamId id) {
   }
 }
 
+void Leader::remove_replaced_streams(CreatorId creator) {
+  const auto is_replaced = [&](const StreamRecord& stream) {
+    return ends_.is_replaced(stream.get_id(), creator);
+  };
+  while (StreamRecord* stream = table_.get_creator_streams(creator).find_stream(is_replaced)) {
+    reconciler_.remove_stream(*stream, PlacementReconciler::Cause::kReplaced);
+  }
+}
+
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credential credential,
                            const Reply& reply) {
   if (!rebuilt_at_) {

@@ -195,7 +195,9 @@ void StreamEndLog::read_batch(const store::StoreEntry& entry) {
   for (const wire::StreamEnds::Replacement& replacement : batch.replacements()) {
     const StreamId stream{replacement.stream_id()};
     const CreatorId creator{replacement.creator_id()};
-    insert_replacement(stream, creator);
+    if (insert_replacement(stream, creator)) {
+      callbacks_.on_replacement_read(creator);
+    }
     unstored_replacements_.erase({creator, stream});
   }
   batches_.push_back({entry.key, entry.modification_revision,

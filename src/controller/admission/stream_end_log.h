@@ -34,6 +34,7 @@ class StreamEndLog {
   struct Callbacks {
     std::function<bool()> is_leader;
     std::function<void(StreamId)> on_new_end;
+    std::function<void(CreatorId)> on_replacement_read = [](CreatorId) {};
   };
 
   struct Entry {
