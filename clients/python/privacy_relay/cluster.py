@@ -1,7 +1,6 @@
 """The addresses and CA of a cluster, and requests to its leading controller."""
 import os
 import secrets
-import ssl
 import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -10,6 +9,7 @@ from .connection import Connection, split_address
 from .errors import ErrorCode, RelayError
 from .messages import AdmitRequest, LocateRequest, PlacementResponse, ResumeRequest, create_exception
 from .timing import Backoff, Clock
+from .trust import TlsContext
 
 # A function is called for every request, so that a failover uses a current token. It must not block.
 Token = str | Callable[[], str]
@@ -44,10 +44,7 @@ class Cluster:
             split_address(address)
         self.controller_addresses = list(controller_addresses)
         self.http_addresses = list(http_addresses)
-        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
-        self.tls_context.check_hostname = False  # verify_role() replaces it.
-        self.tls_context.load_verify_locations(cadata=Path(ca_path).read_text(encoding="utf-8-sig"))
+        self.tls_context = TlsContext.from_bundle(ca_path)
         self._preferred_index = secrets.randbelow(len(controller_addresses))
 
     @classmethod

@@ -1,14 +1,14 @@
 """A TLS connection that carries framed messages."""
 import asyncio
 import socket
-import ssl
 import struct
 import time
 from collections.abc import Callable
-from typing import Any, cast
+from typing import cast
 
 from .errors import ErrorCode, RelayError
 from .messages import Error, create_exception, encode_message, pop_message
+from .trust import TlsContext
 
 _HANDSHAKE_TIMEOUT = 10
 _CLOSE_TIMEOUT = 2
@@ -21,28 +21,22 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-def verify_role(certificate: Any, expected_role: str) -> None:
-    """Workers have certificates from the same CA, so call this before sending a token or a frame."""
-    roles = [value for name in certificate["subject"] for key, value in name if key == "commonName"]
-    if roles != [expected_role]:
-        raise ConnectionError(f"the certificate's common name is {roles}, expected {expected_role!r}")
-
-
 class Connection(asyncio.Protocol):
     """Connects in the background. `error` is set once it has failed or closed; no callback follows."""
 
-    def __init__(self, tls_context: ssl.SSLContext, address: str, role: str,
+    def __init__(self, tls_context: TlsContext, address: str, role: str,
                  on_message: Callable[[object], None]) -> None:
         self.address = address
         self.on_message = on_message
         self.error: RelayError | None = None
         self.handshake_duration = 0.0
         self._start_time = time.monotonic()
+        self._tls_context = tls_context
         self._role = role
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
-        self._pending_output = bytearray()  # Held until the peer's role is verified.
-        self._connect_task = asyncio.create_task(self._connect(tls_context))
+        self._pending_output = bytearray()  # Held until the peer's certificate is verified.
+        self._connect_task = asyncio.create_task(self._connect())
 
     def is_established(self) -> bool:
         return self._transport is not None and self.error is None
@@ -96,7 +90,7 @@ class Connection(asyncio.Protocol):
         self.handshake_duration = time.monotonic() - self._start_time
         self._transport = cast(asyncio.Transport, transport)
         try:
-            verify_role(transport.get_extra_info("peercert"), self._role)
+            self._tls_context.verify_server(transport.get_extra_info("ssl_object"), self._role)
         except ConnectionError as error:
             self.close(self._create_error(str(error)))
             return
@@ -116,11 +110,11 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self.error = self.error or self._create_error(str(error or "the peer closed the connection"))
 
-    async def _connect(self, tls_context: ssl.SSLContext) -> None:
+    async def _connect(self) -> None:
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT):
                 await asyncio.get_running_loop().create_connection(
-                    lambda: self, *split_address(self.address), ssl=tls_context)
+                    lambda: self, *split_address(self.address), ssl=self._tls_context)
         except (OSError, ValueError) as error:
             self.error = self.error or self._create_error(str(error) or "handshake timeout")
 

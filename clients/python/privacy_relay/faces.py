@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any, cast
 
 from .cluster import Cluster, Token, resolve_token, validate_creator_id
-from .connection import split_address, verify_role
+from .connection import split_address
 from .errors import FaceError, VersionConflictError
 from .timing import Backoff
 
@@ -104,7 +104,7 @@ class FaceRegistry:
                                                  context=self._cluster.tls_context)
         with contextlib.closing(connection):
             connection.connect()
-            verify_role(cast(ssl.SSLSocket, connection.sock).getpeercert(), "controller")
+            self._cluster.tls_context.verify_server(cast(ssl.SSLSocket, connection.sock), "controller")
             connection.request(method, target, content, {"Authorization": f"Bearer {token}"})
             response = connection.getresponse()
             body = json.loads(response.read(_MAX_RESPONSE_BYTES) or b"{}")

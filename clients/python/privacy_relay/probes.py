@@ -1,12 +1,12 @@
 """Phase 1 of a move: finds a relay that would accept the stream, and changes nothing on any relay."""
 import logging
 import math
-import ssl
 
 from .connection import Connection
 from .messages import Ping, Pong
 from .publisher_link import PublisherLink
 from .timing import Backoff
+from .trust import TlsContext
 
 _STAGGER_DELAY = 1
 _PONG_TIMEOUT = 10
@@ -33,7 +33,7 @@ class _Probe:
 
 
 class Prober:
-    def __init__(self, tls_context: ssl.SSLContext, stream_id: int, start_time: float,
+    def __init__(self, tls_context: TlsContext, stream_id: int, start_time: float,
                  standby_connection: Connection | None) -> None:
         """Takes ownership of `standby_connection`."""
         self.start_time = start_time

@@ -1,17 +1,17 @@
 """An idle connection that saves a move its handshake: "The standby connection" in docs/protocol.md."""
 import math
 import random
-import ssl
 
 from .cluster import Token, resolve_token
 from .connection import Connection
 from .messages import Ping, Pong
+from .trust import TlsContext
 
 _PING_INTERVAL = 4
 
 
 class StandbyConnection:
-    def __init__(self, tls_context: ssl.SSLContext, token: Token) -> None:
+    def __init__(self, tls_context: TlsContext, token: Token) -> None:
         self._tls_context = tls_context
         self._token = token
         self.stream_token = b""

@@ -1,7 +1,6 @@
 """A subscription or watch on one relay, with reconnection and the detection of silence."""
 import dataclasses
 import math
-import ssl
 from collections.abc import Callable
 from typing import cast
 
@@ -9,6 +8,7 @@ from . import messages
 from .connection import Connection
 from .errors import RelayError
 from .timing import Backoff, Clock
+from .trust import TlsContext
 
 _PING_INTERVAL = 0.2
 _WATCH_PING_INTERVAL = 2
@@ -19,7 +19,7 @@ RelayMessage = messages.OutputFrame | messages.SubscriptionUpdate
 
 
 class SubscriberLink:
-    def __init__(self, tls_context: ssl.SSLContext, address: str, clock: Clock,
+    def __init__(self, tls_context: TlsContext, address: str, clock: Clock,
                  on_message: Callable[["SubscriberLink", RelayMessage], None]) -> None:
         self.address = address
         self.request = messages.Subscribe()
