@@ -20,6 +20,8 @@ namespace {
 
 // About 100 streams. From this share of a core, frames of one batch often go to the same worker.
 constexpr double kFullBatchUtilization = 0.2;
+// A loop that has not reported its readiness for this long is stalled, and the relay is not ready.
+constexpr Duration kReadinessLifetime = 2s;
 
 std::string offset_port(const std::string& address, std::uint32_t offset) {
   HostPort result = parse_address(address);
@@ -66,7 +68,9 @@ class RelayThread {
                            verify::create_verifiers(config.verifier, config.transforms, config.video),
                            authorizer, metrics);
         relay_ = &relay;
-        const PeriodicTimer readiness_timer(loop_, 50ms, [&] { is_ready_ = relay.is_ready(); });
+        const PeriodicTimer readiness_timer(loop_, 50ms, [&] {
+          readiness_expiry_ = relay.is_ready() ? read_boot_clock() + kReadinessLifetime : TimePoint::min();
+        });
         loop_.run();
       } catch (...) {
         node.stop();
@@ -78,7 +82,7 @@ class RelayThread {
   RelayThread& operator=(const RelayThread&) = delete;
   ~RelayThread() { loop_.stop(); }
 
-  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_ready() const { return read_boot_clock() < readiness_expiry_.load(); }
 
   // `on_drained` runs on the relay's thread.
   void start_drain(const std::function<void()>& on_drained) {
@@ -94,7 +98,7 @@ class RelayThread {
  private:
   EventLoop& loop_;
   relay::Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
-  std::atomic<bool> is_ready_ = false;
+  std::atomic<TimePoint> readiness_expiry_ = TimePoint::min();
   std::future<void> result_;  // Its destructor joins the thread.
 };
 

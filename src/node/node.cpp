@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <event2/event.h>
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -32,9 +33,12 @@ void publish_expiry_time(const Metrics& metrics, const TlsContext& tls_context) 
 std::shared_ptr<TlsContext> prepare_process(const NodeOptions& options) {
   disable_core_dumps();
   raise_descriptor_limit();
-  // By default libevent writes its warnings to stderr, which may block.
+  // By default libevent and protobuf write their warnings to stderr, which may block.
   event_set_log_callback(
       [](int /*severity*/, const char* message) { spdlog::warn("libevent: {}", message); });
+  google::protobuf::SetLogHandler([](google::protobuf::LogLevel /*level*/, const char* /*file_name*/,
+                                     int /*line_number*/,
+                                     const std::string& message) { spdlog::warn("protobuf: {}", message); });
   return std::make_shared<TlsContext>(options.key_directory, options.role);
 }
 
