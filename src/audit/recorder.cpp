@@ -143,8 +143,14 @@ void Recorder::start_sync() {
     }
     archive_.try_operation([this](const Archive&) { sync_result_.get(); });
   }
-  if (std::exchange(has_unsynced_writes_, false)) {
+  if (!has_unsynced_writes_) {
+    return;
+  }
+  try {
     sync_result_ = std::async(std::launch::async, Database::sync_log, archive_.get_path());
+    has_unsynced_writes_ = false;
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread to sync {}: {}", archive_.get_path().string(), error.what());
   }
 }
 

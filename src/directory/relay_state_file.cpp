@@ -89,7 +89,11 @@ class LockedStateFile : public RelayStateFile {
       if (!has_write_failed_ && list.SerializeAsString() == written_list_) {
         return Status::STORAGE_DURABLE;
       }
-      start_write(list);
+      try {
+        start_write(list);
+      } catch (const std::system_error& error) {  // No thread can be started.
+        record_write_failure(error);
+      }
     }
     return has_write_failed_ ? Status::STORAGE_FAILED : Status::STORAGE_PENDING;
   }
@@ -161,9 +165,13 @@ class LockedStateFile : public RelayStateFile {
       write_.get();
       has_write_failed_ = false;
     } catch (const std::system_error& error) {
-      if (!std::exchange(has_write_failed_, true)) {
-        spdlog::error("force-black cannot succeed without controllers: {}", error.what());
-      }
+      record_write_failure(error);
+    }
+  }
+
+  void record_write_failure(const std::system_error& error) {
+    if (!std::exchange(has_write_failed_, true)) {
+      spdlog::error("force-black cannot succeed without controllers: {}", error.what());
     }
   }
 

@@ -1,5 +1,6 @@
 #include "net/resolver.h"
 
+#include <system_error>
 #include <thread>
 
 #include "net/event_loop.h"
@@ -47,8 +48,8 @@ void Resolver::start_lookups() {
       continue;
     }
     // Detached, because getaddrinfo() cannot be interrupted. The thread shares only the mailbox.
-    std::thread([this, mailbox = mailbox_, look_up = lookup_function_, key = entry.first,
-                 address = entry.second.address] {
+    const auto run_lookup = [this, mailbox = mailbox_, look_up = lookup_function_, key = entry.first,
+                             address = entry.second.address] {
       Result result;
       try {
         result.addresses = look_up(address);
@@ -56,7 +57,13 @@ void Resolver::start_lookups() {
         result.error = error.what();
       }
       mailbox->post([this, key, result] { finish_lookup(key, result); });
-    }).detach();
+    };
+    try {
+      std::thread(run_lookup).detach();
+    } catch (const std::system_error& error) {
+      const Result result{.error = "cannot start a thread to resolve " + entry.first + ": " + error.what()};
+      mailbox_->post([this, key = entry.first, result] { finish_lookup(key, result); });
+    }
     entry.second.is_running = true;
     ++running_count_;
   }

@@ -30,14 +30,20 @@ bool EndFile::start_write(const wire::StreamEnds& ends) {
   if (write_.valid() && write_.wait_for(0s) != std::future_status::ready) {
     return false;
   }
-  write_ = std::async(std::launch::async, [path = path_, content = ends.SerializeAsString()] {
+  const auto write_ends = [path = path_, content = ends.SerializeAsString()] {
     try {
       std::filesystem::create_directories(path.parent_path());
       write_private_file(path, content);
     } catch (const std::exception& error) {
       spdlog::error("unconfirmed stream ends would not survive a restart: {}", error.what());
     }
-  });
+  };
+  try {
+    write_ = std::async(std::launch::async, write_ends);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread to write {}: {}", path_.string(), error.what());
+    return false;
+  }
   return true;
 }
 

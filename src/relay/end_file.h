@@ -14,7 +14,8 @@ class EndFile {
   explicit EndFile(std::filesystem::path path) : path_(std::move(path)) {}
 
   [[nodiscard]] wire::StreamEnds read_ends() const;
-  // Replaces the file on another thread. Returns false, and does nothing, while the previous write runs.
+  // Replaces the file on another thread. Returns false, and does nothing, while the previous write runs
+  // or if no thread can be started.
   [[nodiscard]] bool start_write(const wire::StreamEnds& ends);
 
  private:
