@@ -6,10 +6,14 @@
 #include "cli/command.h"
 #include "config/config.h"
 #include "node/node_flags.h"
+#include "process/directory_lock.h"
 #include "security/keys.h"
 
 namespace privacy_relay {
 namespace {
+
+// Each command locks the key directory, because it reads and replaces several files.
+constexpr Duration kLockTimeout = 60s;
 
 struct KeysFlags {
   std::filesystem::path config_path;
@@ -64,6 +68,7 @@ void add_revoke_command(CLI::App& keys, const std::shared_ptr<KeysFlags>& flags)
       ->type_name("FILE");
   revoke.callback([flags] {
     const std::filesystem::path key_directory = load_config(flags->config_path).key_directory;
+    const FileDescriptor lock = lock_directory(key_directory, kLockTimeout);
     std::size_t certificate_count = 1;
     if (flags->certificate_path.empty()) {
       certificate_count = revoke_node(key_directory, flags->node_name);
@@ -108,6 +113,7 @@ void add_keys_command(CLI::App& app) {
 
   generate->callback([flags] {
     const Config config = load_config(flags->config_path);
+    const FileDescriptor lock = lock_directory(config.key_directory, kLockTimeout);
     if (!flags->hosts.empty() &&
         std::filesystem::exists(get_certificate_paths(config.key_directory, Role::kAdmin).certificate)) {
       throw std::invalid_argument(fmt::format("{} already has certificates; use `keys renew` to apply --host",
@@ -118,12 +124,14 @@ void add_keys_command(CLI::App& app) {
   });
   renew->callback([flags] {
     const Config config = load_config(flags->config_path);
+    const FileDescriptor lock = lock_directory(config.key_directory, kLockTimeout);
     renew_certificates(config.key_directory, collect_hosts(config, *flags));
     fmt::print("renewed the certificates in {}; distribute them and send SIGHUP to each node\n",
                config.key_directory.string());
   });
   export_role->callback([flags] {
     const std::filesystem::path key_directory = load_config(flags->config_path).key_directory;
+    const FileDescriptor lock = lock_directory(key_directory, kLockTimeout);
     const Role role = parse_role(flags->role_name).value();
     if (flags->node_name.empty()) {
       export_keys(key_directory, role, flags->output_directory);

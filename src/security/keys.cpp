@@ -86,6 +86,27 @@ void create_authorities(const fs::path& key_directory) {
   write_private_file(key_directory / kAuthorityBundleFile, bundle);
 }
 
+// Throws if generate_keys() could complete `key_directory` only by replacing a key or dropping revocations.
+void check_completable(const fs::path& key_directory) {
+  const fs::path bundle_path = key_directory / kAuthorityBundleFile;
+  std::vector<fs::path> paths = {key_directory / kNodeAuthorityFile, key_directory / kStoreAuthorityFile};
+  for (const Role role : kCertifiedRoles) {
+    paths.push_back(get_certificate_paths(key_directory, role).certificate);
+    if (fs::exists(paths.back()) && !fs::exists(bundle_path)) {
+      throw std::runtime_error(fmt::format(
+          "{} is missing, and its revocation list cannot be generated; copy the file from a node or, if no "
+          "certificate was ever revoked, concatenate {} and {}",
+          bundle_path.string(), kNodeAuthorityFile, kStoreAuthorityFile));
+    }
+  }
+  for (const fs::path& path : paths) {
+    if (!fs::exists(path) && fs::exists(get_key_path(path))) {
+      throw std::runtime_error(fmt::format("{} is missing; restore it, or remove {} to generate a new pair",
+                                           path.string(), get_key_path(path).string()));
+    }
+  }
+}
+
 Identity load_issuer(const fs::path& key_directory, Role role) {
   const fs::path path = key_directory / (is_store_client(role) ? kStoreAuthorityFile : kNodeAuthorityFile);
   Identity authority{read_certificate(path), read_private_key(get_key_path(path))};
@@ -182,13 +203,13 @@ CertificatePaths get_certificate_paths(const fs::path& key_directory, Role role)
 
 void generate_keys(const fs::path& key_directory, const HostsByRole& hosts) {
   create_private_directory(key_directory);
-  const bool is_authority_new = !fs::exists(key_directory / kAuthorityBundleFile);
-  if (is_authority_new) {
+  check_completable(key_directory);
+  if (!fs::exists(key_directory / kAuthorityBundleFile)) {
     create_authorities(key_directory);
   }
   std::vector<Role> roles;
   std::copy_if(kCertifiedRoles.begin(), kCertifiedRoles.end(), std::back_inserter(roles), [&](Role role) {
-    return is_authority_new || !fs::exists(get_certificate_paths(key_directory, role).certificate);
+    return !fs::exists(get_certificate_paths(key_directory, role).certificate);
   });
   issue_role_certificates(key_directory, roles, hosts);
   for (const std::string& file : get_secret_files(Role::kController)) {
@@ -250,13 +271,17 @@ void export_node_keys(const fs::path& key_directory, Role role, const std::strin
 void revoke_certificate(const fs::path& key_directory, const fs::path& certificate_path) {
   const CertificatePointer certificate = read_certificate(certificate_path);
   const Identity issuer = load_issuer(key_directory, Role::kWorker);
-  if (X509_verify(certificate.get(), X509_get0_pubkey(issuer.certificate.get())) != 1) {
-    throw std::invalid_argument(
-        fmt::format("{} was not issued by {}. etcd checks no revocation list, so a controller or store "
-                    "certificate is withdrawn by replacing the store CA.",
-                    certificate_path.string(), (key_directory / kNodeAuthorityFile).string()));
-  }
   TrustBundle bundle(key_directory / kAuthorityBundleFile);
+  // A revocation list applies by the issuer's name, so it also covers an earlier CA with the same name.
+  if (X509_NAME_cmp(X509_get_issuer_name(certificate.get()),
+                    X509_get_subject_name(issuer.certificate.get())) != 0 ||
+      (!is_issued_by(certificate.get(), issuer.certificate.get()) && !bundle.has_issuer(certificate.get()))) {
+    throw std::invalid_argument(fmt::format(
+        "{} was not issued by {}, or by a CA of the same name in ca.crt; remove its CA from ca.crt. etcd "
+        "checks "
+        "no revocation list, so a controller or store certificate is withdrawn by replacing the store CA.",
+        certificate_path.string(), (key_directory / kNodeAuthorityFile).string()));
+  }
   bundle.add_revocation(issuer, certificate.get());
   write_private_file(key_directory / kAuthorityBundleFile, bundle.format_pem());
 }
@@ -269,17 +294,31 @@ std::size_t revoke_node(const fs::path& key_directory, const std::string& node_n
                     node_directory.string()));
   }
   const CertificatePointer issuer = read_certificate(key_directory / kNodeAuthorityFile);
+  const TrustBundle bundle(key_directory / kAuthorityBundleFile);
   std::size_t certificate_count = 0;
+  std::vector<std::string> errors;
   for (const fs::path& path : fs::directory_iterator(node_directory)) {
-    // A certificate of an earlier CA ends when that CA is removed from the bundle.
-    if (X509_verify(read_certificate(path).get(), X509_get0_pubkey(issuer.get())) == 1) {
+    if (path.extension() != ".crt") {
+      continue;  // The temporary file of an interrupted export.
+    }
+    const CertificatePointer certificate = read_certificate(path);
+    if (!is_issued_by(certificate.get(), issuer.get()) && !bundle.has_issuer(certificate.get())) {
+      continue;  // It ended when its CA was removed from the bundle.
+    }
+    try {
       revoke_certificate(key_directory, path);
       ++certificate_count;
+    } catch (const std::invalid_argument& error) {
+      errors.emplace_back(error.what());
     }
   }
+  if (!errors.empty()) {
+    throw std::invalid_argument(fmt::format("revoked {} certificate(s) of {:?}, but {} remain valid: {}",
+                                            certificate_count, node_name, errors.size(),
+                                            fmt::join(errors, " ")));
+  }
   if (certificate_count == 0) {
-    throw std::invalid_argument(fmt::format(
-        "every certificate of {:?} is from an earlier CA; remove that CA from ca.crt", node_name));
+    throw std::invalid_argument(fmt::format("{:?} has no certificate from a CA in ca.crt", node_name));
   }
   return certificate_count;
 }

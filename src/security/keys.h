@@ -1,4 +1,5 @@
 // The layout and generation of a cluster's key directory. Functions throw std::runtime_error on failure.
+// The caller must serialize the calls that change one directory.
 #pragma once
 
 #include <filesystem>
@@ -37,7 +38,8 @@ struct CertificatePaths {
 // The DNS names and IP addresses that each role's certificate names, besides localhost, 127.0.0.1 and ::1.
 using HostsByRole = std::map<Role, std::vector<std::string>>;
 
-// Creates every missing file of `key_directory` with mode 0600; existing files are kept.
+// Creates every missing file of `key_directory` with mode 0600; existing files are kept. Throws if ca.crt
+// is missing beside a role's certificate, or a certificate beside its key.
 void generate_keys(const std::filesystem::path& key_directory, const HostsByRole& hosts = {});
 // For a cluster in which each of `shared_hosts` may run every role.
 void generate_keys(const std::filesystem::path& key_directory, const std::vector<std::string>& shared_hosts);

@@ -76,6 +76,11 @@ void TrustBundle::add_revocation(const Identity& issuer, X509* certificate) {
   revocation_lists_.push_back(std::move(list));
 }
 
+bool TrustBundle::has_issuer(X509* certificate) const {
+  return std::ranges::any_of(
+      authorities_, [&](const auto& authority) { return is_issued_by(certificate, authority.get()); });
+}
+
 Owned<X509_STORE, X509_STORE_free> TrustBundle::create_store() const {
   Owned<X509_STORE, X509_STORE_free> store(X509_STORE_new());
   check_openssl(store != nullptr, "create a certificate store");
@@ -107,6 +112,10 @@ std::int64_t TrustBundle::get_earliest_expiry_time() const {
     time = std::min(time, read_expiry_time(authority.get()));
   }
   return time;
+}
+
+bool is_issued_by(X509* certificate, const X509* authority) {
+  return X509_verify(certificate, X509_get0_pubkey(authority)) == 1;
 }
 
 bool is_current_certificate_revoked(X509_STORE_CTX* verification) {

@@ -15,6 +15,7 @@ class TrustBundle {
   // Replaces the CRL of `issuer` with one that also lists `certificate`.
   void add_revocation(const Identity& issuer, X509* certificate);
 
+  [[nodiscard]] bool has_issuer(X509* certificate) const;
   [[nodiscard]] Owned<X509_STORE, X509_STORE_free> create_store() const;
   [[nodiscard]] std::string format_pem() const;
   // Unix time.
@@ -24,6 +25,8 @@ class TrustBundle {
   std::vector<CertificatePointer> authorities_;
   std::vector<Owned<X509_CRL, X509_CRL_free>> revocation_lists_;
 };
+
+[[nodiscard]] bool is_issued_by(X509* certificate, const X509* authority);
 
 // For a verification callback. A CA needs no CRL, and a CRL in the bundle is trusted like the CAs beside it.
 [[nodiscard]] bool is_current_certificate_revoked(X509_STORE_CTX* verification);

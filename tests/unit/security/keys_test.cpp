@@ -106,6 +106,31 @@ TEST_F(KeysTest, RevocationsAccumulateAndSpareOtherNodes) {
               ThrowsMessage<std::invalid_argument>(HasSubstr("store CA")));
 }
 
+TEST_F(KeysTest, RevocationFailsWhileACertificateOfAnotherAuthorityRemainsValid) {
+  const fs::path output_directory = directory_.get_path() / "node";
+  export_node_keys(keys_, Role::kWorker, "node", {}, output_directory);
+  const Identity authority = create_authority("another name");
+  std::ofstream(keys_ / "node-ca.crt") << authority.format_certificate();
+  std::ofstream(keys_ / "node-ca.key") << authority.format_private_key();
+  std::ofstream(keys_ / "ca.crt", std::ios::app) << authority.format_certificate();
+  export_node_keys(keys_, Role::kWorker, "node", {}, output_directory);
+  EXPECT_THAT(
+      [&] { revoke_node(keys_, "node"); },
+      ThrowsMessage<std::invalid_argument>(HasSubstr("revoked 1 certificate(s) of \"node\", but 1 remain")));
+}
+
+TEST_F(KeysTest, GenerationReplacesNoKeyAndDropsNoRevocationList) {
+  const PrivateKeyPointer key = read_private_key(keys_ / "relay.key");
+  for (const char* name : {"ca.crt", "relay.crt"}) {
+    fs::rename(keys_ / name, keys_ / "moved");
+    EXPECT_THAT([&] { generate_keys(keys_); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(std::string(name) + " is missing")));
+    EXPECT_FALSE(fs::exists(keys_ / name));
+    EXPECT_EQ(EVP_PKEY_eq(key.get(), read_private_key(keys_ / "relay.key").get()), 1);
+    fs::rename(keys_ / "moved", keys_ / name);
+  }
+}
+
 TEST_F(KeysTest, OnlyControllersAndStoresHaveTheIssuerThatEtcdTrusts) {
   const CertificatePointer issuer = read_certificate(keys_ / kStoreAuthorityFile);
   for (const Role role : {Role::kRelay, Role::kWorker, Role::kController, Role::kStore, Role::kAdmin}) {
