@@ -21,6 +21,7 @@ struct KeysFlags {
   std::string role_name;
   std::string output_directory;
   std::string node_name;
+  std::string failure_domain;
   std::string certificate_path;
 };
 
@@ -109,6 +110,11 @@ void add_keys_command(CLI::App& app) {
           ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   export_role->add_option("--host", flags->hosts, "DNS name or IP address of --node; repeatable")
       ->needs(node_option);
+  export_role
+      ->add_option("--failure-domain", flags->failure_domain,
+                   "The only failure domain of the workers that use the certificate of --node")
+      ->needs(node_option)
+      ->check(find_name_error);
   add_revoke_command(keys, flags);
 
   generate->callback([flags] {
@@ -133,10 +139,14 @@ void add_keys_command(CLI::App& app) {
     const std::filesystem::path key_directory = load_config(flags->config_path).key_directory;
     const FileDescriptor lock = lock_directory(key_directory, kLockTimeout);
     const Role role = parse_role(flags->role_name).value();
+    if (!flags->failure_domain.empty() && role != Role::kWorker) {
+      throw std::invalid_argument("--failure-domain requires --role worker");
+    }
     if (flags->node_name.empty()) {
       export_keys(key_directory, role, flags->output_directory);
     } else {
-      export_node_keys(key_directory, role, flags->node_name, flags->hosts, flags->output_directory);
+      export_node_keys(key_directory, role, flags->node_name, flags->hosts, flags->output_directory,
+                       flags->failure_domain);
     }
     fmt::print("exported the {} files to {}\n", flags->role_name, flags->output_directory);
   });

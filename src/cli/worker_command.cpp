@@ -24,6 +24,7 @@ struct WorkerFlags {
   PoolNodeFlags node;
   double slowdown = 1;
   std::string transform_name;
+  std::string certificate_path;
 };
 
 void add_debug_routes(Node& node, worker::Worker& worker) {
@@ -63,7 +64,14 @@ void run_worker(const WorkerFlags& flags) {
              .name = flags.node.name,
              .key_directory = config.key_directory,
              .http_listen_address = flags.node.http_listen_address,
-             .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
+             .is_fault_injection_enabled = flags.node.is_fault_injection_enabled,
+             .certificate_path = flags.certificate_path});
+  if (const std::string domain = node.get_tls_context().get_failure_domain();
+      !domain.empty() && domain != flags.node.failure_domain) {
+    throw std::invalid_argument(
+        fmt::format("--failure-domain is {:?}, but the worker's certificate is for {:?}",
+                    flags.node.failure_domain, domain));
+  }
   // The stand-in's jobs end on timers. A plugin's end as posted tasks, which must not wait.
   node.get_loop().set_max_input_delay(is_stand_in ? kMaxInputDelay : Duration::zero());
 
@@ -94,6 +102,10 @@ void add_worker_command(CLI::App& app) {
   auto flags = std::make_shared<WorkerFlags>();
   CLI::App* command = app.add_subcommand("worker", "Run a worker, which blurs strangers in frames");
   add_node_flags(*command, flags->node);
+  command
+      ->add_option("--certificate", flags->certificate_path,
+                   "Replaces worker.crt of key_directory; its private key is the .key file of the same name")
+      ->type_name("FILE");
   command->add_option("--slowdown", flags->slowdown, "Factor for the synthetic times of [worker]")
       ->check(CLI::Range(0.001, 1000.0));
   command->add_option(

@@ -83,7 +83,7 @@ struct Cluster::State {
 Cluster::Cluster(ClusterPlan plan, std::size_t host_index, const std::filesystem::path& executable)
     : state_(new State{std::move(plan), host_index, std::filesystem::canonical(executable)}) {
   raise_descriptor_limit();
-  write_cluster_files(state_->plan);
+  write_cluster_files(state_->plan, host_index);
 }
 
 Cluster::~Cluster() {

@@ -86,6 +86,10 @@ class PlanBuilder {
       add_arguments({"--name", node.name, "--listen", node.address, "--http-listen", node.http_address,
                      "--failure-domain", node.failure_domain});
     }
+    if (node.role == Role::kWorker && options_.config.verifier != VerifierKind::kChecker) {
+      node.certificate_path = directory_ / "worker-keys" / (node.name + ".crt");
+      add_arguments({"--certificate", node.certificate_path});
+    }
     if (options_.enable_fault_injection) {
       add_arguments({"--enable-fault-injection"});
     }
@@ -132,9 +136,15 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
   return plan;
 }
 
-void write_cluster_files(const ClusterPlan& plan) {
+void write_cluster_files(const ClusterPlan& plan, std::size_t host_index) {
   std::filesystem::create_directories(plan.config_path.parent_path() / "logs");
   generate_keys(plan.config.key_directory, plan.hosts);
+  for (const NodePlan& node : plan.nodes) {
+    if (node.host_index == host_index && !node.certificate_path.empty()) {
+      issue_node_certificate(plan.config.key_directory, node.role, node.name, {plan.hosts[host_index]},
+                             node.certificate_path, node.failure_domain);
+    }
+  }
   std::ofstream file(plan.config_path);
   if (!(file << format_config_without_defaults(plan.config, plan.config_path) << std::flush)) {
     throw std::runtime_error("cannot write " + plan.config_path.string());

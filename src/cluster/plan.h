@@ -44,7 +44,8 @@ struct NodePlan {
   std::string address;  // The wire protocol, or a store's etcd client port.
   std::string http_address;
   std::filesystem::path log_path;
-  std::filesystem::path data_directory;  // Stores only.
+  std::filesystem::path data_directory;    // Stores only.
+  std::filesystem::path certificate_path;  // Only workers whose results must confirm each other.
   // The subcommand and its flags. Callers may append more, such as --slowdown.
   std::vector<std::string> arguments;
 };
@@ -63,8 +64,8 @@ struct ClusterPlan {
 // Throws std::runtime_error if the ports are not available.
 [[nodiscard]] ClusterPlan plan_cluster(const ClusterOptions& options);
 
-// Writes the configuration file, and generates the keys that config.key_directory lacks.
-// The hosts of one cluster need copies of one key directory.
-void write_cluster_files(const ClusterPlan& plan);
+// Writes the configuration file, generates the keys that config.key_directory lacks, and issues the
+// node certificates of one host. The hosts of one cluster need copies of one key directory.
+void write_cluster_files(const ClusterPlan& plan, std::size_t host_index);
 
 }  // namespace privacy_relay

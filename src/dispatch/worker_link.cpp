@@ -32,6 +32,7 @@ WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, v
                                                  {{"worker", hello.name()}})),
       name_(hello.name()),
       address_(hello.address()),
+      declared_domain_(hello.failure_domain()),
       name_hash_(hash_text(name_)) {}
 
 // The handshake may still complete, but the subset does not wait for it.
@@ -175,6 +176,14 @@ void WorkerLink::on_message(Connection& connection, const Message& message) {
   }
 }
 
+// Results that confirm each other must come from two domains, which one certificate can never provide.
+void WorkerLink::bind_failure_domain() {
+  if (verifier_.get_demand({}).result_count < 2) {
+    return;
+  }
+  source_.failure_domain_hash = hash_text(connection_->bind_failure_domain(declared_domain_));
+}
+
 bool WorkerLink::handle_message(const Message& message) {
   if (!is_ready_) {
     // Another process may have taken over the address; it has not passed this worker's canaries.
@@ -185,6 +194,7 @@ bool WorkerLink::handle_message(const Message& message) {
     if (!is_ready_) {
       return false;
     }
+    bind_failure_domain();
     connection_->limit_retransmission(kRetransmissionTimeout);
     connect_failure_count_ = 0;
     return true;

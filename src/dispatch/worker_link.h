@@ -141,6 +141,7 @@ class WorkerLink : ConnectionHandler {
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] bool handle_message(const Message& message);
+  void bind_failure_domain();
   void send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification, Duration remaining,
                      std::uint32_t flags);
   void record_load_report(TimePoint now, const ResultHeader& header);
@@ -165,6 +166,7 @@ class WorkerLink : ConnectionHandler {
   prometheus::Counter& frame_counter_;
   std::string name_;
   std::string address_;
+  std::string declared_domain_;
   std::uint64_t name_hash_;
   absl::node_hash_map<CreatorId, FaceHold> faces_;
 };

@@ -63,6 +63,10 @@ class Channel::Handle final : public ByteStream {
   }
   void mark_authenticated() override { channel_.raise_privilege(Privilege::kAuthenticated); }
   [[nodiscard]] Role get_peer_role() const override { return channel_.peer_role_; }
+  [[nodiscard]] std::string bind_failure_domain(const std::string& declared_domain) override {
+    return channel_.core_.tls_context->bind_failure_domain(channel_.tls_->get_native_session(),
+                                                           declared_domain);
+  }
   [[nodiscard]] const std::string& get_peer_address() const override { return channel_.peer_address_; }
 
  private:

@@ -19,6 +19,7 @@ struct NodeOptions {
   std::filesystem::path key_directory;
   std::string http_listen_address;
   bool is_fault_injection_enabled = false;
+  std::filesystem::path certificate_path;  // Empty selects the role's certificate in key_directory.
 };
 
 // What every server process shares. It disables core dumps, raises the descriptor limit, sets up logging,
@@ -40,6 +41,7 @@ class Node {
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   [[nodiscard]] HttpServer& get_http_server() { return http_server_; }
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
+  [[nodiscard]] const TlsContext& get_tls_context() const { return *tls_context_; }
 
   // Creates another loop that shares the certificates and follows /debug/partition. The node owns it; the
   // caller runs it on a thread, and stops it and joins that thread before the node is destroyed.

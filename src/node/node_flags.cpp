@@ -21,16 +21,6 @@ std::string find_address_error(const std::string& address) {
   }
 }
 
-// Names appear in URLs, logs and the status page.
-std::string find_name_error(const std::string& name) {
-  const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes &&
-                        std::all_of(name.begin(), name.end(), [](unsigned char byte) {
-                          return std::isalnum(byte) != 0 || byte == '.' || byte == '-' || byte == '_';
-                        });
-  return is_valid ? ""
-                  : fmt::format("expected 1 to {} ASCII letters, digits, '.', '-' or '_'", kMaxNameBytes);
-}
-
 CLI::Option* add_address_flag(CLI::App& command, const std::string& flag, std::string& address,
                               const std::string& description) {
   return command.add_option(flag, address, description)->type_name("HOST:PORT")->check(find_address_error);
@@ -41,6 +31,16 @@ void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
 }
 
 }  // namespace
+
+// Names appear in URLs, logs and the status page.
+std::string find_name_error(const std::string& name) {
+  const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes &&
+                        std::all_of(name.begin(), name.end(), [](unsigned char byte) {
+                          return std::isalnum(byte) != 0 || byte == '.' || byte == '-' || byte == '_';
+                        });
+  return is_valid ? ""
+                  : fmt::format("expected 1 to {} ASCII letters, digits, '.', '-' or '_'", kMaxNameBytes);
+}
 
 std::string PoolNodeFlags::get_advertised_address() const {
   const std::string& address = advertise_address.empty() ? listen_address : advertise_address;

@@ -44,4 +44,7 @@ void add_config_flag(CLI::App& command, std::filesystem::path& config_path);
 void add_node_flags(CLI::App& command, PoolNodeFlags& flags);
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags);
 
+// Returns why `name` is not a valid name of a node or failure domain, or an empty string.
+[[nodiscard]] std::string find_name_error(const std::string& name);
+
 }  // namespace privacy_relay

@@ -15,6 +15,11 @@ constexpr std::chrono::seconds kAuthorityLifetime = std::chrono::days(3650);
 // A host whose clock is behind the issuer's must accept a new certificate.
 constexpr std::chrono::seconds kBackdating = std::chrono::days(1);
 
+bool add_subject_attribute(X509* certificate, int attribute, const std::string& value) {
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), attribute, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0) == 1;
+}
+
 Identity create_unsigned_identity(const std::string& common_name, std::chrono::seconds lifetime) {
   Identity identity{CertificatePointer(X509_new()),
                     PrivateKeyPointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
@@ -27,9 +32,7 @@ Identity create_unsigned_identity(const std::string& common_name, std::chrono::s
                     X509_gmtime_adj(X509_getm_notBefore(certificate), -kBackdating.count()) != nullptr &&
                     X509_gmtime_adj(X509_getm_notAfter(certificate), lifetime.count()) != nullptr &&
                     X509_set_pubkey(certificate, identity.private_key.get()) == 1 &&
-                    X509_NAME_add_entry_by_NID(
-                        X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                        reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0) == 1,
+                    add_subject_attribute(certificate, NID_commonName, common_name),
                 "create a certificate");
   return identity;
 }
@@ -91,19 +94,34 @@ Identity create_authority(const std::string& common_name) {
 }
 
 Identity issue_identity(const Identity& authority, const std::string& common_name,
-                        const std::vector<std::string>& hosts, std::chrono::seconds lifetime) {
+                        const std::vector<std::string>& hosts, std::chrono::seconds lifetime,
+                        const std::string& failure_domain) {
   std::vector<std::string> names;
   names.reserve(hosts.size());
   for (const std::string& host : hosts) {
     names.push_back(format_alternative_name(host));
   }
   Identity identity = create_unsigned_identity(common_name, lifetime);
+  check_openssl(failure_domain.empty() || add_subject_attribute(identity.certificate.get(),
+                                                                kFailureDomainAttribute, failure_domain),
+                "add the failure domain to a certificate");
   sign_certificate(identity.certificate.get(), authority,
                    {{NID_basic_constraints, "critical,CA:FALSE"},
                     {NID_key_usage, "critical,digitalSignature"},
                     {NID_ext_key_usage, "serverAuth,clientAuth"},
                     {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}});
   return identity;
+}
+
+std::string read_subject_attribute(const X509* certificate, int attribute) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, attribute, -1);
+  if (index < 0) {
+    return {};
+  }
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<std::size_t>(ASN1_STRING_length(value))};
 }
 
 }  // namespace privacy_relay

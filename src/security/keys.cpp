@@ -67,10 +67,6 @@ void write_identity(const Identity& identity, const fs::path& certificate_path, 
   write_private_file(certificate_path, identity.format_certificate());
 }
 
-fs::path get_key_path(fs::path certificate_path) {
-  return certificate_path.replace_extension(".key");
-}
-
 bool is_store_client(Role role) {
   return role == Role::kController || role == Role::kStore;
 }
@@ -115,9 +111,11 @@ Identity load_issuer(const fs::path& key_directory, Role role) {
   return authority;
 }
 
-Identity issue_role_identity(const fs::path& key_directory, Role role, std::vector<std::string> hosts) {
+Identity issue_role_identity(const fs::path& key_directory, Role role, std::vector<std::string> hosts,
+                             const std::string& failure_domain = {}) {
   hosts.insert(hosts.end(), {"localhost", "127.0.0.1", "::1"});
-  return issue_identity(load_issuer(key_directory, role), std::string(get_role_name(role)), hosts);
+  return issue_identity(load_issuer(key_directory, role), std::string(get_role_name(role)), hosts,
+                        kCertificateLifetime, failure_domain);
 }
 
 // All are issued before any is written, so that an invalid host changes no file.
@@ -192,6 +190,10 @@ std::optional<Action> parse_action(std::string_view name) {
   return find_name<Action>(kActionNames, name);
 }
 
+fs::path get_key_path(fs::path certificate_path) {
+  return certificate_path.replace_extension(".key");
+}
+
 CertificatePaths get_certificate_paths(const fs::path& key_directory, Role role) {
   CertificatePaths paths{.authority = key_directory / kAuthorityBundleFile};
   if (role != Role::kClient) {
@@ -250,22 +252,30 @@ void export_keys(const fs::path& key_directory, Role role, const fs::path& outpu
   copy_private_files(sources, output_directory);
 }
 
-void export_node_keys(const fs::path& key_directory, Role role, const std::string& node_name,
-                      const std::vector<std::string>& hosts, const fs::path& output_directory) {
+void issue_node_certificate(const fs::path& key_directory, Role role, const std::string& node_name,
+                            const std::vector<std::string>& hosts, const fs::path& certificate_path,
+                            const std::string& failure_domain) {
   if (role == Role::kClient || is_store_client(role)) {
     throw std::invalid_argument(fmt::format(
         "only a relay, worker or admin can have a certificate of its own, not a {}", get_role_name(role)));
   }
   const fs::path node_directory = get_node_directory(key_directory, node_name);
-  const Identity identity = issue_role_identity(key_directory, role, hosts);
+  const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain);
   // Recorded first, so that no certificate exists which revoke_node() would miss.
   create_private_directory(node_directory.parent_path());
   create_private_directory(node_directory);
   write_private_file(node_directory / (identity.format_serial_number() + ".crt"),
                      identity.format_certificate());
+  create_private_directory(certificate_path.parent_path());
+  write_identity(identity, certificate_path, get_key_path(certificate_path));
+}
+
+void export_node_keys(const fs::path& key_directory, Role role, const std::string& node_name,
+                      const std::vector<std::string>& hosts, const fs::path& output_directory,
+                      const std::string& failure_domain) {
+  issue_node_certificate(key_directory, role, node_name, hosts,
+                         get_certificate_paths(output_directory, role).certificate, failure_domain);
   copy_private_files(list_shared_files(key_directory, role), output_directory);
-  const CertificatePaths paths = get_certificate_paths(output_directory, role);
-  write_identity(identity, paths.certificate, paths.private_key);
 }
 
 void revoke_certificate(const fs::path& key_directory, const fs::path& certificate_path) {

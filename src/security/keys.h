@@ -34,6 +34,7 @@ struct CertificatePaths {
   std::filesystem::path private_key;
 };
 [[nodiscard]] CertificatePaths get_certificate_paths(const std::filesystem::path& key_directory, Role role);
+[[nodiscard]] std::filesystem::path get_key_path(std::filesystem::path certificate_path);
 
 // The DNS names and IP addresses that each role's certificate names, besides localhost, 127.0.0.1 and ::1.
 using HostsByRole = std::map<Role, std::vector<std::string>>;
@@ -51,10 +52,16 @@ void renew_certificates(const std::filesystem::path& key_directory, const HostsB
 void export_keys(const std::filesystem::path& key_directory, Role role,
                  const std::filesystem::path& output_directory);
 
-// Like export_keys(), but with a new key and certificate that only the node `node_name` has. The certificate
-// is recorded under `key_directory`/nodes for revoke_node().
+// Writes a new certificate, and its key, that only the node `node_name` has. It binds `failure_domain` unless
+// that is empty, and is recorded under `key_directory`/nodes for revoke_node().
+void issue_node_certificate(const std::filesystem::path& key_directory, Role role,
+                            const std::string& node_name, const std::vector<std::string>& hosts,
+                            const std::filesystem::path& certificate_path, const std::string& failure_domain);
+
+// Like export_keys(), but with the files of issue_node_certificate().
 void export_node_keys(const std::filesystem::path& key_directory, Role role, const std::string& node_name,
-                      const std::vector<std::string>& hosts, const std::filesystem::path& output_directory);
+                      const std::vector<std::string>& hosts, const std::filesystem::path& output_directory,
+                      const std::string& failure_domain = {});
 
 // Both add to the revocation list in ca.crt. revoke_node() covers every certificate that export_node_keys()
 // has issued to `node_name`, and returns their number.

@@ -8,7 +8,6 @@
 #include <array>
 
 #include "security/certificates.h"
-#include "security/keys.h"
 #include "security/trust_bundle.h"
 
 namespace privacy_relay {
@@ -21,14 +20,7 @@ constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256";
 
 // A certificate of the CA whose common name is not a role has no more rights than no certificate.
 Role get_certificate_role(const X509* certificate) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (index < 0) {
-    return Role::kClient;
-  }
-  const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  const ByteView bytes(ASN1_STRING_get0_data(name), static_cast<std::size_t>(ASN1_STRING_length(name)));
-  return parse_role(to_string_view(bytes)).value_or(Role::kClient);
+  return parse_role(read_subject_attribute(certificate, NID_commonName)).value_or(Role::kClient);
 }
 
 int verify_not_revoked(int is_chain_valid, X509_STORE_CTX* verification) {
@@ -131,23 +123,27 @@ void SslDeleter::operator()(SSL* session) const {
   SSL_free(session);
 }
 
-TlsContext::TlsContext(std::filesystem::path key_directory, Role role)
-    : key_directory_(std::move(key_directory)), role_(role) {
+TlsContext::TlsContext(const std::filesystem::path& key_directory, Role role,
+                       const std::filesystem::path& certificate_path)
+    : paths_(get_certificate_paths(key_directory, role)), role_(role) {
+  if (!certificate_path.empty()) {
+    paths_.certificate = certificate_path;
+    paths_.private_key = get_key_path(certificate_path);
+  }
   reload();
 }
 
 void TlsContext::reload() {
-  const CertificatePaths paths = get_certificate_paths(key_directory_, role_);
   auto credentials = std::make_shared<Credentials>();
   check_openssl(credentials->context != nullptr, "create a TLS context");
-  const TrustBundle bundle(paths.authority);
+  const TrustBundle bundle(paths_.authority);
   credentials->authorities = bundle.create_store();
   credentials->bundle_pem = bundle.format_pem();
   credentials->expiry_time = bundle.get_earliest_expiry_time();
   if (role_ != Role::kClient) {
-    credentials->identity.certificate = read_certificate(paths.certificate);
-    credentials->identity.private_key = read_private_key(paths.private_key);
-    validate_identity(credentials->identity, credentials->authorities.get(), role_, paths);
+    credentials->identity.certificate = read_certificate(paths_.certificate);
+    credentials->identity.private_key = read_private_key(paths_.private_key);
+    validate_identity(credentials->identity, credentials->authorities.get(), role_, paths_);
     credentials->expiry_time =
         std::min(credentials->expiry_time, read_expiry_time(credentials->identity.certificate.get()));
   }
@@ -185,6 +181,22 @@ std::optional<std::string> TlsContext::find_peer_error(const SSL* session) const
       SSL_get0_peer_certificate(session), get_credentials()->authorities.get(),
       SSL_is_server(session) == 1 ? "ssl_client" : "ssl_server", SSL_get_peer_cert_chain(session));
   return error == X509_V_OK ? std::nullopt : std::optional<std::string>(X509_verify_cert_error_string(error));
+}
+
+std::string TlsContext::bind_failure_domain(const SSL* session, const std::string& declared_domain) {
+  const X509* certificate = SSL_get0_peer_certificate(session);
+  if (std::string domain = read_subject_attribute(certificate, kFailureDomainAttribute); !domain.empty()) {
+    return domain;
+  }
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
+  const ByteView key_bytes(ASN1_STRING_get0_data(key), static_cast<std::size_t>(ASN1_STRING_length(key)));
+  const std::lock_guard lock(mutex_);
+  return domains_by_public_key_.try_emplace(std::string(to_string_view(key_bytes)), declared_domain)
+      .first->second;
+}
+
+std::string TlsContext::get_failure_domain() const {
+  return read_subject_attribute(get_credentials()->identity.certificate.get(), kFailureDomainAttribute);
 }
 
 std::int64_t TlsContext::get_expiry_time() const {

@@ -4,11 +4,13 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 
 #include "protocol/runtime.h"
+#include "security/keys.h"
 
 namespace privacy_relay {
 
@@ -24,7 +26,9 @@ enum class InvalidCertificatePolicy : std::uint8_t { kRefuse, kTreatAsAbsent };
 class TlsContext {
  public:
   // Role::kClient needs only the CA certificate. Throws std::runtime_error that names an invalid file.
-  TlsContext(std::filesystem::path key_directory, Role role);
+  // Unless it is empty, `certificate_path` replaces the role's certificate, and its key the role's key.
+  TlsContext(const std::filesystem::path& key_directory, Role role,
+             const std::filesystem::path& certificate_path = {});
 
   // Reads the files again. If they are invalid it throws
   // std::runtime_error, and the previous certificate stays in use.
@@ -44,6 +48,11 @@ class TlsContext {
   // Returns why the certificate that gave the peer of `session` its role does not verify now, if it does not.
   [[nodiscard]] std::optional<std::string> find_peer_error(const SSL* session) const;
 
+  // Implements Connection::bind_failure_domain(). The peer of `session` must have a verified certificate.
+  [[nodiscard]] std::string bind_failure_domain(const SSL* session, const std::string& declared_domain);
+  // The domain in this node's certificate, or an empty string.
+  [[nodiscard]] std::string get_failure_domain() const;
+
   [[nodiscard]] Role get_role() const { return role_; }
   // Unix time at which this process's certificate, or the first of its CAs, expires.
   [[nodiscard]] std::int64_t get_expiry_time() const;
@@ -52,11 +61,13 @@ class TlsContext {
   struct Credentials;
   [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
 
-  std::filesystem::path key_directory_;
+  CertificatePaths paths_;
   Role role_;
   std::atomic<std::uint64_t> trust_generation_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
+  // At most one entry for each certificate that a CA has issued.
+  std::map<std::string, std::string> domains_by_public_key_;
 };
 
 // Requires a completed handshake.

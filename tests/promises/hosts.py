@@ -95,6 +95,11 @@ class Hosts:
         arguments = [role, "--config", str(config_path), "--name", name, "--listen", address, "--advertise",
                      advertised_address or address, "--http-listen", http_address, "--failure-domain",
                      f"domain-{domain}", "--enable-fault-injection"]
+        if role == "worker":
+            key_directory = cluster.directory.resolve() / "worker-keys" / name
+            cluster.run_command("keys", "export", "--role", role, "--node", name, "--failure-domain",
+                                f"domain-{domain}", "--output-directory", key_directory)
+            arguments += ["--certificate", str(key_directory / "worker.crt")]
         log_path = cluster.directory / "logs" / f"{name}.log"
         with cluster.membership_lock, log_path.open("ab") as log:
             partitions.assign_group_id(cluster, arguments, partitions.FIRST_GROUP_ID + len(cluster.nodes))

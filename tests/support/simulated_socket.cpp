@@ -48,6 +48,10 @@ class SimulatedSocket::Handle : public Connection {
   }
   void set_max_message_bytes(std::size_t byte_count) override { socket_->max_message_bytes_ = byte_count; }
   [[nodiscard]] Role get_peer_role() const override { return socket_->peer_role_; }
+  // Each simulated node has a certificate of its own.
+  [[nodiscard]] std::string bind_failure_domain(const std::string& declared_domain) override {
+    return declared_domain;
+  }
   [[nodiscard]] const std::string& get_peer_address() const override { return socket_->peer_address_; }
 
  private:
