@@ -54,7 +54,11 @@ Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std
         "CREATE TABLE IF NOT EXISTS seals (chain_id, block_index, seal, PRIMARY KEY (chain_id, block_index)) "
         "WITHOUT ROWID",
         "CREATE TRIGGER IF NOT EXISTS delete_seal AFTER DELETE ON blocks BEGIN "
-        "DELETE FROM seals WHERE chain_id = old.chain_id AND block_index = old.block_index; END"}) {
+        "DELETE FROM seals WHERE chain_id = old.chain_id AND block_index = old.block_index; END",
+        "CREATE TABLE IF NOT EXISTS coverage (first_time, last_time)",
+        "CREATE TRIGGER IF NOT EXISTS limit_coverage AFTER DELETE ON blocks BEGIN "
+        "DELETE FROM coverage WHERE last_time <= old.last_time; "
+        "UPDATE coverage SET first_time = old.last_time + 1 WHERE first_time <= old.last_time; END"}) {
     database_.execute(sql);
   }
   // The last blocks of the chains that a crash left without a seal. Older ones cannot get a timely seal.
@@ -96,6 +100,18 @@ void Archive::add_seal(const std::string& block_hash, BlockId block, const Seal&
   unsealed_blocks_.erase(block_hash);
 }
 
+void Archive::add_coverage(std::uint64_t process_start_time, std::uint64_t first_time,
+                           std::uint64_t last_time) {
+  database_.execute("UPDATE coverage SET last_time = ? WHERE last_time = ?",
+                    {process_start_time, kUnboundedTime});
+  bool is_extended = false;
+  database_.execute("UPDATE coverage SET last_time = ? WHERE last_time = ? RETURNING 1",
+                    {last_time, first_time}, [&is_extended](const Database::Row&) { is_extended = true; });
+  if (!is_extended) {
+    database_.execute("INSERT INTO coverage VALUES (?, ?)", {first_time, last_time});
+  }
+}
+
 void Archive::delete_oldest_blocks() {
   const auto read_pragma = [this](const char* sql) {
     std::uint64_t value = 0;
@@ -119,6 +135,17 @@ void Archive::delete_oldest_blocks() {
   }
 }
 
+std::vector<Interval> Archive::list_coverage() {
+  std::vector<Interval> intervals;
+  database_.execute("SELECT first_time, last_time FROM coverage ORDER BY first_time", {},
+                    [&](const Database::Row& row) {
+                      Interval& interval = intervals.emplace_back();
+                      interval.set_first_unix_nanoseconds(row.get_integer(0));
+                      interval.set_last_unix_nanoseconds(row.get_integer(1));
+                    });
+  return intervals;
+}
+
 void find_evidence(Database& archive, const Query& query, const std::function<void(Evidence)>& on_evidence) {
   const std::uint64_t first_time = query.first_unix_nanoseconds();
   archive.execute(
@@ -135,6 +162,7 @@ void find_evidence(Database& archive, const Query& query, const std::function<vo
         // An edit may have removed the matching records, so a block that contradicts its header is returned
         // too.
         if (!records.ParseFromString(block.records()) || std::ranges::any_of(records.records(), is_match) ||
+            std::ranges::any_of(records.events(), is_match) ||
             check_evidence(evidence, nullptr) == Integrity::kAltered) {
           link_to_seal(archive, row.get_integer(0), row.get_integer(1), evidence);
           on_evidence(std::move(evidence));

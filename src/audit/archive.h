@@ -30,6 +30,12 @@ class Archive {
   // A block that it already has is never replaced.
   void add_block(const Block& block);
   void add_seal(const std::string& block_hash, BlockId block, const Seal& seal);
+  // States that the file has every frame that its relay emitted from `first_time` to `last_time`, in Unix
+  // nanoseconds. At an exit `last_time` is kUnboundedTime, which the next process replaces with its
+  // `process_start_time`.
+  void add_coverage(std::uint64_t process_start_time, std::uint64_t first_time, std::uint64_t last_time);
+  // In order of their start. They exclude the time up to the newest deleted block.
+  [[nodiscard]] std::vector<Interval> list_coverage();
 
   // The added blocks that have neither a seal nor a successor, by their hash.
   [[nodiscard]] const std::map<std::string, BlockId>& get_unsealed_blocks() const { return unsealed_blocks_; }

@@ -3,7 +3,6 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include <algorithm>
-#include <chrono>
 
 #include "audit/evidence.h"
 #include "base/types.h"
@@ -18,6 +17,8 @@ constexpr std::size_t kBatchBytes = std::size_t{120} << 10U;
 constexpr std::size_t kMaxBatchCount = 64;
 // Records.records: field 1, length-delimited.
 constexpr std::uint8_t kRecordTag = 0x0a;
+// Records.events: field 2, length-delimited.
+constexpr std::uint8_t kEventTag = 0x12;
 
 }  // namespace
 
@@ -30,7 +31,15 @@ BlockBuilder::BlockBuilder(BlockHeader identity, const Metrics& metrics)
     : next_header_(std::move(identity)), dropped_counter_(get_dropped_record_counter(metrics)) {}
 
 void BlockBuilder::append_record(Record& record) {
-  const auto time = static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1ns);
+  append_field(kRecordTag, record);
+}
+
+void BlockBuilder::append_event(Record& event) {
+  append_field(kEventTag, event);
+}
+
+void BlockBuilder::append_field(std::uint8_t tag, Record& record) {
+  const std::uint64_t time = read_unix_nanoseconds();
   record.set_unix_nanoseconds(time);
   const auto record_bytes = static_cast<std::uint32_t>(record.ByteSizeLong());
   const std::size_t field_bytes = 1 + CodedOutputStream::VarintSize32(record_bytes) + record_bytes;
@@ -38,7 +47,7 @@ void BlockBuilder::append_record(Record& record) {
   const std::scoped_lock lock(mutex_);
   if (batches_.empty() || batches_.back().records.size() + field_bytes > kBatchBytes) {
     if (batches_.size() == kMaxBatchCount) {
-      dropped_counter_.Increment();
+      dropped_counter_.Increment(tag == kRecordTag ? 1 : 0);
       return;
     }
     batches_.emplace_back().records.reserve(kBatchBytes);
@@ -47,9 +56,9 @@ void BlockBuilder::append_record(Record& record) {
   const std::size_t offset = batch.records.size();
   batch.records.resize(offset + field_bytes);
   auto* field = reinterpret_cast<std::uint8_t*>(batch.records.data() + offset);
-  *field = kRecordTag;
+  *field = tag;
   record.SerializeWithCachedSizesToArray(CodedOutputStream::WriteVarint32ToArray(record_bytes, field + 1));
-  ++batch.record_count;
+  batch.record_count += tag == kRecordTag ? 1 : 0;
   batch.first_unix_nanoseconds = std::min(batch.first_unix_nanoseconds, time);
   batch.last_unix_nanoseconds = std::max(batch.last_unix_nanoseconds, time);
 }

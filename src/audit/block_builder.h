@@ -17,6 +17,7 @@ class BlockBuilder : public Sink {
   BlockBuilder(BlockHeader identity, const Metrics& metrics);
 
   void append_record(Record& record) override;
+  void append_event(Record& event) override;
 
   struct FinishedBlock {
     Block block;
@@ -31,6 +32,8 @@ class BlockBuilder : public Sink {
     std::uint64_t first_unix_nanoseconds = UINT64_MAX;
     std::uint64_t last_unix_nanoseconds = 0;
   };
+
+  void append_field(std::uint8_t tag, Record& record);
 
   BlockHeader next_header_;  // Used only by take_blocks().
   prometheus::Counter& dropped_counter_;

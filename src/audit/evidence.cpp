@@ -66,11 +66,12 @@ Integrity check_evidence(const Evidence& evidence, const SealKey* key) {
   }
   // The records' own times count, because a forged header could claim a recent one.
   Records records;
+  const auto is_recent = [&seal](const Record& record) {
+    return seal.unix_seconds() <= record.unix_nanoseconds() / kNanosecondsPerSecond + kMaxSealDelaySeconds;
+  };
   const bool is_timely = records.ParseFromString(evidence.block().records()) &&
-                         std::ranges::all_of(records.records(), [&seal](const Record& record) {
-                           return seal.unix_seconds() <=
-                                  record.unix_nanoseconds() / kNanosecondsPerSecond + kMaxSealDelaySeconds;
-                         });
+                         std::ranges::all_of(records.records(), is_recent) &&
+                         std::ranges::all_of(records.events(), is_recent);
   return is_timely ? Integrity::kSealed : Integrity::kUnsealed;
 }
 

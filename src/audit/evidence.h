@@ -14,6 +14,14 @@ inline constexpr std::size_t kHashBytes = 32;
 inline constexpr std::uint64_t kMaxSealDelaySeconds = 300;
 // A report also reads this much before and after its period, to find records that are missing at either end.
 inline constexpr std::chrono::nanoseconds kContextPeriod = std::chrono::seconds(5);
+// The context of any period then has an event of each open stream, also of one without frames.
+inline constexpr std::chrono::nanoseconds kHeartbeatPeriod = std::chrono::seconds(2);
+// The end of an interval that lasts until further notice. SQLite's integers are signed.
+inline constexpr std::uint64_t kUnboundedTime = INT64_MAX;
+
+[[nodiscard]] inline std::uint64_t read_unix_nanoseconds() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 [[nodiscard]] std::string compute_sha256(std::string_view bytes);
 

@@ -34,8 +34,10 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
           get_archive_path(config, relay_),
           metrics.add_gauge("audit_file_failed", "1 if the audit file is unwritable, or was found damaged."),
           config.relay.audit_max_bytes),
+      coverage_time_(read_unix_nanoseconds()),
       copy_sender_(loop_, metrics),
       controller_client_(loop_, Role::kController) {
+  relay_.set_start_unix_nanoseconds(coverage_time_);
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
     BlockHeader identity;
     identity.set_log_name(fmt::format("{}.{}", relay_.name(), index));
@@ -113,21 +115,27 @@ bool Recorder::post_task(std::function<void()> task) {
 
 void Recorder::run_loop() {
   const PeriodicTimer block_timer(loop_, kBlockPeriod, [this, period_count = std::size_t{0}]() mutable {
-    archive_own_blocks();
+    archive_own_blocks(kSealPeriod);
     if (++period_count % kBlockPeriodsPerCopy == 0) {
       copy_sender_.send_blocks();
       start_sync();
     }
   });
   const PeriodicTimer seal_timer(loop_, kSealPeriod, [this] { request_seals(); });
-  for (std::size_t index = 0; index < controllers_.size(); ++index) {
-    request_seals();  // Makes this relay known to every controller at once.
-  }
+  const auto contact_every_controller = [this] {
+    for (std::size_t index = 0; index < controllers_.size(); ++index) {
+      request_seals();
+    }
+  };
+  contact_every_controller();
   loop_.run();
-  archive_own_blocks();
+  relay_.set_has_stopped(true);
+  archive_own_blocks(0s);
   copy_sender_.send_blocks();
-  request_seals();
-  loop_.run_until([this] { return copy_sender_.is_idle() && list_unsealed_blocks().empty(); }, kExitTimeout);
+  contact_every_controller();
+  loop_.run_until(
+      [this] { return copy_sender_.is_idle() && list_unsealed_blocks().empty() && is_stop_reported_; },
+      kExitTimeout);
 }
 
 void Recorder::archive_block(const Block& block) {
@@ -161,14 +169,26 @@ std::map<std::string, Archive::BlockId> Recorder::list_unsealed_blocks() {
   return {};
 }
 
-void Recorder::archive_own_blocks() {
+void Recorder::archive_own_blocks(Duration max_coverage_age) {
+  const std::uint64_t time = read_unix_nanoseconds();
+  bool is_coverage_due = std::cmp_greater_equal(time - coverage_time_, max_coverage_age / 1ns);
   for (BlockBuilder& builder : builders_) {
     for (BlockBuilder::FinishedBlock& finished : builder.take_blocks()) {
       archive_block(finished.block);
       (is_archive_writable_ ? written_counter_ : dropped_counter_)
           .Increment(static_cast<double>(finished.record_count));
       copy_sender_.add_block(std::move(finished.block));
+      is_coverage_due = true;
     }
+  }
+  if (const double count = dropped_counter_.Value(); std::exchange(dropped_count_, count) != count) {
+    coverage_time_ = read_unix_nanoseconds();
+  } else if (is_coverage_due) {
+    archive_.try_operation([&](Archive& archive) {
+      archive.add_coverage(relay_.start_unix_nanoseconds(), coverage_time_,
+                           relay_.has_stopped() ? kUnboundedTime : time);
+    });
+    coverage_time_ = time;
   }
 }
 
@@ -182,11 +202,12 @@ void Recorder::request_seals() {
   const std::string& address = controllers_[seal_request_count_++ % controllers_.size()].http_address;
   controller_client_.send(
       make_call(address, kSealsPath, request, kSealPeriod),
-      [this, blocks = list_unsealed_blocks()](const HttpResult& result) {
+      [this, blocks = list_unsealed_blocks(), has_stopped = relay_.has_stopped()](const HttpResult& result) {
         SealResponse response;
         if (!parse_response(result, response) || std::cmp_not_equal(response.seals_size(), blocks.size())) {
           return;
         }
+        is_stop_reported_ |= has_stopped;
         copy_sender_.set_candidates({response.copy_addresses().begin(), response.copy_addresses().end()});
         auto seal = response.seals().begin();
         for (const auto& entry : blocks) {
@@ -204,13 +225,24 @@ HttpResponse Recorder::answer_query(const Query& query) {
     return make_error_response(400, fmt::format("a query may cover at most {} s", kMaxPeriod / 1s));
   }
   try {
+    archive_own_blocks(0s);
     EvidenceList list;
+    list.set_relay_name(relay_.name());
     // A full disk can prevent opening the archive for writing.
     Archive* archive = archive_.find_open_file();
     std::optional<Database> reader;
     find_evidence(archive != nullptr ? archive->get_database()
                                      : reader.emplace(archive_.get_path(), Database::Access::kReadOnly),
                   query, [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
+    for (Interval& interval : archive != nullptr ? archive->list_coverage() : std::vector<Interval>()) {
+      if (interval.last_unix_nanoseconds() == kUnboundedTime) {
+        interval.set_last_unix_nanoseconds(
+            relay_.start_unix_nanoseconds());  // No write of this process has succeeded.
+      } else if (interval.last_unix_nanoseconds() == coverage_time_) {
+        interval.set_last_unix_nanoseconds(kUnboundedTime);  // The query's period may end in the future.
+      }
+      *list.add_coverage() = interval;
+    }
     return make_response(list);
   } catch (const std::runtime_error& error) {
     return make_error_response(500, error.what());

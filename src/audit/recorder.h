@@ -35,7 +35,8 @@ class Recorder {
   [[nodiscard]] bool post_task(std::function<void()> task);
   void run_loop();
   void archive_block(const Block& block);
-  void archive_own_blocks();
+  // If there is no block, the coverage is extended only if it is older than `max_coverage_age`.
+  void archive_own_blocks(Duration max_coverage_age);
   void start_sync();
   [[nodiscard]] std::map<std::string, Archive::BlockId> list_unsealed_blocks();
   void request_seals();
@@ -45,10 +46,13 @@ class Recorder {
   RelayAddress relay_;
   std::vector<ControllerAddresses> controllers_;
   std::size_t seal_request_count_ = 0;
+  bool is_stop_reported_ = false;
   prometheus::Counter& written_counter_;
   prometheus::Counter& dropped_counter_;
   std::deque<BlockBuilder> builders_;
   RecoveringFile<Archive> archive_;
+  std::uint64_t coverage_time_;  // The Unix time at which the next covered interval starts.
+  double dropped_count_ = 0;     // At coverage_time_.
   bool has_unsynced_writes_ = false;
   std::future<void> sync_result_;
   CopySender copy_sender_;

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "audit/stream_timeline.h"
 #include "frame/frame.h"
 #include "protocol/black_reason.h"
 
@@ -17,8 +18,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kValuesPerRegion = 4;
-// A publisher resends its unacknowledged frames at once, so their records follow a failover within this time.
-constexpr std::uint64_t kResendNanoseconds = 1'000'000'000;
 
 std::string format_time(std::uint64_t unix_nanoseconds) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
@@ -67,8 +66,10 @@ void Report::add_evidence(const Evidence& evidence, const std::string& holder) {
     alterations_.push_back(fmt::format("block {} of {:?} in {} does not match its hashes or its seal",
                                        header.index(), header.log_name(), holder));
   }
-  for (const Record& record : records.records()) {
-    add_frame({record, header.verifier(), integrity}, header.log_name(), header.chain_id());
+  for (const auto* list : {&records.records(), &records.events()}) {
+    for (const Record& record : *list) {
+      add_frame({record, header.verifier(), integrity}, header.log_name(), header.chain_id());
+    }
   }
 }
 
@@ -81,8 +82,11 @@ void Report::add_frame(Frame frame, const std::string& log_name, std::uint64_t c
   if (!matches_query(frame.record, context_query_)) {
     return;
   }
+  const Record& record = frame.record;
   const auto [entry, is_new] =
-      frames_.try_emplace({frame.record.stream_id(), frame.record.sequence(), log_name, chain_id}, frame);
+      record.event() == EVENT_NONE
+          ? frames_.try_emplace({record.stream_id(), record.sequence(), log_name, chain_id}, frame)
+          : events_.try_emplace({record.stream_id(), record.unix_nanoseconds(), log_name, chain_id}, frame);
   Frame& known = entry->second;
   if (!is_new && std::max(known.integrity, frame.integrity) != Integrity::kAltered &&
       known.record.SerializeAsString() != frame.record.SerializeAsString()) {
@@ -92,6 +96,14 @@ void Report::add_frame(Frame frame, const std::string& log_name, std::uint64_t c
   if (frame.integrity < known.integrity) {
     known = std::move(frame);
   }
+}
+
+std::uint64_t Report::get_first_record_time() const {
+  std::uint64_t time = kUnboundedTime;
+  for (const auto& [key, frame] : frames_) {
+    time = std::min(time, frame.record.unix_nanoseconds());
+  }
+  return time;
 }
 
 std::vector<std::string> Report::format_frames() const {
@@ -151,33 +163,31 @@ Report::Summary Report::summarize_frames() const {
 
 void Report::check_continuity(Summary& summary) const {
   const Record* previous = nullptr;
-  std::uint64_t stream_start_time = 0;
-  std::map<std::pair<std::string, std::uint64_t>, std::uint64_t> chain_start_times;
   for (const auto& [key, frame] : frames_) {
-    const auto& [stream_id, sequence, log_name, chain_id] = key;
-    const std::uint64_t time = frame.record.unix_nanoseconds();
-    const bool is_in_period = matches_query(frame.record, query_);
-    if (previous == nullptr || previous->stream_id() != stream_id) {
-      stream_start_time = time;
-      chain_start_times.clear();
-      summary.missing_start_count += is_in_period && sequence > 0 ? 1 : 0;
-    } else if (sequence > previous->sequence() && time >= query_.first_unix_nanoseconds() &&
-               previous->unix_nanoseconds() <= query_.last_unix_nanoseconds()) {
-      summary.missing_count += sequence - previous->sequence() - 1;
+    const Record& record = frame.record;
+    if (previous != nullptr && previous->stream_id() == record.stream_id() &&
+        record.sequence() > previous->sequence() &&
+        record.unix_nanoseconds() >= query_.first_unix_nanoseconds() &&
+        previous->unix_nanoseconds() <= query_.last_unix_nanoseconds()) {
+      summary.missing_count += record.sequence() - previous->sequence() - 1;
     }
-    summary.is_period_covered |=
-        stream_start_time < query_.first_unix_nanoseconds() && time > query_.last_unix_nanoseconds();
-    // A record of release 0.2.0 has no chain.
-    const std::uint64_t chain_start_time =
-        chain_start_times.try_emplace({log_name, frame.verifier.empty() ? 0 : chain_id}, time).first->second;
-    const bool follows_failover =
-        chain_start_time != stream_start_time && time <= chain_start_time + kResendNanoseconds;
-    if (is_in_period && follows_failover && frame.record.has_black_reason()) {
-      const auto record_count = std::distance(frames_.lower_bound({stream_id, sequence, "", 0}),
-                                              frames_.lower_bound({stream_id, sequence + 1, "", 0}));
-      summary.failover_black_count += record_count == 1 ? 1 : 0;
+    previous = &record;
+  }
+  std::map<std::uint64_t, StreamTimeline> timelines;
+  for (const auto* records : {&frames_, &events_}) {
+    for (const auto& [key, frame] : *records) {
+      const auto& [stream_id, position, log_name, chain_id] = key;
+      // A record of release 0.2.0 has no chain.
+      timelines[stream_id].add_record(frame.record, log_name, frame.verifier.empty() ? 0 : chain_id,
+                                      frame.integrity == Integrity::kSealed);
     }
-    previous = &frame.record;
+  }
+  for (const auto& [stream_id, timeline] : timelines) {
+    for (std::string& log_name : timeline.list_incomplete_logs(query_)) {
+      summary.incomplete_log_names.insert(std::move(log_name));
+    }
+    summary.unsealed_count += timeline.count_unsealed_boundaries(query_);
+    summary.is_period_covered |= timeline.spans_period(query_);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -20,8 +21,11 @@ class Report {
   // For a record of release 0.2.0, which has no chain, verifier, transform version or regions.
   void add_segment_record(const Record& record, const std::string& log_name);
 
+  [[nodiscard]] const Query& get_query() const { return query_; }
   // The query, extended by kContextPeriod at both ends.
   [[nodiscard]] const Query& get_context_query() const { return context_query_; }
+  // Of the earliest frame, which may be in the context, or kUnboundedTime.
+  [[nodiscard]] std::uint64_t get_first_record_time() const;
   // One JSON object for each frame, in order of time.
   [[nodiscard]] std::vector<std::string> format_frames() const;
 
@@ -31,12 +35,9 @@ class Report {
     std::size_t black_count = 0;
     std::size_t unchanged_count = 0;  // Verified frames in which the transform found nothing to change.
     std::size_t unsealed_count = 0;
-    std::uint64_t missing_count = 0;  // Sequence numbers without a record, between those with one.
-    // Streams whose first known record is within the period, and is not that of their first frame.
-    std::size_t missing_start_count = 0;
-    // Black frames just after a failover, of which the previous relay left no record.
-    std::size_t failover_black_count = 0;
-    bool is_period_covered = false;  // One stream has records before and after the period.
+    std::uint64_t missing_count = 0;             // Sequence numbers without a record, between those with one.
+    std::set<std::string> incomplete_log_names;  // See StreamTimeline::list_incomplete_logs().
+    bool is_period_covered = false;              // StreamTimeline::spans_period() holds for one stream.
     std::vector<std::string> alterations;
   };
   [[nodiscard]] Summary summarize_frames() const;
@@ -57,6 +58,7 @@ class Report {
   Query context_query_;
   std::optional<SealKey> key_;
   std::map<FrameKey, Frame> frames_;  // Those that match context_query_.
+  std::map<FrameKey, Frame> events_;  // Likewise. Their keys have the time instead of the sequence number.
   std::vector<std::string> alterations_;
 };
 

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kRingPeriod = 500ms;
 // A relay asks one of at most 9 controllers every 2 s, in turn.
 constexpr Duration kMaxSilence = 20s;
-constexpr Duration kContactLifetime = std::chrono::hours(24);
 constexpr std::size_t kMaxContactCount = 20'000;
 constexpr std::size_t kMaxContactBytes = 1024;
 constexpr int kMaxHashCount = 1024;
@@ -19,8 +18,15 @@ constexpr int kCopyCandidateCount = 3;
 
 }  // namespace
 
-SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key)
-    : runtime_(runtime), key_(std::move(key)), ring_timer_(runtime, kRingPeriod, [this] { update_ring(); }) {
+SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
+                         std::filesystem::path history_path)
+    : runtime_(runtime),
+      key_(std::move(key)),
+      history_(std::move(history_path)),
+      ring_timer_(runtime, kRingPeriod, [this] {
+        update_ring();
+        history_.save_changes();
+      }) {
   server.add_route("POST", kSealsPath, [this](const HttpRequest& http_request) {
     SealRequest request;
     if (std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kRelay, request)) {
@@ -36,16 +42,13 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key)
         std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kAdmin, body)) {
       return *refusal;
     }
-    RelayList list;
-    for (const auto& [name, contact] : contacts_) {
-      *list.add_relays() = contact.relay;
-    }
-    return make_response(list);
+    return make_response(history_.get_list());
   });
 }
 
 SealResponse SealService::handle_request(const SealRequest& request) {
   const RelayAddress& relay = request.relay();
+  history_.record_contact(relay);
   if (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name())) {
     contacts_[relay.name()] = {relay, runtime_.now()};
   }
@@ -72,12 +75,10 @@ SealResponse SealService::handle_request(const SealRequest& request) {
 
 void SealService::update_ring() {
   const TimePoint now = runtime_.now();
-  std::erase_if(contacts_, [now](const auto& entry) { return now - entry.second.time > kContactLifetime; });
+  std::erase_if(contacts_, [now](const auto& entry) { return now - entry.second.time > kMaxSilence; });
   ring_.clear();
   for (const auto& [name, contact] : contacts_) {
-    if (now - contact.time <= kMaxSilence) {
-      ring_.push_back({contact.relay.failure_domain(), name, contact.relay.http_address()});
-    }
+    ring_.push_back({contact.relay.failure_domain(), name, contact.relay.http_address()});
   }
   std::ranges::sort(ring_);
 }

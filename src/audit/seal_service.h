@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "audit/evidence.h"
+#include "audit/relay_history.h"
 #include "http/http_server.h"
 
 namespace privacy_relay::audit {
 
 // The controller's part: it seals block hashes, names the relay that holds each relay's copy, and lists the
-// relays for `privacy-relay audit`. It sees no record, and its state is rebuilt from the relays' requests.
+// relays for `privacy-relay audit`. It sees no record.
 class SealService {
  public:
-  SealService(Runtime& runtime, HttpServer& server, SealKey key);
+  SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path);
 
  private:
   struct Contact {
@@ -27,7 +28,8 @@ class SealService {
 
   Runtime& runtime_;
   SealKey key_;
-  std::map<std::string, Contact> contacts_;  // By relay name.
+  RelayHistory history_;
+  std::map<std::string, Contact> contacts_;  // Of the running relays, by name.
   // The failure domain, name and address of each relay that is running, sorted.
   std::vector<std::array<std::string, 3>> ring_;
   PeriodicTimer ring_timer_;

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "api_client/failover_http_client.h"
 #include "audit/archive.h"
 #include "audit/http_messages.h"
@@ -13,55 +16,102 @@ namespace {
 
 constexpr Duration kControllerTimeout = 2s;
 constexpr Duration kRelayTimeout = 10s;
+// A relay that has not contacted a controller for this long counts as removed from then on.
+constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
 
-// Returns the names of the relays by their HTTP address.
-std::map<std::string, std::string> list_relays(EventLoop& loop, const Config& config) {
+// The union of the controllers' lists.
+struct KnownRelays {
+  std::map<std::string, RelayAddress> relays;   // By name.
+  std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
+};
+
+KnownRelays list_relays(EventLoop& loop, const Config& config) {
   std::vector<HttpCall> calls;
   for (const ControllerAddresses& controller : config.controllers) {
     calls.push_back(make_call(controller.http_address, kRelaysPath, RelayList(), kControllerTimeout));
   }
   HttpClient client(loop, Role::kController);
-  std::map<std::string, std::string> names;
+  KnownRelays known;
   std::string error = "the controllers know no relay";
   for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
     RelayList list;
     if (!parse_response(result, list)) {
       error = describe_http_error(result);
+    } else if (list.start_unix_nanoseconds() > 0) {
+      known.list_start_times.push_back(list.start_unix_nanoseconds());
     }
     for (const RelayAddress& relay : list.relays()) {
-      names[relay.http_address()] = relay.name();
+      RelayAddress& merged = known.relays.try_emplace(relay.name(), relay).first->second;
+      const std::uint64_t start_time =
+          std::min(merged.start_unix_nanoseconds(), relay.start_unix_nanoseconds());
+      if (relay.contact_unix_nanoseconds() > merged.contact_unix_nanoseconds()) {
+        merged = relay;
+      }
+      merged.set_start_unix_nanoseconds(start_time);
     }
   }
-  if (names.empty()) {
+  if (known.relays.empty()) {
     throw std::runtime_error(fmt::format("cannot list the relays: {}; --directory needs no cluster", error));
   }
-  return names;
+  return known;
+}
+
+// Whether `answer` has every frame that `relay` emitted in the period of `query`.
+bool is_answer_complete(const RelayAddress& relay, const EvidenceList& answer, const Query& query) {
+  if (relay.has_stopped() && relay.contact_unix_nanoseconds() < query.first_unix_nanoseconds()) {
+    return true;
+  }
+  std::uint64_t uncovered_time = std::max(query.first_unix_nanoseconds(), relay.start_unix_nanoseconds());
+  for (const Interval& interval : answer.coverage()) {
+    // Another relay may have taken over the address.
+    if (answer.relay_name() == relay.name() && interval.first_unix_nanoseconds() <= uncovered_time) {
+      uncovered_time = std::max(uncovered_time, interval.last_unix_nanoseconds() + 1);
+    }
+  }
+  return uncovered_time > query.last_unix_nanoseconds();
 }
 
 }  // namespace
 
-std::vector<std::string> query_cluster(const Config& config, Report& report) {
+SourceErrors query_cluster(const Config& config, Report& report) {
   EventLoop loop(config.key_directory, Role::kAdmin);
-  const std::map<std::string, std::string> names = list_relays(loop, config);
+  KnownRelays known = list_relays(loop, config);
+  std::erase_if(known.relays, [&report](const auto& entry) {
+    const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
+    return contact_time > 0 &&
+           contact_time + kMaxSilenceNanoseconds < report.get_query().first_unix_nanoseconds();
+  });
   std::vector<HttpCall> calls;
-  calls.reserve(names.size());
-  for (const auto& [address, name] : names) {
-    calls.push_back(make_call(address, kQueryPath, report.get_context_query(), kRelayTimeout));
+  calls.reserve(known.relays.size());
+  for (const auto& [name, relay] : known.relays) {
+    calls.push_back(make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
   }
   HttpClient client(loop, Role::kRelay);
-  std::vector<std::string> failures;
-  auto entry = names.begin();
+  SourceErrors errors;
+  auto entry = known.relays.begin();
   for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
-    const std::string holder = fmt::format("relay {:?}", entry++->second);
+    const RelayAddress& relay = entry++->second;
+    const std::string holder = fmt::format("relay {:?}", relay.name());
     EvidenceList list;
     if (!parse_response(result, list)) {
-      failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
+      errors.failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
+    }
+    if (!is_answer_complete(relay, list, report.get_query())) {
+      errors.incomplete_sources.push_back(holder);
     }
     for (const Evidence& evidence : list.items()) {
       report.add_evidence(evidence, holder);
     }
   }
-  return failures;
+  // The period itself may begin before the cluster's first start.
+  const std::uint64_t first_time =
+      std::max(report.get_first_record_time(), report.get_query().first_unix_nanoseconds());
+  const auto list_count =
+      std::ranges::count_if(known.list_start_times, [&](std::uint64_t time) { return time <= first_time; });
+  if (std::cmp_less_equal(2 * list_count, config.controllers.size())) {
+    errors.incomplete_sources.emplace_back("the list of relays on a majority of the controllers");
+  }
+  return errors;
 }
 
 std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report) {

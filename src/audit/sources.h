@@ -8,9 +8,15 @@
 
 namespace privacy_relay::audit {
 
+struct SourceErrors {
+  std::vector<std::string> failures;
+  // Those that may lack records of the period, whether or not they have answered.
+  std::vector<std::string> incomplete_sources;
+};
+
 // Asks every relay that a controller knows, with the admin certificate. Throws std::runtime_error if no
 // controller answers.
-std::vector<std::string> query_cluster(const Config& config, Report& report);
+SourceErrors query_cluster(const Config& config, Report& report);
 
 // Reads every archive and segment below `directory`.
 std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report);

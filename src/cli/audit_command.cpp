@@ -50,22 +50,21 @@ audit::Query make_query(const AuditFlags& flags) {
 
 // Returns the reasons why the records do not settle the question.
 std::vector<std::string> list_unconfirmed_reasons(const audit::Report::Summary& summary,
-                                                  bool has_failed_source) {
+                                                  const std::vector<std::string>& incomplete_sources) {
   std::vector<std::string> reasons = summary.alterations;
   if (summary.missing_count > 0) {
     reasons.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
   }
-  if (summary.missing_start_count > 0) {
-    reasons.emplace_back("the frame before a stream's first record has no record");
+  for (const std::string& log_name : summary.incomplete_log_names) {
+    reasons.push_back(
+        fmt::format("{:?} may have emitted frames without a record: the stream's records there have a gap, "
+                    "or no start or end yet",
+                    log_name));
   }
-  if (has_failed_source && !summary.is_period_covered) {
-    reasons.emplace_back(
-        "the records do not span the period, and a relay or file that may have more is unavailable");
-  }
-  if (summary.failover_black_count > 0) {
-    reasons.push_back(fmt::format(
-        "{} frames were black after a failover; the previous relay may have emitted them without a record",
-        summary.failover_black_count));
+  if (!incomplete_sources.empty() && !summary.is_period_covered) {
+    reasons.push_back(
+        fmt::format("the records do not span the period, and these sources are unavailable or incomplete: {}",
+                    fmt::join(incomplete_sources, ", ")));
   }
   if (summary.unsealed_count > 0) {
     reasons.push_back(
@@ -96,22 +95,24 @@ void run_audit(const AuditFlags& flags) {
                     max_window_milliseconds));
   }
   audit::Report report(make_query(flags), find_seal_key(flags));
-  std::vector<std::string> failures = asks_cluster
-                                          ? audit::query_cluster(load_config(flags.config_path), report)
-                                          : std::vector<std::string>();
+  audit::SourceErrors errors =
+      asks_cluster ? audit::query_cluster(load_config(flags.config_path), report) : audit::SourceErrors();
   for (const std::filesystem::path& directory : flags.directories) {
-    std::ranges::move(audit::query_directory(directory, report), std::back_inserter(failures));
+    if (std::vector<std::string> failures = audit::query_directory(directory, report); !failures.empty()) {
+      std::ranges::move(failures, std::back_inserter(errors.failures));
+      errors.incomplete_sources.push_back(directory);
+    }
   }
   for (const std::string& line : report.format_frames()) {
     fmt::print("{}\n", line);
   }
   std::fflush(stdout);
-  for (const std::string& failure : failures) {
+  for (const std::string& failure : errors.failures) {
     fmt::print(stderr, "{}\n", failure);
   }
 
   const audit::Report::Summary summary = report.summarize_frames();
-  const std::vector<std::string> reasons = list_unconfirmed_reasons(summary, !failures.empty());
+  const std::vector<std::string> reasons = list_unconfirmed_reasons(summary, errors.incomplete_sources);
   if (summary.frame_count == 0 && reasons.empty()) {
     throw std::runtime_error(
         "no record matches: the stream emitted nothing then, or its records have been deleted");

@@ -68,7 +68,8 @@ void run_controller(const ControllerFlags& flags) {
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
   audit::SealService seal_service(loop, node.get_http_server(),
-                                  audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));
+                                  audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
+                                  config.state_directory / ("audit-relays-" + std::to_string(flags.index)));
   controller::StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 

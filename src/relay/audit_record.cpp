@@ -1,6 +1,9 @@
 #include "relay/audit_record.h"
 
 #include <array>
+#include <utility>
+
+#include "audit/evidence.h"
 
 namespace privacy_relay::relay {
 
@@ -30,6 +33,39 @@ void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, 
     }
   }
   sink.append_record(record);
+}
+
+void AuditEventWriter::record_open(Epoch epoch, SequenceNumber next_sequence, TimePoint now) {
+  epoch_ = epoch;
+  is_open_ = true;
+  heartbeat_time_ = now + audit::kHeartbeatPeriod;
+  append_event(audit::EVENT_OPENED, next_sequence);
+}
+
+void AuditEventWriter::record_heartbeat_if_due(SequenceNumber next_sequence, TimePoint now) {
+  if (is_open_ && now >= heartbeat_time_) {
+    heartbeat_time_ = now + audit::kHeartbeatPeriod;
+    append_event(audit::EVENT_HEARTBEAT, next_sequence);
+  }
+}
+
+void AuditEventWriter::record_close(bool has_ended, SequenceNumber next_sequence) {
+  if (std::exchange(is_open_, false)) {
+    append_event(has_ended ? audit::EVENT_ENDED : audit::EVENT_CLOSED, next_sequence);
+  }
+}
+
+void AuditEventWriter::append_event(audit::Event event, SequenceNumber next_sequence) {
+  if (sink_ == nullptr) {
+    return;
+  }
+  audit::Record record;
+  record.set_stream_id(to_integer(stream_));
+  record.set_creator_id(to_integer(creator_));
+  record.set_sequence(to_integer(next_sequence));
+  record.set_event(event);
+  record.set_epoch(to_integer(epoch_));
+  sink_->append_event(record);
 }
 
 }  // namespace privacy_relay::relay

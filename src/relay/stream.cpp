@@ -33,12 +33,15 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
       delegate_(delegate),
       pipeline_(context, assignment, *this),
       fanout_(context.runtime, pipeline_.get_window(), [this] { pipeline_.discard_unleased_output(); }),
+      audit_events_(context.options.audit_sink, StreamId{assignment.placement().stream_id()},
+                    CreatorId{assignment.placement().creator_id()}),
       open_limiter_(kOpensPerSecond, 1, kOpenBurst, context.runtime.now()) {
   apply_overrides();
   assign(assignment);
 }
 
 Stream::~Stream() {
+  audit_events_.record_close(has_publisher_end(), get_emitted_end());
   evict_publisher(wire::UNKNOWN_STREAM, "is no longer on this relay");
   fanout_.close(make_stream_error(wire::UNKNOWN_STREAM, "is no longer on this relay"));
 }
@@ -145,6 +148,7 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
   publisher_ = &publisher;
   epoch_ = Epoch{open.epoch()};
   epoch_first_sequence_ = first_sequence;
+  audit_events_.record_open(epoch_, get_emitted_end(), context_.runtime.now());
   is_handing_over_ = false;
   wait_duration_ = {};
   if (open.is_ended()) {
@@ -221,6 +225,7 @@ void Stream::complete_end() {
   if (phase_ != Phase::kEnding || pipeline_.get_window().has_waiting_slots()) {
     return;
   }
+  audit_events_.record_close(/*has_ended=*/true, get_emitted_end());
   wire::StreamEnd end;
   end.set_stream_id(assignment_.placement().stream_id());
   end.set_creator_id(assignment_.placement().creator_id());
@@ -317,6 +322,10 @@ void Stream::update_subscriptions() {
 void Stream::sweep(TimePoint now) {
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   pipeline_.sweep(now);
+  if (publisher_ == nullptr && !pipeline_.get_window().has_waiting_slots()) {
+    audit_events_.record_close(has_publisher_end(), get_emitted_end());
+  }
+  audit_events_.record_heartbeat_if_due(get_emitted_end(), now);
   const Wait wait = get_wait();
   wait_duration_ = std::exchange(wait_, wait) == wait ? wait_duration_ + kSweepPeriod : kSweepPeriod;
   stale_epoch_duration_ =

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "relay/audit_record.h"
 #include "relay/fanout.h"
 #include "relay/frame_pipeline.h"
 
@@ -119,6 +120,7 @@ class Stream : private FramePipeline::Delegate {
   Delegate& delegate_;
   FramePipeline pipeline_;
   Fanout fanout_;
+  AuditEventWriter audit_events_;
 
   Phase phase_ = Phase::kReserved;
   bool is_released_ = false;

@@ -180,5 +180,25 @@ TEST_F(ArchiveTest, RecordsThatNoWriterTakesAreDroppedAndCounted) {
   EXPECT_EQ(get_dropped_record_counter(metrics_).Value(), kRecordCount - kept_count);
 }
 
+TEST_F(ArchiveTest, CoverageExcludesCrashesAndDeletedBlocks) {
+  const auto list_times = [this] {
+    std::vector<std::uint64_t> times;
+    for (const Interval& interval : archive_->list_coverage()) {
+      times.insert(times.end(), {interval.first_unix_nanoseconds(), interval.last_unix_nanoseconds()});
+    }
+    return times;
+  };
+  archive_->add_coverage(10, 10, kUnboundedTime);
+  archive_->add_coverage(20, 20, 30);
+  archive_->add_coverage(40, 40, 50);
+  EXPECT_THAT(list_times(), testing::ElementsAre(10, 30, 40, 50));
+
+  const std::uint64_t frame_time = read_unix_nanoseconds();
+  add_frames(builder_, 0, 1);
+  archive_->add_coverage(40, 50, kUnboundedTime);
+  archive_->get_database().execute("DELETE FROM blocks");
+  EXPECT_THAT(list_times(), testing::ElementsAre(testing::Gt(frame_time), kUnboundedTime));
+}
+
 }  // namespace
 }  // namespace privacy_relay::audit

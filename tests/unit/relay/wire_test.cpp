@@ -19,7 +19,9 @@ constexpr std::nullopt_t kVerified = std::nullopt;
 
 struct RecordingAuditSink : audit::Sink {
   void append_record(audit::Record& record) override { records.push_back(record); }
+  void append_event(audit::Record& event) override { events.push_back(event); }
   std::vector<audit::Record> records;
+  std::vector<audit::Record> events;
 };
 
 class WireTest : public testing::Test {

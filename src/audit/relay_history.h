@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <map>
+#include <string>
+
+#include "audit/audit.pb.h"
+
+namespace privacy_relay::audit {
+
+// Every relay that has contacted this controller, and so may hold records. A file keeps them across restarts.
+// Without a readable file the history starts anew, which RelayList.start_unix_nanoseconds shows.
+class RelayHistory {
+ public:
+  explicit RelayHistory(std::filesystem::path path);
+  RelayHistory(const RelayHistory&) = delete;
+  RelayHistory& operator=(const RelayHistory&) = delete;
+  ~RelayHistory();
+
+  void record_contact(RelayAddress relay);
+  // Call it periodically. It writes the file on another thread if the file is outdated.
+  void save_changes();
+  [[nodiscard]] RelayList get_list() const;
+
+ private:
+  std::filesystem::path path_;
+  std::uint64_t start_time_;
+  std::map<std::string, RelayAddress> relays_;  // By name.
+  std::uint64_t next_save_time_ = 0;
+  bool has_write_failed_ = false;
+  std::future<void> write_;  // Its destructor waits for the write.
+};
+
+}  // namespace privacy_relay::audit
