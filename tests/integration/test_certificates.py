@@ -1,6 +1,8 @@
 """Certificate replacement and the key and token commands, on a real cluster."""
+import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -96,6 +98,35 @@ def test_a_revoked_worker_loses_its_connections(cluster, tmp_path):
     wait_until(lambda: leader.get_json("/v1/status")["worker_count"] == len(cluster.workers) - 1)
     stream.publish_until_verified()
     stream.finish()
+
+
+def test_workers_with_one_certificate_never_confirm_each_other(start_cluster):
+    def list_witness_sets(creator):
+        cluster.run_command("publish", "--creator", creator, "--synthetic", "--frames", 90)
+        output = cluster.run_command("audit", "--creator", creator, "--directory", cluster.directory).stdout
+        return [{record["worker"], *record["confirming_workers"]}
+                for record in map(json.loads, output.splitlines()) if record["outcome"] == "verified"]
+
+    cluster = start_cluster(relays=1, workers=3, failure_domains=3, settings='verifier = "witness"')
+    assert {"worker-0", "worker-1"} in list_witness_sets(1)
+
+    # The controllers keep their connections and three domains, so only the relay's own check applies.
+    worker, relay, directory = cluster.workers[1], cluster.relays[0], cluster.directory / "worker-keys"
+    for suffix in (".crt", ".key"):
+        shutil.copy(directory / f"worker-0{suffix}", directory / f"worker-1{suffix}")
+    reload_certificates([worker], "accepted")
+    relay.drain()
+    relay.start()
+    wait_until(lambda: relay.get_metric("healthy_workers") == 3)
+    wait_until(lambda: cluster.run_command("publish", "--creator", 2, "--synthetic", "--frames", 1,
+                                           check=False).returncode == 0)
+    witness_sets = list_witness_sets(3)
+    assert witness_sets and all("worker-2" in names for names in witness_sets)
+
+    worker.kill()
+    worker.start()
+    assert worker.wait_for_exit() == 1
+    assert 'is "domain-1", but the worker\'s certificate is for "domain-0"' in worker.log_path.read_text()
 
 
 def write_config(directory):

@@ -27,8 +27,8 @@ from harness.streams import RecordedSubscriber, sample_stream
 from harness.variant import Variant
 
 VARIANTS = [
-    Variant(seconds=35, xfail="intermittent"),
-    Variant("--fault=crash", seconds=35, xfail="intermittent"),
+    Variant(seconds=35),
+    Variant("--fault=crash", seconds=35),
     Variant("--fault=full_disk", seconds=55),
     Variant("--control", seconds=35),
 ]

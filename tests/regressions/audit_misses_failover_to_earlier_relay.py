@@ -22,13 +22,14 @@ from harness.operations import run_checked, start_nodes
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=90, xfail="intermittent")]
+VARIANTS = [Variant(seconds=90)]
 
 
 ATTEMPT_COUNT = 4  # An attempt in which a frame has no record at all is not confirmed for that reason.
 
 
 def run_attempt():
+    """Return whether the period was confirmed, or None if the failover caused no black frame."""
     with LocalCluster(2, 3, domain_count=2) as cluster:
         time.sleep(3)
         load = Load(cluster, [1])
@@ -54,7 +55,7 @@ def run_attempt():
     black_sequences = {entry["sequence"] for entry in entries if entry["outcome"] == "black"}
     black_sequences -= {entry["sequence"] for entry in entries if entry["relay"].startswith(second_relay)}
     if not black_sequences:
-        raise RuntimeError("the failover caused no black frame")
+        return None
     print(
         f"{result.stderr}exit code {result.returncode}; black without a record on {second_relay}: "
         f"{sorted(black_sequences)}; "
@@ -65,5 +66,11 @@ def run_attempt():
     return result.returncode == 0
 
 
+def main():
+    results = [run_attempt() for _ in range(ATTEMPT_COUNT)]
+    require_condition(results.count(None) < ATTEMPT_COUNT, "no failover caused a black frame")
+    return any(results)
+
+
 if __name__ == "__main__":
-    run_main(lambda: any(run_attempt() for _ in range(ATTEMPT_COUNT)))
+    run_main(main)

@@ -20,7 +20,7 @@ from harness.outcome import require_condition
 from harness.summaries import list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="strict")]
+VARIANTS = [Variant(seconds=45)]
 
 
 def main():

@@ -14,7 +14,7 @@ from harness.environment import IS_CONTROL
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=10, core_count=2)]
 
 
 def main():

@@ -20,7 +20,7 @@ from harness.summaries import format_summary, list_errors, require_verified_fram
 from harness.variant import Variant
 from harness.wire import LOCATE_REQUEST, PING, WireConnection
 
-VARIANTS = [Variant(seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 class PipedCluster(LocalCluster):

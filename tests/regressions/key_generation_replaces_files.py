@@ -8,7 +8,7 @@ from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=5, xfail="strict")]
+VARIANTS = [Variant(seconds=5)]
 
 
 def main():

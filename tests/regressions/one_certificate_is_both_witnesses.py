@@ -22,7 +22,7 @@ from harness.outcome import require_condition
 from harness.processes import run_tool
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=2)]
 
 
 CORRECT_COUNT, FAULTY_COUNT = 4, get_option("faulty-count", 2)

@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.streams import sample_stream
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def export_keys(cluster, role, name, *flags):

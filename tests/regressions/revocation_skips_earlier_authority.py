@@ -17,7 +17,7 @@ from harness.operations import accept_refusal
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def add_node_authority(cluster):

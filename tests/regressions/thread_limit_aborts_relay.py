@@ -21,7 +21,7 @@ from harness.processes import run_tool
 from harness.summaries import format_summary, require_verified_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 AS_UNPRIVILEGED_USER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]

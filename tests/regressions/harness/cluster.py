@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 from .clock import get_time, wait_until
@@ -202,6 +203,19 @@ class LocalCluster:
     def list_nodes(self, role):
         return [name for name in self.commands if name.startswith(role)]
 
+    def prepare_command(self, name):
+        """Return the node's command. A worker gets its own certificate if results need two domains."""
+        command, text = list(self.commands[name]), self.config_path.read_text()
+        needs_two_domains = tomllib.loads(text).get("verifier", "checker") != "checker"
+        if name.startswith("worker") and needs_two_domains and command[3] == str(self.config_path):
+            command[3] = str(self.directory / f"{name}.toml")
+            Path(command[3]).write_text(text.replace('"keys"', f'"keys-{name}"', 1))
+            self.run_command(
+                "keys", "export", "--role", "worker", "--node", name,
+                "--output-directory", self.directory / f"keys-{name}",
+            ).check_returncode()
+        return command
+
     def start_node(self, name):
         def set_limits():
             set_parent_death_signal()
@@ -213,7 +227,7 @@ class LocalCluster:
         with open(self.directory / f"{name}.log", "ab") as log:
             prefix = ["nsenter", "-t", str(self.namespaces[name].pid), "-n"] if self.is_routed else []
             self.processes[name] = subprocess.Popen(
-                prefix + self.commands[name], stdout=log, stderr=log,
+                prefix + self.prepare_command(name), stdout=log, stderr=log,
                 env={**os.environ, "STATE_DIRECTORY": str(self.get_state_path(name))}, preexec_fn=set_limits,
                 start_new_session=True,
             )

@@ -1,0 +1,49 @@
+# What `audit` needs to confirm a period
+
+`audit` looked for signs of missing records, and said "no leak" if it found none. Three bugs were cases without a sign.
+It now needs evidence that nothing is missing, for two separate questions.
+
+## Has a relay that served the stream lost records?
+
+A relay writes an event when a publisher opens the stream, every 2 s while it is open, and when the publisher has left or
+ended and the last frame has been emitted. Each event has the epoch and the next sequence number, and is hashed, copied and
+sealed like a frame. On each chain, the stream's records must be consecutive from an opening, or from before the period, to
+a closing, or to after the period (`StreamTimeline`). The heartbeat makes that hold for a publisher that sends nothing.
+
+## Has a relay of which no record was found served it?
+
+Not if one stream's frames span the period and each handover has events of both epochs. Only a frame or an end shows where
+the publisher was: a relay that is cut off still writes heartbeats.
+
+Otherwise, as before a creator's first frame, only the relays themselves can tell. Each archive has a table of the intervals
+in which it holds every frame of its relay. A crash, a dropped record, a replaced file and a deleted block each leave a gap;
+a clean exit covers the time until the next start. Every relay that ran in the period must cover it. Each controller keeps
+the relays' names and first start times in a file, which tells an emptied disk from a new relay.
+
+## Rejected, without building them
+
+| Option | Why not |
+| --- | --- |
+| Take each change of chain for a failover | It finds neither a relay that left no record nor a lost end |
+| Always require every relay's coverage | One dead relay of 200 would leave every period unconfirmed |
+| The stored node roster as the list of relays | It has no start times and forgets a relay after a day, and a store rollback shortens it |
+| Link each stream to the creator's previous one | Admissions are not stored, and no link shows that no later stream exists |
+
+## Cost
+
+- One event every 2 s for each stream, beside 60 frame records at 30 frames/s, and one more SQLite write every 100 ms on the
+  recorder's thread. The CPU time was not measured.
+- Periods within 5 s of a crash of the stream's relay are not confirmed, where it was 1 s and only with black frames.
+- By `--creator`, a period with a stream's start or end is not confirmed if any relay had a gap in it.
+- Events are a new field of the block, and coverage a new table, so earlier archives open unchanged. They have neither, so
+  they confirm no start, end or handover.
+
+## What remains
+
+Two streams of one creator can overlap while a relay is cut off. If one spans the period and every record of the other is
+unavailable, `--creator` confirms it. Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole
+stream, though not a part of one. A process that never can write its archive leaves no gap between two clean runs; its
+copies are then the only evidence.
+
+`tests/integration/test_audit_coverage.py` checks both directions on real processes. `PRIVACY_RELAY_AUDIT_SEEDS` selects
+the seeds of its random faults.
