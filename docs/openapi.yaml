@@ -140,10 +140,7 @@ paths:
       operationId: forceBlack
       summary: Force a creator's current and later streams to black
       parameters:
-        - name: override_id
-          in: query
-          description: Random. A repetition with the same ID does not set the override again after its removal.
-          schema: {$ref: '#/components/schemas/Decimal'}
+        - {$ref: '#/components/parameters/overrideId'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
@@ -170,6 +167,8 @@ paths:
     put:
       operationId: quarantineWorker
       summary: Keep a worker in quarantine
+      parameters:
+        - {$ref: '#/components/parameters/overrideId'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
@@ -197,6 +196,8 @@ paths:
     put:
       operationId: drainWorker
       summary: Send a worker no new frames
+      parameters:
+        - {$ref: '#/components/parameters/overrideId'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
@@ -224,6 +225,8 @@ paths:
     put:
       operationId: drainRelay
       summary: Move every stream off a relay
+      parameters:
+        - {$ref: '#/components/parameters/overrideId'}
       responses:
         '200': {$ref: '#/components/responses/OverrideStored'}
         '400': {$ref: '#/components/responses/InvalidRequest'}
@@ -354,6 +357,11 @@ components:
         New for each write. A retry with the same value and content is not applied twice. Without expected_version,
         that holds until 7 later writes to the creator.
       schema: {type: string, maxLength: 128, pattern: '^[A-Za-z0-9_-]+$'}
+    overrideId:
+      name: override_id
+      in: query
+      description: Random. A repetition with the same ID does not set the override again after its removal.
+      schema: {$ref: '#/components/schemas/Decimal'}
     expectedOverrideVersion:
       name: expected_version
       in: query
@@ -602,6 +610,12 @@ components:
       properties:
         version: {$ref: '#/components/schemas/Decimal'}
         overrides: {type: array, items: {$ref: '#/components/schemas/Override'}}
+        fingerprints:
+          description: >-
+            By "KIND TARGET". Each request that sets an override changes its fingerprint. After a 412, repeat a
+            removal only if the fingerprint is unchanged.
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/Decimal'}
     Override:
       type: object
       additionalProperties: false
@@ -643,6 +657,9 @@ components:
         creator_id: {$ref: '#/components/schemas/Decimal'}
         version: {$ref: '#/components/schemas/Decimal', description: The current version}
         error: {type: string}
+        may_have_applied:
+          description: Present in a 409 if an earlier attempt of this write would no longer be recognized
+          const: true
     Import:
       type: object
       additionalProperties: false

@@ -38,6 +38,12 @@ FaceResult parse_face_result(const HttpResult& result, bool is_read) {
     face.status = FaceStatus::kOk;
     return face;
   }
+  if (is_valid && status == 409 && result.has_other_attempts && body.contains("may_have_applied")) {
+    face.error = fmt::format(
+        "an attempt without an answer may have been applied, and later writes have since created version {}",
+        version);
+    return face;
+  }
   if (is_valid && status == 409) {
     face.status = FaceStatus::kConflict;
   } else if (status >= 400) {
@@ -66,8 +72,8 @@ class FaceClient::Implementation {
   [[nodiscard]] TimePoint get_deadline() const { return loop_.now() + timeout_; }
   [[nodiscard]] std::string generate_request_id() { return fmt::format("{:016x}", loop_.generate_random()); }
 
-  // A conflict proves that no attempt with that expected version can commit any more, so an unconditional
-  // write can safely continue with the version that the conflict reports.
+  // A conflict proves that no attempt with that expected version has committed or can commit, so an
+  // unconditional write can safely continue with the version that the conflict reports.
   void send_write(const std::string& token, const FaceWrite& write, bool is_unconditional, TimePoint deadline,
                   FaceResultCallback on_result) {
     client_.send({.method = write.reference.empty() ? "DELETE" : "PUT",

@@ -87,6 +87,7 @@ void FailoverHttpClient::send_queued_attempts(std::size_t controller_index) {
     const std::uint64_t id = endpoint.queued_ids.extract(endpoint.queued_ids.begin()).value();
     HttpCall call = calls_.at(id).call;
     call.address = endpoint.address;
+    ++calls_.at(id).attempt_count;
     ++endpoint.in_flight_count;
     client_.send(std::move(call), [this, id, controller_index](HttpResult result) {
       on_attempt_result(id, controller_index, std::move(result));
@@ -108,6 +109,7 @@ void FailoverHttpClient::on_attempt_result(std::uint64_t id, std::size_t control
   }
   if (result.error.empty() && result.response.status < 500) {
     preferred_index_ = controller_index;
+    result.has_other_attempts = position->second.attempt_count > 1;
     finish_call(id, std::move(result));
     return;
   }

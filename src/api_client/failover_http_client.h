@@ -33,6 +33,7 @@ class FailoverHttpClient {
     TimePoint deadline;
     std::function<void(HttpResult)> on_result;
     std::size_t next_index = 0;
+    std::size_t attempt_count = 0;
     std::size_t failure_count = 0;
     std::string last_error = "no controller responded";
     std::set<std::size_t> attempted_indices;  // Controllers with an attempt that is queued or in flight.

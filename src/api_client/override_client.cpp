@@ -31,6 +31,16 @@ std::vector<std::string> list_http_addresses(const Config& config) {
   return addresses;
 }
 
+// Returns nullopt if the override `key` is not in `list`, the body of GET /v1/overrides.
+std::optional<std::string> find_fingerprint(const nlohmann::json& list, const std::string& key) {
+  for (const nlohmann::json& entry : list.at("overrides")) {
+    if (entry.at("kind").get<std::string>() + " " + entry.at("target").get<std::string>() == key) {
+      return list.value("fingerprints", nlohmann::json::object()).value(key, "0");
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 OverrideClient::OverrideClient(const Config& config, std::string admin_token, Duration timeout)
@@ -60,7 +70,7 @@ HttpResponse OverrideClient::wait_for_response(int accepted_status) {
 }
 
 void OverrideClient::set_override(const std::string& path) {
-  start_request("PUT", path);
+  start_request("PUT", fmt::format("{}?override_id={}", path, loop_.generate_random()));
   wait_for_response();
 }
 
@@ -92,15 +102,25 @@ OverrideClient::Storage OverrideClient::force_black(const std::string& path, Cre
   return Storage::kStore;
 }
 
-// The version keeps a removal that waits in a paused controller from undoing a later override.
-std::string OverrideClient::remove_override(const std::string& path) {
-  while (true) {
+// The version keeps a removal that waits in a paused controller from undoing a later override. The
+// fingerprint keeps the next round from doing so.
+bool OverrideClient::remove_override(const std::string& path, const std::string& key) {
+  std::optional<std::string> first_fingerprint;
+  for (bool is_first_round = true;; is_first_round = false) {
     start_request("GET", "/v1/overrides");
-    std::string body = wait_for_response().body;
-    start_request("DELETE", fmt::format("{}?expected_version={}", path,
-                                        nlohmann::json::parse(body).at("version").get<std::string>()));
+    const auto list = nlohmann::json::parse(wait_for_response().body);
+    const std::optional<std::string> fingerprint = find_fingerprint(list, key);
+    if (is_first_round) {
+      first_fingerprint = fingerprint;
+    } else if (fingerprint && fingerprint != first_fingerprint) {
+      throw std::runtime_error(
+          "the override was set again while this command ran, and stays in force; repeat the command to "
+          "remove it");
+    }
+    start_request("DELETE",
+                  fmt::format("{}?expected_version={}", path, list.at("version").get<std::string>()));
     if (wait_for_response(kPreconditionFailedStatus).status == 200) {
-      return body;
+      return first_fingerprint.has_value();
     }
     loop_.run_until([] { return false; }, kHedgeDelay);
   }

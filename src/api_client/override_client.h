@@ -21,8 +21,8 @@ class OverrideClient {
   void set_override(const std::string& path);
   // Like set_override(). If no controller acknowledges promptly, it also goes to the relays directly.
   Storage force_black(const std::string& path, CreatorId creator);
-  // Returns the body of GET /v1/overrides before the removal.
-  std::string remove_override(const std::string& path);
+  // Returns false if the override was not set. `key` is its kind and its target, with a space between them.
+  bool remove_override(const std::string& path, const std::string& key);
 
  private:
   void start_request(const std::string& method, const std::string& target);

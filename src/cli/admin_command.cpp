@@ -105,9 +105,8 @@ void change_override(const OverrideFlags& flags, const controller::OverrideResou
   std::string outcome = "set";
   if (flags.is_undo) {
     // Removal is idempotent, but that of a misspelled name must not look as if it had an effect.
-    const Json previous_overrides = Json::parse(client.remove_override(path)).at("overrides");
-    outcome = std::count(previous_overrides.begin(), previous_overrides.end(), result) > 0 ? "removed"
-                                                                                           : "was not set";
+    outcome =
+        client.remove_override(path, fmt::format("{} {}", resource.name, target)) ? "removed" : "was not set";
   } else if (!creator) {
     client.set_override(path);
   } else if (client.force_black(path, *creator) == OverrideClient::Storage::kRelayDisks) {

@@ -48,12 +48,16 @@ void Overrides::read_record() {
     }
     version_ = FaceVersion{record->version()};
   }
-  std::set<Entry> entries;
+  fingerprints_.clear();
   for (const wire::OverrideList::Entry& entry : stored_list_.entries()) {
-    entries.emplace(entry.kind(), entry.target());
+    fingerprints_[{entry.kind(), entry.target()}] = entry.fingerprint();
   }
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
-    entries.emplace(wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator)));
+    fingerprints_[{wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}] += id;
+  }
+  std::set<Entry> entries;
+  for (const auto& [entry, fingerprint] : fingerprints_) {
+    entries.insert(entry);
   }
   if (entries != entries_) {
     entries_ = std::move(entries);
@@ -142,19 +146,24 @@ std::optional<Overrides::Outcome> Overrides::try_change(const Change& change, bo
 wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
                                         const std::vector<PendingChange>& changes) const {
   wire::OverrideList list;
-  for (const auto& [kind, target] : entries) {
-    wire::OverrideList::Entry& entry = *list.add_entries();
-    entry.set_kind(kind);
-    entry.set_target(target);
-  }
   std::vector<std::uint64_t> ids(stored_list_.merged_ids().begin(), stored_list_.merged_ids().end());
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
     ids.push_back(id);
   }
+  std::map<Entry, std::uint64_t> fingerprints = fingerprints_;
   for (const PendingChange& pending : changes) {
-    if (pending.change.direct_id) {
+    if (!pending.change.direct_id) {
+      fingerprints[pending.change.entry] += to_integer(*version_) + 1;
+    } else if (std::ranges::count(ids, *pending.change.direct_id) == 0) {
+      fingerprints[pending.change.entry] += *pending.change.direct_id;
       ids.push_back(*pending.change.direct_id);
     }
+  }
+  for (const Entry& entry : entries) {
+    wire::OverrideList::Entry& stored_entry = *list.add_entries();
+    stored_entry.set_kind(entry.first);
+    stored_entry.set_target(entry.second);
+    stored_entry.set_fingerprint(fingerprints[entry]);
   }
   list.mutable_merged_ids()->Add(
       ids.end() - static_cast<std::ptrdiff_t>(std::min(ids.size(), kMaxMergedIdCount)), ids.end());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -29,7 +30,7 @@ class Overrides {
     Entry entry;
     bool is_present = true;
     std::optional<FaceVersion> expected_version;  // Of get_version(); any other is a conflict.
-    std::optional<std::uint64_t> direct_id;       // The DirectOverride that this change makes unnecessary.
+    std::optional<std::uint64_t> direct_id;       // Shared by its repetitions and by its DirectOverride.
   };
 
   struct Result {
@@ -50,6 +51,8 @@ class Overrides {
   }
   // Includes the direct overrides that relays have reported.
   [[nodiscard]] const std::set<Entry>& get_entries() const { return entries_; }
+  // Differs after each change that sets `entry`, also if it was set already. Requires that it is set.
+  [[nodiscard]] std::uint64_t get_fingerprint(const Entry& entry) const { return fingerprints_.at(entry); }
   // Returns nullopt until the overrides have been read from the store.
   [[nodiscard]] std::optional<FaceVersion> get_version() const { return version_; }
 
@@ -77,6 +80,7 @@ class Overrides {
   wire::OverrideList stored_list_;
   std::optional<FaceVersion> version_;
   std::set<Entry> entries_;
+  std::map<Entry, std::uint64_t> fingerprints_;
   std::vector<PendingChange> waiting_changes_;
   // The version that this controller's newest unfinished write replaces. Once the record has another version,
   // the next write need not wait for that acknowledgment.

@@ -29,6 +29,7 @@ struct HttpResult {
   // Not empty if no complete response arrived; response.status is then 0. The request may have been executed.
   std::string error;
   HttpResponse response;
+  bool has_other_attempts = false;  // Set by FailoverHttpClient. They may have been executed too.
 };
 
 // Asynchronous HTTPS/1.1 with connection reuse; concurrent calls use separate connections. It presents the

@@ -54,8 +54,10 @@ enum class FaceStatus : std::uint8_t {
 struct FaceResult {
   FaceStatus status = FaceStatus::kUnavailable;
   FaceVersion version{};
-  std::string reference;                      // Only for a read. Empty if the creator has no face.
-  std::string error;                          // The cause, unless the status is kOk.
+  std::string reference;  // Only for a read. Empty if the creator has no face.
+  std::string error;      // The cause, unless the status is kOk.
+  // Only for a conflict: an earlier attempt of this write would no longer be recognized.
+  bool may_have_applied = false;
   std::vector<CommittedWrite> recent_writes;  // Only for a read within a controller.
 };
 

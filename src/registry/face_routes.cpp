@@ -109,6 +109,9 @@ HttpResponse make_result_response(CreatorId creator, const FaceResult& result) {
   }
   if (result.status == FaceStatus::kConflict) {
     body["error"] = result.error;
+    if (result.may_have_applied) {
+      body["may_have_applied"] = true;
+    }
     return make_json_response(409, body);
   }
   return make_error_response(result.status == FaceStatus::kInvalid ? 400 : 503, result.error);

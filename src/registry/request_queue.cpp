@@ -31,6 +31,17 @@ std::optional<FaceVersion> find_committed_version(const wire::FaceRecord& record
   return std::nullopt;
 }
 
+// True if the write that replaced `expected_version` has left the record's lists, and may have had
+// `fingerprint`.
+bool may_have_applied(const wire::FaceRecord& record, FaceVersion expected_version,
+                      std::uint64_t fingerprint) {
+  if (expected_version == FaceVersion{}) {
+    return record.first_write_fingerprint() == fingerprint;
+  }
+  return to_integer(expected_version) <
+         (record.write_versions().empty() ? record.version() : record.write_versions(0));
+}
+
 FaceResult make_read_result(const wire::FaceRecord& record) {
   FaceResult result{
       .status = FaceStatus::kOk, .version = FaceVersion{record.version()}, .reference = record.reference()};
@@ -176,10 +187,12 @@ std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& b
   if (!is_answer_final && !await_barrier(request)) {
     return std::nullopt;
   }
-  return FaceResult{.status = FaceStatus::kConflict,
-                    .version = version,
-                    .error = fmt::format("creator {} is at version {}, expected {}", to_integer(creator),
-                                         record->version(), to_integer(request.write.expected_version))};
+  return FaceResult{
+      .status = FaceStatus::kConflict,
+      .version = version,
+      .error = fmt::format("creator {} is at version {}, expected {}", to_integer(creator), record->version(),
+                           to_integer(request.write.expected_version)),
+      .may_have_applied = may_have_applied(*record, request.write.expected_version, request.fingerprint)};
 }
 
 std::optional<FaceResult> RequestQueue::check_acknowledgment(const Request& request) const {
@@ -228,6 +241,9 @@ void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* 
     batch.absent_creators.push_back(request.write.creator);
   } else {
     const int count = std::min(current->write_fingerprints_size(), current->write_versions_size());
+    const bool drops_first_write = count >= kMaxWriteHistory && current->first_write_fingerprint() == 0;
+    record.set_first_write_fingerprint(drops_first_write ? current->write_fingerprints(0)
+                                                         : current->first_write_fingerprint());
     for (int index = std::max(0, count + 1 - kMaxWriteHistory); index < count; ++index) {
       record.add_write_fingerprints(current->write_fingerprints(index));
       record.add_write_versions(current->write_versions(index));

@@ -15,7 +15,7 @@ from harness.environment import IS_CONTROL
 from harness.outcome import require_success
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():

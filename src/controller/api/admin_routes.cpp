@@ -129,15 +129,19 @@ HttpResponse describe_overrides(Controller& controller, const HttpRequest& /*req
     return make_error_response(503, "this controller has not read the overrides from the store yet");
   }
   Json overrides = Json::array();
+  std::map<std::string, std::string> fingerprints;
   for (const auto& [kind, target] : controller.get_overrides().get_entries()) {
     for (const OverrideResource& resource : kOverrideResources) {
       if (resource.kind == kind) {
         overrides.push_back({{"kind", resource.name}, {"target", target}});
+        fingerprints[fmt::format("{} {}", resource.name, target)] =
+            std::to_string(controller.get_overrides().get_fingerprint({kind, target}));
       }
     }
   }
-  return make_json_response(
-      {{"overrides", std::move(overrides)}, {"version", std::to_string(to_integer(*version))}});
+  return make_json_response({{"overrides", std::move(overrides)},
+                             {"version", std::to_string(to_integer(*version))},
+                             {"fingerprints", fingerprints}});
 }
 
 // An override of a misspelled name would otherwise appear to succeed.
@@ -156,9 +160,8 @@ void change_override(Controller& controller, const OverrideResource& resource, c
                      const HttpReply& reply) {
   const bool is_present = request.method == "PUT";
   if (const std::optional<std::string> error =
-          is_present && resource.kind == wire::OVERRIDE_CREATOR_BLACK
-              ? request.find_unsupported_parameter({"expected_version", "override_id"})
-              : request.find_unsupported_parameter({"expected_version"})) {
+          is_present ? request.find_unsupported_parameter({"expected_version", "override_id"})
+                     : request.find_unsupported_parameter({"expected_version"})) {
     reply(make_error_response(400, *error));
     return;
   }
