@@ -360,7 +360,7 @@ components:
     overrideId:
       name: override_id
       in: query
-      description: Random. A repetition with the same ID does not set the override again after its removal.
+      description: Random. A repetition with the same ID and path does not set the override again after its removal; is_set is then false.
       schema: {$ref: '#/components/schemas/Decimal'}
     expectedOverrideVersion:
       name: expected_version

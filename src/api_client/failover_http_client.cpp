@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 // Longer than a write that waits for the default lease.
 constexpr Duration kAttemptTimeout = 10s;
+constexpr int kForbiddenStatus = 403;
 // For each controller.
 constexpr std::size_t kMinConnections = 4;
 constexpr std::size_t kMaxConnections = 80;
@@ -107,15 +108,22 @@ void FailoverHttpClient::on_attempt_result(std::uint64_t id, std::size_t control
   if (position == calls_.end()) {
     return;
   }
-  if (result.error.empty() && result.response.status < 500) {
+  PendingCall& pending = position->second;
+  result.has_other_attempts = pending.attempt_count > 1;
+  // The token may have expired after another attempt was accepted.
+  const bool is_undecided =
+      result.response.status == kForbiddenStatus && result.has_other_attempts && pending.call.method != "GET";
+  if (result.error.empty() && result.response.status < 500 && !is_undecided) {
     preferred_index_ = controller_index;
-    result.has_other_attempts = position->second.attempt_count > 1;
     finish_call(id, std::move(result));
     return;
   }
-  PendingCall& pending = position->second;
   pending.attempted_indices.erase(controller_index);
   pending.last_error = fmt::format("{}: {}", endpoint.address, describe_http_error(result));
+  if (is_undecided && pending.attempted_indices.empty()) {
+    finish_call(id, {.error = "a retry was refused: " + pending.last_error});
+    return;
+  }
   const Duration delay = ++pending.failure_count < endpoints_.size() ? Duration{} : kRetryDelay;
   pending.timer->arm_at(std::min(loop_.now() + delay, pending.deadline));
 }

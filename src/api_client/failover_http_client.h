@@ -22,6 +22,7 @@ class FailoverHttpClient {
   FailoverHttpClient(EventLoop& loop, const std::vector<std::string>& addresses);
 
   // `on_result` receives the first response with a status below 500, or the last error at `deadline`.
+  // A 403 for a write that has other attempts is an error too, because it does not say what they did.
   // `call.address` and `call.timeout` are ignored.
   void send(HttpCall call, Duration hedge_delay, TimePoint deadline,
             std::function<void(HttpResult)> on_result);

@@ -1,6 +1,8 @@
 #include "controller/overrides.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -15,6 +17,23 @@ constexpr Duration kQueueTimeout = 3s;
 constexpr std::size_t kMaxWaitingChangeCount = 256;
 // A relay that reports an older direct override sets it again.
 constexpr std::size_t kMaxMergedIdCount = 1024;
+
+std::uint64_t hash_request(std::uint64_t id, const Overrides::Entry& entry) {
+  const std::string fields = fmt::format("{} {} {}", id, static_cast<int>(entry.first), entry.second);
+  return XXH3_64bits(fields.data(), fields.size());
+}
+
+// Returns false if `values` already has `value`. It keeps the newest kMaxMergedIdCount.
+bool append_value(google::protobuf::RepeatedField<std::uint64_t>& values, std::uint64_t value) {
+  if (std::ranges::count(values, value) > 0) {
+    return false;
+  }
+  values.Add(value);
+  if (std::cmp_greater(values.size(), kMaxMergedIdCount)) {
+    values.erase(values.begin());
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -84,6 +103,7 @@ void Overrides::write_changes() {
                    try_change(pending.change, has_direct_overrides || !written_changes.empty(), entries)) {
       refused_changes.emplace_back(std::move(pending), *refusal);
     } else {
+      pending.is_set = entries.contains(pending.change.entry);
       written_changes.push_back(std::move(pending));
     }
   }
@@ -117,7 +137,8 @@ void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVers
   }
   for (const PendingChange& pending : changes) {
     if (result.status == FaceStatus::kOk) {
-      pending.on_done({Outcome::kStored, pending.can_undo ? std::optional(result.version) : std::nullopt});
+      pending.on_done({Outcome::kStored, pending.can_undo ? std::optional(result.version) : std::nullopt,
+                       pending.is_set});
     } else {
       pending.on_done({Outcome::kUnavailable});
     }
@@ -130,7 +151,8 @@ std::optional<Overrides::Outcome> Overrides::try_change(const Change& change, bo
     return Outcome::kConflict;
   }
   // A repetition is written without an effect, so that it is acknowledged but cannot reverse a removal.
-  if (change.direct_id && std::ranges::count(stored_list_.merged_ids(), *change.direct_id) > 0) {
+  if (change.direct_id &&
+      std::ranges::count(stored_list_.request_hashes(), hash_request(*change.direct_id, change.entry)) > 0) {
     return std::nullopt;
   }
   if (!change.is_present) {
@@ -145,18 +167,21 @@ std::optional<Overrides::Outcome> Overrides::try_change(const Change& change, bo
 
 wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
                                         const std::vector<PendingChange>& changes) const {
-  wire::OverrideList list;
-  std::vector<std::uint64_t> ids(stored_list_.merged_ids().begin(), stored_list_.merged_ids().end());
+  wire::OverrideList list = stored_list_;
+  list.clear_entries();
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
-    ids.push_back(id);
+    append_value(*list.mutable_merged_ids(), id);
+    append_value(*list.mutable_request_hashes(),
+                 hash_request(id, {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}));
   }
   std::map<Entry, std::uint64_t> fingerprints = fingerprints_;
   for (const PendingChange& pending : changes) {
-    if (!pending.change.direct_id) {
-      fingerprints[pending.change.entry] += to_integer(*version_) + 1;
-    } else if (std::ranges::count(ids, *pending.change.direct_id) == 0) {
-      fingerprints[pending.change.entry] += *pending.change.direct_id;
-      ids.push_back(*pending.change.direct_id);
+    const Change& change = pending.change;
+    if (!change.direct_id) {
+      fingerprints[change.entry] += to_integer(*version_) + 1;
+    } else if (append_value(*list.mutable_request_hashes(), hash_request(*change.direct_id, change.entry))) {
+      fingerprints[change.entry] += *change.direct_id;
+      append_value(*list.mutable_merged_ids(), *change.direct_id);
     }
   }
   for (const Entry& entry : entries) {
@@ -165,8 +190,6 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
     stored_entry.set_target(entry.second);
     stored_entry.set_fingerprint(fingerprints[entry]);
   }
-  list.mutable_merged_ids()->Add(
-      ids.end() - static_cast<std::ptrdiff_t>(std::min(ids.size(), kMaxMergedIdCount)), ids.end());
   return list;
 }
 

@@ -38,6 +38,7 @@ class Overrides {
     // The version that the change created, if it alone set the override. A removal that expects this version
     // undoes no other change.
     std::optional<FaceVersion> undo_version;
+    bool is_set = false;  // False also for a repetition that follows a removal.
   };
 
   // `on_change` runs after the entries have changed.
@@ -61,6 +62,7 @@ class Overrides {
     Change change;
     std::function<void(Result)> on_done;
     TimePoint deadline;
+    bool is_set = false;
     bool can_undo = false;
   };
 

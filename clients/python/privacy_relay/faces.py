@@ -54,7 +54,7 @@ class FaceRegistry:
         return await self._write_face("DELETE", None, expected_version)
 
     async def get_face(self) -> Face:
-        body = await self._send_request("GET", "", None)
+        body = await self._send_request("GET", {}, None)
         reference = body.get("reference_base64")
         return Face(int(body["version"]), None if reference is None else base64.b64decode(reference))
 
@@ -62,18 +62,22 @@ class FaceRegistry:
         parameters = {"request_id": secrets.token_hex(16)}
         if expected_version is not None:
             parameters["expected_version"] = str(expected_version)
-        body = await self._send_request(method, urllib.parse.urlencode(parameters), reference)
+        body = await self._send_request(method, parameters, reference)
         return int(body["version"])
 
-    async def _send_request(self, method: str, query: str, content: bytes | None) -> dict[str, Any]:
+    async def _send_request(self, method: str, parameters: dict[str, str],
+                            content: bytes | None) -> dict[str, Any]:
+        is_unconditional = "expected_version" not in parameters
+        attempt_count = 0  # With the present parameters.
         addresses = self._cluster.http_addresses
         deadline = time.monotonic() + self._timeout
         backoff, attempt_timeout = Backoff(0.02, 0.5), _FIRST_ATTEMPT_TIMEOUT
         causes: dict[str, str] = {}
         while (remaining_time := deadline - time.monotonic()) > 0:
-            address = addresses[self._controller_index]
+            address, query = addresses[self._controller_index], urllib.parse.urlencode(parameters)
+            attempt_count += 1
             try:
-                status, location, body = await asyncio.to_thread(
+                status, body = await asyncio.to_thread(
                     self._send_attempt, address, method, f"{self._path}?{query}".rstrip("?"), content,
                     resolve_token(self._token), min(attempt_timeout, remaining_time))
             except TimeoutError:
@@ -84,11 +88,14 @@ class FaceRegistry:
             else:
                 if status == 200 or (status == 404 and method == "GET" and "version" in body):
                     return body
-                if status == 307:
-                    # Later retries keep this expected_version, so the write is applied at most once.
-                    query = urllib.parse.urlsplit(location).query
-                    continue
                 cause = causes[address] = str(body.get("error"))
+                if attempt_count > 1 and method != "GET" and (status == 403 or "may_have_applied" in body):
+                    raise FaceError(503, f"an attempt without an answer may have been applied, and its retry "
+                                         f"was refused: {cause}")
+                if status in (307, 409) and is_unconditional:
+                    # Later retries keep this expected_version, so the write is applied at most once.
+                    parameters["expected_version"], attempt_count = body["version"], 0
+                    continue
                 if status == 409:
                     raise VersionConflictError(cause, int(body["version"]))
                 if status != 503:
@@ -98,8 +105,8 @@ class FaceRegistry:
         raise FaceError(503, f"no controller completed {method} {self._path} in {self._timeout} s: {causes}")
 
     def _send_attempt(self, address: str, method: str, target: str, content: bytes | None, token: str,
-                      timeout: float) -> tuple[int, str, dict[str, Any]]:
-        """Return the status, the Location header and the JSON body."""
+                      timeout: float) -> tuple[int, dict[str, Any]]:
+        """Return the status and the JSON body."""
         connection = http.client.HTTPSConnection(*split_address(address), timeout=timeout,
                                                  context=self._cluster.tls_context)
         with contextlib.closing(connection):
@@ -108,4 +115,4 @@ class FaceRegistry:
             connection.request(method, target, content, {"Authorization": f"Bearer {token}"})
             response = connection.getresponse()
             body = json.loads(response.read(_MAX_RESPONSE_BYTES) or b"{}")
-            return response.status, response.getheader("Location", ""), body
+            return response.status, body
