@@ -1,0 +1,29 @@
+"""With a raised quorum, streams are admitted that fit only the smallest quorum, or streams that fit are
+refused.
+
+This is the simulation test RaisedQuorumRefusesNewStreams with the seeds 1 to 24.
+--control: only seed 24, which that test uses.
+"""
+
+import tomllib
+
+from harness.case import run_main
+from harness.environment import IS_CONTROL, SOURCE_DIRECTORY
+from harness.simulator import simulate_scenario
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=120, xfail="strict")]
+SCENARIO_PATH = "tests/simulation/tests/raised_quorum.toml"
+
+
+def main():
+    expected_count = tomllib.loads((SOURCE_DIRECTORY / SCENARIO_PATH).read_text())["streams"][0]["count"]
+    return any(
+        simulate_scenario(SCENARIO_PATH, "--transform", "opaque", "--seed", seed)["admitted_streams"]
+        != expected_count
+        for seed in ([24] if IS_CONTROL else range(1, 25))
+    )
+
+
+if __name__ == "__main__":
+    run_main(main)
