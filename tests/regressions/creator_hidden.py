@@ -56,7 +56,7 @@ def count_visible_frames(image_name, face_box):
 
 
 def main():
-    start_video_cluster(extra_settings="worker.slot_count = 4", up_options=())
+    start_video_cluster(extra_settings="worker.slot_count = 4")
     run_program(BINARY, "face", "register", "--creator", 42, get_photograph_path("creator.jpg"))
     if count_visible_frames("two_people.jpg", "70:100:265:200") == 0:
         raise RuntimeError("the creator is not visible in the upright control image")

@@ -12,7 +12,7 @@ from harness.environment import IS_CONTROL, SOURCE_DIRECTORY
 from harness.simulator import simulate_scenario
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=120, xfail="strict")]
+VARIANTS = [Variant(seconds=30, xfail="strict")]
 SCENARIO_PATH = "tests/simulation/tests/raised_quorum.toml"
 
 
