@@ -35,7 +35,8 @@ A fixed jump is not enough: restoring the same backup twice without a record wou
 to the Unix time in units of 2^-20 s. The term has only the 24 high bits of a stream ID, so it moves to the minutes since 2026,
 which lasts until 2057 and assumes fewer than one election a minute. With a record, its values count if they are higher.
 
-A restored revision is a multiple of 2^20, which is how a later restore tells that jump from a gap in the record.
+A restored revision is a multiple of 2^20, which is how a later restore tells that jump from a gap in the record. That was wrong; see
+[store-histories.md](store-histories.md).
 
 ## A record that lacks its tail
 
@@ -48,4 +49,5 @@ Revision ranges prove that a record has no gap, but not that it is complete. On 
 | An empty file whose name has the applied revision (chosen) | A rename needs no data block, so it advances on a full disk. |
 
 The first version accepted a record that had been copied without that file, since records of 0.3.0 have none. A record now says in its SQLite
-`user_version` that it has a marker. A read-only or stalled disk still hides the last writes.
+`user_version` that it has a marker. A read-only or stalled disk still hid the last writes, until
+[acknowledgments waited for the marker](restore-after-read-only-disks.md).

@@ -25,28 +25,75 @@ std::string get_change_record_name(std::string_view face_key, std::size_t contro
                      controller_index);
 }
 
-ChangeRecord::ChangeRecord(const std::filesystem::path& path) : database_(Database::create_file(path)) {
-  // An fsync for each batch would compete with etcd's on a shared disk.
+std::vector<wire::LogPosition> RecordSummary::list_positions() const {
+  std::vector<wire::LogPosition> positions(state.missing_positions().begin(),
+                                           state.missing_positions().end());
+  positions.push_back(registry::make_position(progress.revision, 0));
+  if (const auto newest =
+          std::ranges::max_element(last_revisions, {}, &registry::RevisionsByHistory::value_type::second);
+      newest != last_revisions.end()) {
+    positions.push_back(registry::make_position(newest->second, newest->first));
+  }
+  return positions;
+}
+
+ChangeRecord::ChangeRecord(const std::filesystem::path& path, Database::Access access)
+    : path_(path),
+      database_(access == Database::Access::kReadWrite ? Database::create_file(path) : path, access) {
+  if (access == Database::Access::kReadWrite) {
+    // An fsync for each batch would compete with etcd's on a shared disk.
+    database_.execute("PRAGMA journal_mode = WAL");
+    database_.execute("PRAGMA synchronous = NORMAL");
+  }
+}
+
+void ChangeRecord::create_tables() {
+  if (has_table("histories")) {
+    return;
+  }
   for (const char* sql :
-       {"PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL",
+       {"BEGIN",
         "CREATE TABLE IF NOT EXISTS writes (creator_id INTEGER PRIMARY KEY, version, is_deletion, overrides)",
         "CREATE TABLE IF NOT EXISTS revision_ranges (first, last INTEGER PRIMARY KEY)",
-        "CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS revision, 0 AS term"}) {
+        "CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS revision, 0 AS term",
+        "ALTER TABLE writes ADD COLUMN history_id", "ALTER TABLE writes ADD COLUMN is_import",
+        "CREATE TABLE state (id INTEGER PRIMARY KEY, value)",
+        "CREATE TABLE histories (history_id INTEGER PRIMARY KEY, last)",
+        "INSERT INTO histories SELECT 0, revision FROM progress", "COMMIT"}) {
     database_.execute(sql);
   }
 }
 
+bool ChangeRecord::has_table(std::string_view name) {
+  bool is_present = false;
+  database_.execute("SELECT 1 FROM sqlite_schema WHERE name = CAST(? AS TEXT)", {name},
+                    [&is_present](const Database::Row&) { is_present = true; });
+  return is_present;
+}
+
+void ChangeRecord::write_state(const wire::RecordedState& state) {
+  create_tables();
+  database_.execute("REPLACE INTO state VALUES (0, ?)", {state.SerializeAsString()});
+}
+
 void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, RecordedProgress progress) {
+  create_tables();
   database_.execute("BEGIN");
+  registry::RevisionsByHistory last_revisions;
   std::size_t first_index = 0;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const RecordedWrite& write = writes[index];
-    database_.execute("REPLACE INTO writes VALUES (?, ?, ?, ?)",
-                      {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.overrides});
+    database_.execute("REPLACE INTO writes VALUES (?, ?, ?, ?, ?, ?)",
+                      {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.overrides,
+                       write.history_id, write.is_import ? 1U : 0U});
+    last_revisions[write.history_id] = write.version;
     progress.revision = std::max(progress.revision, write.version);
     if (index + 1 == writes.size() || writes[index + 1].version != write.version + 1) {
       add_revision_range(writes[std::exchange(first_index, index + 1)].version, write.version);
     }
+  }
+  for (const auto& [history_id, revision] : last_revisions) {
+    database_.execute("REPLACE INTO histories VALUES (?, ?)", {history_id, revision});
   }
   database_.execute(
       "UPDATE progress SET revision = max(revision, ?1), term = max(term, ?2) "
@@ -61,8 +108,9 @@ void ChangeRecord::add_revision_range(std::uint64_t first, std::uint64_t last) {
   database_.execute("REPLACE INTO revision_ranges VALUES (?, ?)", {first, last});
 }
 
+// A checkpoint would sync nothing while another process has a read transaction.
 void ChangeRecord::sync() {
-  database_.execute("PRAGMA wal_checkpoint");
+  Database::sync_log(path_);
 }
 
 bool ChangeRecord::requires_marker() {
@@ -72,27 +120,37 @@ bool ChangeRecord::requires_marker() {
   return version > 0;
 }
 
-RecordedProgress ChangeRecord::read_progress() {
-  RecordedProgress progress;
-  database_.execute("SELECT revision, term FROM progress", {}, [&progress](const Database::Row& row) {
-    progress = {row.get_integer(0), row.get_integer(1)};
-  });
-  return progress;
+void ChangeRecord::read_table(std::string_view name,
+                              const std::function<void(const Database::Row&)>& on_row) {
+  if (has_table(name)) {
+    database_.execute(fmt::format("SELECT *, 0, 0 FROM {}", name), {}, on_row);
+  }
 }
 
-void ChangeRecord::merge_into(RecordedChanges& changes) {
-  const RecordedProgress progress = read_progress();
-  changes.progress = {std::max(changes.progress.revision, progress.revision),
-                      std::max(changes.progress.term, progress.term)};
-  database_.execute("SELECT * FROM writes", {}, [&changes](const Database::Row& row) {
-    RecordedWrite& newest = changes.newest_writes[row.get_integer(0)];
-    if (row.get_integer(1) > newest.version) {
-      newest = {row.get_integer(0), row.get_integer(1), row.get_integer(2) != 0, row.get_bytes(3)};
+RecordSummary ChangeRecord::read_summary() {
+  RecordSummary summary;
+  read_table("progress", [&](const Database::Row& row) {
+    summary.progress = {row.get_integer(0), row.get_integer(1)};
+  });
+  read_table("revision_ranges", [&](const Database::Row& row) {
+    summary.revision_ranges[row.get_integer(0)] = row.get_integer(1);
+  });
+  summary.last_revisions[0] = summary.progress.revision;  // For a record of an earlier release.
+  read_table("histories", [&](const Database::Row& row) {
+    summary.last_revisions[row.get_integer(0)] = row.get_integer(1);
+  });
+  read_table("state", [&](const Database::Row& row) {
+    if (!summary.state.ParseFromString(row.get_bytes(1))) {
+      throw DamagedDatabaseError(fmt::format("{}: the state is not a RecordedState", path_.string()));
     }
   });
-  database_.execute("SELECT first, last FROM revision_ranges", {}, [&changes](const Database::Row& row) {
-    std::uint64_t& last = changes.revision_ranges[row.get_integer(0)];
-    last = std::max(last, row.get_integer(1));
+  return summary;
+}
+
+void ChangeRecord::read_writes(const std::function<void(RecordedWrite)>& on_write) {
+  read_table("writes", [&](const Database::Row& row) {
+    on_write({row.get_integer(0), row.get_integer(1), row.get_integer(2) != 0, row.get_bytes(3),
+              row.get_integer(4), row.get_integer(5) != 0});
   });
 }
 

@@ -1,6 +1,6 @@
 // What each controller keeps on its own disk, so that a restore of the store can repeat the later changes:
-// the newest version of every creator, the newest overrides, and the highest revision and term. It has no
-// face.
+// the newest version of every creator, the newest overrides, and the highest revision and term, and a
+// RecordedState. It has no face.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "database/database.h"
+#include "registry/store_history.h"
 
 namespace privacy_relay::backup {
 
@@ -19,6 +20,8 @@ struct RecordedWrite {
   std::uint64_t version = 0;
   bool is_deletion = false;
   std::string overrides;  // Only for kOverridesRecordId: the record's content.
+  std::uint64_t history_id = 0;
+  bool is_import = false;
 };
 
 struct RecordedProgress {
@@ -26,11 +29,15 @@ struct RecordedProgress {
   std::uint64_t term = 0;
 };
 
-// The union of several records.
-struct RecordedChanges {
+// Everything in a record but its writes.
+struct RecordSummary {
+  // The positions that the controller has applied or found missing.
+  [[nodiscard]] std::vector<wire::LogPosition> list_positions() const;
+
   RecordedProgress progress;
-  std::map<std::uint64_t, RecordedWrite> newest_writes;    // By creator ID.
   std::map<std::uint64_t, std::uint64_t> revision_ranges;  // First to last revision of the recorded writes.
+  registry::RevisionsByHistory last_revisions;             // Of the recorded writes.
+  wire::RecordedState state;
 };
 
 // The name starts with a fingerprint of `face_key`, so that no restore applies another cluster's record.
@@ -39,23 +46,31 @@ struct RecordedChanges {
 // Methods throw std::runtime_error after an I/O error.
 class ChangeRecord {
  public:
-  // Creates the file and its directory if they are missing.
-  explicit ChangeRecord(const std::filesystem::path& path);
+  // kReadWrite creates the file and its directory if they are missing.
+  explicit ChangeRecord(const std::filesystem::path& path,
+                        Database::Access access = Database::Access::kReadWrite);
 
-  // The writes survive a crash of the process at once, and a power failure after sync().
+  // Both survive a crash of the process at once, and a power failure after sync().
   void append_writes(const std::vector<RecordedWrite>& writes, RecordedProgress progress);
+  void write_state(const wire::RecordedState& state);
   void sync();
 
   // True if a RevisionMarker belongs to this record. Release 0.3.0 wrote none.
   [[nodiscard]] bool requires_marker();
   void set_requires_marker() { database_.execute("PRAGMA user_version = 1"); }
 
-  [[nodiscard]] RecordedProgress read_progress();
-  void merge_into(RecordedChanges& changes);
+  [[nodiscard]] RecordSummary read_summary();
+  void read_writes(const std::function<void(RecordedWrite)>& on_write);
 
  private:
+  // Also upgrades the tables of earlier releases. Reading needs no upgrade, so it works on a full disk.
+  void create_tables();
+  [[nodiscard]] bool has_table(std::string_view name);
+  // A missing table has no rows. Two columns with the value 0 follow those of the table.
+  void read_table(std::string_view name, const std::function<void(const Database::Row&)>& on_row);
   void add_revision_range(std::uint64_t first, std::uint64_t last);
 
+  std::filesystem::path path_;
   Database database_;
 };
 

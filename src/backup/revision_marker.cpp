@@ -5,6 +5,8 @@
 #include <charconv>
 
 #include "database/database.h"
+#include "process/system_call.h"
+#include "registry/store_history.h"
 
 namespace privacy_relay::backup {
 
@@ -17,30 +19,40 @@ RevisionMarker::RevisionMarker(const fs::path& record_path)
   }
   const std::string name_prefix = fs::path(path_prefix_).filename();
   for (const fs::path& path : fs::directory_iterator(record_path.parent_path())) {
-    std::uint64_t revision = 0;
-    if (const std::string name = path.filename(); name.starts_with(name_prefix)) {
-      std::from_chars(name.data() + name_prefix.size(), name.data() + name.size(), revision);
+    const std::string name = path.filename();
+    if (!name.starts_with(name_prefix)) {
+      continue;
     }
-    if (revision > revision_) {
-      revision_ = revision;
+    const char* name_end = name.data() + name.size();
+    std::uint64_t revision = 0;
+    std::uint64_t history_id = 0;
+    // Earlier releases wrote no history ID.
+    if (const char* separator = std::from_chars(name.data() + name_prefix.size(), name_end, revision).ptr;
+        separator != name_end) {
+      std::from_chars(separator + 1, name_end, history_id, 16);
+    }
+    if (revision > get_revision()) {
+      position_ = registry::make_position(revision, history_id);
       path_ = path;
     }
   }
 }
 
-void RevisionMarker::raise_revision(std::uint64_t revision) {
-  if (revision <= revision_) {
+void RevisionMarker::raise_position(const wire::LogPosition& position) {
+  if (position.revision() <= get_revision()) {
     return;
   }
   // The name has a fixed length, so that the directory does not grow.
-  const fs::path new_path = fmt::format("{}{:020}", path_prefix_, revision);
+  const fs::path new_path =
+      fmt::format("{}{:020}-{:016x}", path_prefix_, position.revision(), position.history_id());
   if (fs::exists(path_)) {
     fs::rename(path_, new_path);
   } else {
     Database::create_file(new_path);
   }
   path_ = new_path;
-  revision_ = revision;
+  sync_directory(path_.parent_path());
+  position_ = position;
 }
 
 }  // namespace privacy_relay::backup

@@ -4,9 +4,11 @@
 #include <filesystem>
 #include <string>
 
+#include "protocol/registry.pb.h"
+
 namespace privacy_relay::backup {
 
-// The highest revision that a controller has applied, in the name of an empty file beside its change record.
+// The highest position that a controller has applied, in the name of an empty file beside its change record.
 // A rename needs no data block, so the marker advances on a full disk, and it outlasts a damaged record.
 // Methods throw std::runtime_error after an I/O error.
 class RevisionMarker {
@@ -14,13 +16,15 @@ class RevisionMarker {
   explicit RevisionMarker(const std::filesystem::path& record_path);
 
   // 0 without a marker file.
-  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
-  void raise_revision(std::uint64_t revision);
+  [[nodiscard]] std::uint64_t get_revision() const { return position_.revision(); }
+  [[nodiscard]] const wire::LogPosition& get_position() const { return position_; }
+  // Returns once the new name survives a power failure. Ignores a position that is not higher.
+  void raise_position(const wire::LogPosition& position);
 
  private:
   std::string path_prefix_;
   std::filesystem::path path_;
-  std::uint64_t revision_ = 0;
+  wire::LogPosition position_;
 };
 
 }  // namespace privacy_relay::backup

@@ -7,6 +7,7 @@
 
 #include "protocol/registry.pb.h"
 #include "registry/record_cipher.h"
+#include "registry/store_history.h"
 #include "store/store.h"
 
 namespace privacy_relay::backup {
@@ -15,15 +16,17 @@ namespace privacy_relay::backup {
 using TransactionExecutor = std::function<store::StoreResult(const store::StoreTransaction&)>;
 
 struct BackupSummary {
-  std::uint64_t revision = 0;  // The backup has every write up to this one, and possibly later ones.
+  registry::StoreHistory history;  // The backup has every write up to its head, and possibly later ones.
   std::uint64_t record_count = 0;
 };
 
-// Replaces `path` once the copy is complete. Faces stay encrypted.
+// Replaces `path` once the copy is complete. Faces stay encrypted. Refuses a store that lacks one of
+// `required_positions`, or the content of the backup that `path` already has.
 BackupSummary write_backup(const TransactionExecutor& execute, registry::RecordCipher& cipher,
-                           const std::filesystem::path& path);
+                           const std::filesystem::path& path,
+                           const std::vector<wire::LogPosition>& required_positions = {});
 
-// Checks that every record of the backup is intact and can be decrypted.
+// Checks that every entry of the backup is intact, and that every record can be decrypted.
 [[nodiscard]] BackupSummary verify_backup(registry::RecordCipher& cipher, const std::filesystem::path& path);
 
 // Invokes `on_entries` with every key and value of the backup, in batches that fit one transaction.
@@ -33,7 +36,10 @@ void read_backup(const std::filesystem::path& path,
 // Throws if `value` cannot be decrypted.
 [[nodiscard]] wire::FaceRecord decode_face_record(registry::RecordCipher& cipher, const std::string& key,
                                                   const std::string& value);
-// Throws if `value` has another format or cannot be decrypted.
-[[nodiscard]] std::uint64_t decode_head_revision(registry::RecordCipher& cipher, const std::string& value);
+// Throws if the head has another format or cannot be decrypted.
+[[nodiscard]] registry::StoreHistory read_store_history(const TransactionExecutor& execute,
+                                                        registry::RecordCipher& cipher);
+// Returns the range of the keys that start with `prefix`.
+[[nodiscard]] store::StoreRange make_prefix_range(std::string_view prefix);
 
 }  // namespace privacy_relay::backup

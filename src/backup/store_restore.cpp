@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <stdexcept>
 
 #include "backup/revision_marker.h"
 #include "controller/records.pb.h"
 #include "protocol/direct_overrides.h"
 #include "registry/store_format.h"
+#include "registry/stored_groups.h"
 
 namespace privacy_relay::backup {
 namespace {
@@ -16,7 +18,8 @@ namespace {
 using namespace std::chrono;
 
 constexpr const char* kLeaderKey = "controller/leader";
-// The head during a load. It is no StoredHead, so controllers refuse the partial content.
+constexpr const char* kStreamsPrefix = "streams/";  // The streams that were live.
+// The start of the head during a load. It is no StoredHead, so controllers refuse the partial content.
 constexpr const char* kLoadMarker = "restoring";
 constexpr std::size_t kCreatorsPerTransaction = 500;
 // A restore moves the revision to the Unix time in these units, which exceeds every revision of a history
@@ -28,18 +31,9 @@ constexpr std::size_t kMaxControllerCount = 9;
 // For elections and starts of controllers that no record has.
 constexpr std::uint64_t kTermMargin = 1000;
 
-// Returns the first revision after `revision` whose write no record has.
-std::optional<std::uint64_t> find_missing_revision(const RecordedChanges& changes, std::uint64_t revision) {
-  const auto is_set_by_restore = [](std::uint64_t value) { return value % kRevisionsPerSecond == 0; };
-  for (const auto& [first, last] : changes.revision_ranges) {
-    if (first > revision + 1 && !is_set_by_restore(first - 1)) {
-      return revision + 1;
-    }
-    revision = std::max(revision, last);
-  }
-  const bool lacks_tail =
-      changes.progress.revision > revision && !is_set_by_restore(changes.progress.revision);
-  return lacks_tail ? std::optional(revision + 1) : std::nullopt;
+std::uint64_t generate_history_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
 }
 
 class Restore {
@@ -48,16 +42,15 @@ class Restore {
       : execute_(execute), cipher_(cipher), options_(options), head_(read_entry(registry::get_head_key())) {}
 
   RestoreSummary run() {
-    summary_.restored_revision = find_restored_revision();
+    read_content();
     read_records();
     raise_term(changes_.progress.term);
-    if (!options_.backup_path.empty()) {
+    if (needs_load_) {
       load_backup();
     }
     const auto unix_seconds = static_cast<std::uint64_t>(options_.time.time_since_epoch() / 1s);
-    const std::uint64_t known_revision = std::max(summary_.restored_revision, changes_.progress.revision);
     summary_.new_revision =
-        (std::max(known_revision / kRevisionsPerSecond + 1, unix_seconds) + 1) * kRevisionsPerSecond;
+        (std::max(get_known_revision() / kRevisionsPerSecond + 1, unix_seconds) + 1) * kRevisionsPerSecond;
     replay_writes();
     finish_restore();
     return summary_;
@@ -69,49 +62,60 @@ class Restore {
     return result.ranges[0].empty() ? store::StoreEntry{key} : result.ranges[0].front();
   }
 
-  std::uint64_t find_restored_revision() {
-    const bool has_registry = head_.modification_revision != 0 && head_.value != kLoadMarker;
-    if (!options_.backup_path.empty()) {
-      if (has_registry) {
-        throw std::runtime_error(
-            "the store already has a registry; start its members with empty data directories");
-      }
-      return verify_backup(cipher_, options_.backup_path).revision;
-    }
-    if (head_.value == kLoadMarker) {
-      throw std::runtime_error("the load of a backup was interrupted; repeat it with --input");
-    }
-    return has_registry ? decode_head_revision(cipher_, head_.value) : 0;
+  [[nodiscard]] std::uint64_t get_known_revision() const {
+    return std::max(content_.head.revision(), changes_.progress.revision);
   }
 
-  // A write is acknowledged once a majority of controllers has it, so any majority of the records has them
-  // all.
-  void read_records() {
-    std::size_t controller_count = 0;
-    std::string marker_error;
+  void read_content() {
+    const bool is_loading = head_.value.starts_with(kLoadMarker);
+    if (!is_loading) {
+      content_ = read_store_history(execute_, cipher_);
+      repeated_restore_ = find_unused_restore();
+    } else if (options_.backup_path.empty()) {
+      throw std::runtime_error("the load of a backup was interrupted; repeat it with --input");
+    }
+    if (options_.backup_path.empty()) {
+      return;
+    }
+    registry::StoreHistory backup = verify_backup(cipher_, options_.backup_path).history;
+    needs_load_ = is_loading || head_.modification_revision == 0;
+    if (needs_load_) {
+      content_ = std::move(backup);
+    } else if (!repeated_restore_ || repeated_restore_->restored_revision() != backup.head.revision()) {
+      throw std::runtime_error(
+          "the store already has a registry; start its members with empty data directories");
+    }
+  }
+
+  // Returns the restore that wrote the head, unless a controller has used it. It may have been interrupted
+  // before it printed its summary.
+  [[nodiscard]] std::optional<wire::RestoreList::Restore> find_unused_restore() const {
+    const auto& restores = content_.restores.restores();
+    if (restores.empty() || restores.rbegin()->new_revision() != content_.head.revision()) {
+      return std::nullopt;
+    }
     for (const std::vector<std::filesystem::path>& paths : options_.record_paths) {
-      bool is_current = false;
       for (const std::filesystem::path& path : paths) {
-        ChangeRecord record(path);
-        record.merge_into(changes_);
-        const std::uint64_t marked_revision = RevisionMarker(path).get_revision();
-        if (marked_revision == 0 && record.requires_marker()) {
-          marker_error += fmt::format(" (the file {}-revision-* is missing)", path.string());
-          continue;
+        if (RevisionMarker(path).get_revision() >= content_.head.revision()) {
+          return std::nullopt;
         }
-        const std::uint64_t revision = std::max(record.read_progress().revision, marked_revision);
-        changes_.progress.revision = std::max(changes_.progress.revision, revision);
-        is_current = is_current || revision >= summary_.restored_revision;
       }
-      controller_count += is_current ? 1 : 0;
     }
-    if (controller_count <= options_.record_paths.size() / 2) {
-      summary_.incompleteness = fmt::format(
-          "only {} of {} controllers have a change record that reaches revision {}{}", controller_count,
-          options_.record_paths.size(), summary_.restored_revision, marker_error);
-    } else if (const auto revision = find_missing_revision(changes_, summary_.restored_revision)) {
-      summary_.incompleteness = fmt::format("no change record has revision {}", *revision);
+    return *restores.rbegin();
+  }
+
+  void read_records() {
+    registry::StoreHistory original = content_;
+    if (repeated_restore_) {
+      original.head = registry::make_position(repeated_restore_->restored_revision(), 0);
+      auto& restores = *original.restores.mutable_restores();
+      while (!restores.empty() && restores.rbegin()->new_revision() > original.head.revision()) {
+        restores.RemoveLast();
+      }
     }
+    summary_.restored_revision = original.head.revision();
+    changes_ = read_recorded_changes(options_.record_paths, original, !options_.backup_path.empty());
+    summary_.incompleteness = changes_.incompleteness;
     if (!summary_.incompleteness.empty() && !options_.accepts_incomplete_record) {
       throw std::runtime_error(
           summary_.incompleteness +
@@ -146,22 +150,24 @@ class Restore {
   }
 
   void load_backup() {
-    write_entries({{head_.key, kLoadMarker}}, {{registry::get_record_key(CreatorId{0}),
-                                                registry::get_record_key(CreatorId{UINT64_MAX})}});
+    write_entries({{head_.key, fmt::format("{} {:x}: load", kLoadMarker, history_id_)}},
+                  {{registry::get_record_key(CreatorId{0}), registry::get_record_key(CreatorId{UINT64_MAX})},
+                   make_prefix_range(registry::kHistoryPrefix)});
     read_backup(options_.backup_path, [this](std::vector<store::StoreTransaction::Put> entries) {
       std::erase_if(entries,
                     [this](const store::StoreTransaction::Put& entry) { return entry.key == head_.key; });
       write_entries(std::move(entries));
     });
+    // A new head fails the condition of a delayed request of the load.
+    write_entries({{head_.key, fmt::format("{} {:x}: replay", kLoadMarker, history_id_)}});
     raise_term(0);
   }
 
   void replay_writes() {
     std::vector<const RecordedWrite*> writes;
+    writes.reserve(changes_.newest_writes.size());
     for (const auto& [creator_id, write] : changes_.newest_writes) {
-      if (write.version > summary_.restored_revision) {
-        writes.push_back(&write);
-      }
+      writes.push_back(&write);
     }
     for (std::size_t index = 0; index < writes.size(); index += kCreatorsPerTransaction) {
       replay_batch(
@@ -182,7 +188,8 @@ class Restore {
       const std::vector<store::StoreEntry>& entries = stored.ranges[index];
       const wire::FaceRecord old_record =
           entries.empty() ? wire::FaceRecord() : decode_face_record(cipher_, key, entries[0].value);
-      if (old_record.version() >= write.version && !old_record.reference().empty()) {
+      if (old_record.version() >= write.version && !old_record.reference().empty() &&
+          !changes_.has_diverged && !is_from_earlier_attempt(old_record)) {
         continue;  // The backup was still being copied when this write was committed.
       }
       const bool has_overrides = CreatorId{write.creator_id} == kOverridesRecordId;
@@ -190,45 +197,92 @@ class Restore {
         ++summary_.replayed_deletion_count;
       } else if (!has_overrides) {
         summary_.lost_creator_ids.push_back(write.creator_id);
-        if (entries.empty()) {
-          continue;  // Without a tombstone, an import can register the creator again.
+        if (entries.empty() && write.is_import && !changes_.has_diverged) {
+          continue;  // Without a tombstone, a repetition of the import registers the same face again.
         }
       }
       wire::FaceRecord record;
       record.set_creator_id(write.creator_id);
       record.set_version(summary_.new_revision);
-      record.set_reference(write.overrides);
+      record.set_reference(has_overrides && changes_.has_diverged
+                               ? merge_override_lists(old_record.reference())
+                               : write.overrides);
       puts.push_back({key, cipher_.encrypt_value(key, record.SerializeAsString())});
     }
     write_entries(std::move(puts));
   }
 
-  // The log and the lease groups belong to processes that have stopped.
-  void finish_restore() {
+  // That attempt may have had fewer change records.
+  [[nodiscard]] bool is_from_earlier_attempt(const wire::FaceRecord& record) const {
+    return !needs_load_ && (record.version() > content_.head.revision() ||
+                            (repeated_restore_ && record.version() == content_.head.revision()));
+  }
+
+  // Concatenated messages parse as one that has the entries of all.
+  [[nodiscard]] std::string merge_override_lists(const std::string& stored_list) const {
+    return fmt::format("{}{}", stored_list, fmt::join(changes_.override_lists, ""));
+  }
+
+  // The lease groups belong to processes that have stopped. The rosters stay, because their relays may hold
+  // direct overrides that no controller has.
+  std::vector<store::StoreTransaction::Put> encode_groups() {
+    std::vector<wire::StoredLeaseGroups> previous_groups = changes_.groups;
+    previous_groups.resize(kMaxControllerCount);
+    DirectOverrides direct_overrides;
+    direct_overrides.add_entries(changes_.direct_overrides);
     // The start count is the high 24 bits of a lease serial, which a surviving relay must not see decrease.
-    wire::StoredLeaseGroups groups;
-    groups.set_start_count(summary_.new_term);
+    std::uint64_t start_count = summary_.new_term;
+    for (std::size_t index = 0; index < kMaxControllerCount; ++index) {
+      wire::StoredLeaseGroups stored;
+      stored.ParseFromString(read_entry(registry::get_groups_key(index)).value);
+      direct_overrides.add_entries(stored.direct_overrides());
+      if (!registry::is_successor(previous_groups[index], stored)) {
+        previous_groups[index] = stored;
+      }
+      start_count = std::max(start_count, previous_groups[index].start_count() + kTermMargin);
+    }
     std::vector<store::StoreTransaction::Put> puts;
     for (std::size_t index = 0; index < kMaxControllerCount; ++index) {
-      wire::StoredLeaseGroups previous_groups;
-      previous_groups.ParseFromString(read_entry(registry::get_groups_key(index)).value);
-      groups.set_start_count(std::max(groups.start_count(), previous_groups.start_count() + kTermMargin));
+      wire::StoredLeaseGroups groups;
+      groups.set_start_count(start_count);
+      groups.set_deployment_id(previous_groups[index].deployment_id());
+      *groups.mutable_roster() = previous_groups[index].roster();
+      *groups.mutable_direct_overrides() = direct_overrides.make_list();
       puts.push_back({registry::get_groups_key(index), groups.SerializeAsString()});
     }
+    return puts;
+  }
+
+  void finish_restore() {
+    std::vector<store::StoreTransaction::Put> puts = encode_groups();
+    wire::RestoreList restores = content_.restores;
+    wire::RestoreList::Restore& restore = *restores.add_restores();
+    restore.set_restored_revision(summary_.restored_revision);
+    // Records cannot reproduce a merge of two histories, so no later restore may skip to its revision.
+    restore.set_branch_revision(changes_.has_diverged ? summary_.new_revision : get_known_revision());
+    restore.set_new_revision(summary_.new_revision);
+    puts.push_back({registry::get_restores_key(), restores.SerializeAsString()});
     wire::LeaderRecord leader;
     leader.set_term(summary_.new_term);
     leader.set_has_resigned(true);
     wire::LogBatch empty_batch;
     empty_batch.mutable_previous()->set_revision(summary_.new_revision);
+    empty_batch.set_history_id(history_id_);
+    puts.push_back({registry::get_history_key(history_id_), std::to_string(summary_.new_revision)});
     puts.push_back({kLeaderKey, leader.SerializeAsString()});
     puts.push_back(registry::encode_batch(cipher_, empty_batch).back());
-    write_entries(std::move(puts), {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)}});
+    write_entries(std::move(puts), {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)},
+                                    make_prefix_range(kStreamsPrefix)});
   }
 
   const TransactionExecutor& execute_;
   registry::RecordCipher& cipher_;
   const RestoreOptions& options_;
   store::StoreEntry head_;
+  std::uint64_t history_id_ = generate_history_id();
+  registry::StoreHistory content_;  // Of the backup if needs_load_, and otherwise of the store.
+  bool needs_load_ = false;
+  std::optional<wire::RestoreList::Restore> repeated_restore_;
   RecordedChanges changes_;
   RestoreSummary summary_;
 };

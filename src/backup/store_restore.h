@@ -2,7 +2,7 @@
 
 #include <chrono>
 
-#include "backup/change_record.h"
+#include "backup/recorded_changes.h"
 #include "backup/store_backup.h"
 
 namespace privacy_relay::backup {
@@ -10,8 +10,7 @@ namespace privacy_relay::backup {
 struct RestoreOptions {
   // Loaded into a store that has no registry. Empty keeps the store's content, such as copies of old disks.
   std::filesystem::path backup_path;
-  // For each controller, the copies of its change record that were found.
-  std::vector<std::vector<std::filesystem::path>> record_paths;
+  RecordPaths record_paths;
   bool accepts_incomplete_record = false;
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
 };

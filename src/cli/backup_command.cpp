@@ -4,11 +4,13 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "backup/revision_marker.h"
 #include "backup/store_restore.h"
 #include "cli/command.h"
 #include "http/http_client.h"
 #include "node/node_flags.h"
 #include "security/keys.h"
+#include "security/tokens.h"
 #include "store/etcd_store.h"
 
 namespace privacy_relay {
@@ -67,11 +69,42 @@ class StoreSession {
   std::int64_t revision_ = 0;
 };
 
+// Returns the positions in this host's revision markers and of the controllers that answer. Throws if one of
+// those has a registry alarm.
+std::vector<wire::LogPosition> list_known_positions(const Config& config) {
+  const std::string face_key = load_face_key(config.key_directory);
+  const std::string token =
+      TokenAuthority(config.key_directory, {Action::kAdmin}).issue_token(Action::kAdmin, std::nullopt);
+  BlockingHttpClient client(config.key_directory, Role::kClient, Role::kController);
+  std::vector<wire::LogPosition> positions;
+  for (std::size_t index = 0; index < config.controllers.size(); ++index) {
+    if (access(config.state_directory.c_str(), R_OK) == 0) {
+      positions.push_back(
+          backup::RevisionMarker(config.state_directory / backup::get_change_record_name(face_key, index))
+              .get_position());
+    }
+    const std::string& address = config.controllers[index].http_address;
+    const HttpResult result = client.send(
+        {.address = address, .target = "/v1/status", .bearer_token = token, .timeout = kProbeTimeout});
+    if (result.response.status != 200) {
+      continue;
+    }
+    const nlohmann::json status = nlohmann::json::parse(result.response.body).at("registry");
+    if (const std::string alarm = status.at("alarm"); !alarm.empty()) {
+      throw std::runtime_error(fmt::format(
+          "the controller at {} has a registry alarm, so no backup was written: {}", address, alarm));
+    }
+    positions.push_back(registry::make_position(std::stoull(status.at("revision").get<std::string>()), 0));
+  }
+  return positions;
+}
+
 void run_backup(const BackupFlags& flags) {
-  StoreSession session(load_config(flags.config_path));
-  const backup::BackupSummary summary =
-      backup::write_backup(session.get_executor(), session.get_cipher(), flags.backup_path);
-  fmt::print("{}\n", nlohmann::ordered_json{{"revision", std::to_string(summary.revision)},
+  const Config config = load_config(flags.config_path);
+  StoreSession session(config);
+  const backup::BackupSummary summary = backup::write_backup(session.get_executor(), session.get_cipher(),
+                                                             flags.backup_path, list_known_positions(config));
+  fmt::print("{}\n", nlohmann::ordered_json{{"revision", std::to_string(summary.history.head.revision())},
                                             {"record_count", summary.record_count}}
                          .dump());
 }
@@ -88,13 +121,12 @@ void require_stopped_controllers(const Config& config) {
   }
 }
 
-std::vector<std::vector<fs::path>> find_change_records(const Config& config,
-                                                       std::vector<fs::path> directories) {
+backup::RecordPaths find_change_records(const Config& config, std::vector<fs::path> directories) {
   if (fs::exists(config.state_directory)) {
     directories.push_back(config.state_directory);
   }
   const std::string face_key = load_face_key(config.key_directory);
-  std::vector<std::vector<fs::path>> paths(config.controllers.size());
+  backup::RecordPaths paths(config.controllers.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const fs::path& directory : directories) {
       if (const fs::path path = directory / backup::get_change_record_name(face_key, index);

@@ -44,7 +44,8 @@ void run_controller(const ControllerFlags& flags) {
   const std::unique_ptr<store::Store> store = store::create_etcd_store(loop, config, node.get_metrics());
   const std::string face_key = load_face_key(config.key_directory);
   backup::ChangeRecorder change_recorder(
-      config.state_directory / backup::get_change_record_name(face_key, flags.index), node.get_metrics());
+      loop, config.state_directory / backup::get_change_record_name(face_key, flags.index),
+      node.get_metrics());
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
@@ -53,8 +54,7 @@ void run_controller(const ControllerFlags& flags) {
        .face_key = face_key,
        .recorded_term = change_recorder.get_initial_term(),
        .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
-       .on_batch_applied = [&](const wire::LogBatch& batch) { change_recorder.record_batch(batch); },
-       .recorded_revision = change_recorder.get_initial_revision()},
+       .local_record = &change_recorder},
       node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(

@@ -15,8 +15,9 @@
 #include "store/store.h"
 
 namespace privacy_relay::registry {
+class LocalRecord;
 class Registry;
-}
+}  // namespace privacy_relay::registry
 
 namespace privacy_relay::controller {
 
@@ -30,8 +31,7 @@ struct ControllerOptions {
   // The highest term that an earlier process saw. A store that was rolled back has a lower one.
   std::uint64_t recorded_term = 0;
   std::function<void(std::uint64_t term)> on_elected = [](std::uint64_t) {};
-  std::function<void(const wire::LogBatch&)> on_batch_applied;  // See RegistryOptions.
-  std::uint64_t recorded_revision = 0;                          // See RegistryOptions.
+  registry::LocalRecord* local_record = nullptr;  // See RegistryOptions.
 };
 
 class Controller {

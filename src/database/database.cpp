@@ -49,6 +49,7 @@ Database::Database(std::filesystem::path path, Access access)
                          : sqlite3_open_v2(path_.c_str(), &connection, SQLITE_OPEN_READWRITE, nullptr);
   connection_.reset(connection);
   check_result(result == SQLITE_OK);
+  is_file_writable_ = sqlite3_db_readonly(connection, "main") == 0;  // SQLite has not read the header yet.
   sqlite3_busy_timeout(connection, kLockTimeoutMilliseconds);
   if (access == Access::kReadOnly && !has_file(path_, "-shm")) {
     sqlite3_db_config(connection, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
@@ -118,7 +119,12 @@ void Database::check_result(bool has_succeeded) const {
   }
   const int code = sqlite3_errcode(connection_.get());
   const std::string message = fmt::format("{}: {}", path_.string(), sqlite3_errmsg(connection_.get()));
-  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) {
+  // These are SQLite's results for an invalid write version and an invalid schema format in the header.
+  const bool has_damaged_header =
+      (is_file_writable_ && sqlite3_extended_errcode(connection_.get()) == SQLITE_READONLY &&
+       sqlite3_db_readonly(connection_.get(), "main") == 1) ||
+      message.ends_with("unsupported file format");
+  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || has_damaged_header) {
     throw DamagedDatabaseError(message);
   }
   throw std::runtime_error(message);

@@ -57,6 +57,7 @@ class Database {
   void check_result(bool has_succeeded) const;
 
   std::filesystem::path path_;
+  bool is_file_writable_ = false;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string, std::shared_ptr<sqlite3_stmt>> statements_;
 };

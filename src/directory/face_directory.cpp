@@ -90,6 +90,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
+    *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
     return request;
   }
@@ -205,6 +206,10 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     }
     lease_duration_ = std::chrono::milliseconds(grant.duration_ms());
     highest_revision_ = std::max(highest_revision_, grant.revision());
+    if (grant.history_id() != 0 && grant.revision() > highest_position_.revision()) {
+      highest_position_.set_revision(grant.revision());
+      highest_position_.set_history_id(grant.history_id());
+    }
     faces_.release_waiting_faces();
   }
 
@@ -224,6 +229,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;
   std::uint64_t highest_revision_ = 0;
+  wire::LogPosition highest_position_;
   std::uint64_t renewal_count_ = 0;
   std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.

@@ -23,11 +23,14 @@ constexpr std::int64_t kMinLogEntriesPerRead = 2;
 constexpr std::int64_t kMaxLogEntriesPerRead = 64;
 constexpr std::size_t kTargetLogBytesPerRead = std::size_t{128} << 10U;
 constexpr std::size_t kMaxRecentBatchCount = 16'384;
+// Nodes repeat their reports, so further histories are verified by a later read.
+constexpr std::size_t kMaxUnverifiedHistoryCount = 64;
 
 // Indices in StoreResult::ranges.
 constexpr std::size_t kHeadRange = 0;
 constexpr std::size_t kLogRange = 1;
-constexpr std::size_t kFirstRecordRange = 2;
+constexpr std::size_t kRestoresRange = 2;
+constexpr std::size_t kFirstHistoryRange = 3;  // One for each required position. The records follow.
 
 bool is_same_position(const wire::LogPosition& first, const wire::LogPosition& second) {
   return first.revision() == second.revision() && first.batch_id() == second.batch_id();
@@ -40,12 +43,14 @@ std::string describe_divergence(std::uint64_t revision) {
 }  // namespace
 
 ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
-                     std::string_view face_key, Callbacks callbacks, const Metrics& metrics)
+                     std::string_view face_key, LocalRecord* local_record, Callbacks callbacks,
+                     const Metrics& metrics)
     : runtime_(runtime),
       store_(store),
       cache_(cache),
       controller_index_(controller_index),
       cipher_(runtime, face_key),
+      local_record_(local_record),
       callbacks_(std::move(callbacks)),
       store_error_counter_(metrics.add_counter("registry_store_errors_total", "Failed store transactions.")),
       append_conflict_counter_(metrics.add_counter("registry_append_conflicts_total",
@@ -60,6 +65,12 @@ ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, 
       next_poll_time_(runtime.now() + kPollPeriod),
       tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }),
       trim_timer_(runtime, kTrimPeriod, [this] { trim_log(); }) {
+  if (local_record_ != nullptr) {
+    backfilled_revision_ = local_record_->get_initial_state().last_write_revision;
+    for (const wire::LogPosition& position : local_record_->get_initial_state().positions) {
+      observe_position(position);
+    }
+  }
   start_read();
 }
 
@@ -67,7 +78,9 @@ void ChangeLog::on_tick() {
   // A revision is often observed just before its batch arrives from the writer, hence the delay of a tick.
   const bool has_missed_batch =
       std::exchange(observed_revision_at_last_tick_, observed_revision_) > get_revision() && alarm_.empty();
-  if (has_missed_batch || runtime_.now() >= next_poll_time_) {
+  const bool has_unknown_history = std::ranges::any_of(
+      unverified_revisions_, [this](const auto& entry) { return entry.second <= get_revision(); });
+  if (has_missed_batch || has_unknown_history || runtime_.now() >= next_poll_time_) {
     next_poll_time_ = runtime_.now() + kPollPeriod;
     ++requested_barrier_id_;
   }
@@ -79,8 +92,41 @@ std::uint64_t ChangeLog::request_barrier() {
   return ++requested_barrier_id_;
 }
 
-void ChangeLog::observe_revision(std::uint64_t revision) {
-  observed_revision_ = std::max(observed_revision_, revision);
+void ChangeLog::observe_position(const wire::LogPosition& position) {
+  observed_revision_ = std::max(observed_revision_, position.revision());
+  const auto verified = verified_revisions_.find(position.history_id());
+  if (position.history_id() == 0 ||
+      (verified != verified_revisions_.end() && position.revision() <= verified->second)) {
+    return;
+  }
+  if (unverified_revisions_.size() < kMaxUnverifiedHistoryCount ||
+      unverified_revisions_.contains(position.history_id())) {
+    std::uint64_t& revision = unverified_revisions_[position.history_id()];
+    revision = std::max(revision, position.revision());
+  }
+}
+
+std::vector<wire::LogPosition> ChangeLog::list_unverified_positions() const {
+  std::vector<wire::LogPosition> positions;
+  if (is_behind()) {
+    positions.push_back(make_position(observed_revision_, 0));
+  }
+  for (const auto& [history_id, revision] : unverified_revisions_) {
+    positions.push_back(make_position(revision, history_id));
+  }
+  if (!alarm_.empty()) {
+    positions.push_back(position_);
+  }
+  return positions;
+}
+
+void ChangeLog::set_verified(const wire::LogPosition& position) {
+  std::uint64_t& revision = verified_revisions_[position.history_id()];
+  revision = std::max(revision, position.revision());
+  if (const auto entry = unverified_revisions_.find(position.history_id());
+      entry != unverified_revisions_.end() && entry->second <= revision) {
+    unverified_revisions_.erase(entry);
+  }
 }
 
 void ChangeLog::start_read() {
@@ -90,17 +136,22 @@ void ChangeLog::start_read() {
     return;
   }
   Read read{.position = position_,
-            .required_revision = std::max(get_revision(), observed_revision_),
+            .required_positions = list_unverified_positions(),
             .barrier_id = needs_barrier ? requested_barrier_id_ : 0,
             .creators = cache_.take_load_batch(kMaxRecordsPerRead)};
+  read.required_positions.push_back(position_);
   store::StoreTransaction transaction;
   if (needs_barrier) {
     transaction.puts.push_back({get_barrier_key(controller_index_), ""});
   }
   transaction.reads.push_back({.begin_key = get_head_key()});
-  transaction.reads.push_back({.begin_key = get_log_key(get_revision() + 1),
+  transaction.reads.push_back({.begin_key = get_log_key(backfilled_revision_.value_or(get_revision()) + 1),
                                .end_key = get_log_key(std::numeric_limits<std::uint64_t>::max()),
                                .limit = log_read_limit_});
+  transaction.reads.push_back({.begin_key = get_restores_key()});
+  for (const wire::LogPosition& position : read.required_positions) {
+    transaction.reads.push_back({.begin_key = get_history_key(position.history_id())});
+  }
   for (const CreatorId creator : read.creators) {
     transaction.reads.push_back({.begin_key = get_record_key(creator)});
   }
@@ -120,12 +171,16 @@ void ChangeLog::on_read_result(const Read& read, const store::StoreResult& resul
     store_error_counter_.Increment();
     is_backing_off_ = true;
   } else {
+    const bool was_verified = is_store_verified();
     const std::string inconsistency = apply_snapshot(read, result);
     if (read.barrier_id != 0) {
       set_alarm(inconsistency);
       is_backing_off_ = is_backing_off_ || !inconsistency.empty();
     } else if (!inconsistency.empty()) {
       ++requested_barrier_id_;  // Only a read through consensus can tell a stale reply from a rollback.
+    }
+    if (is_store_verified() != was_verified) {
+      callbacks_.on_verification_change(!was_verified);
     }
   }
   for (const CreatorId creator : read.creators) {
@@ -135,33 +190,59 @@ void ChangeLog::on_read_result(const Read& read, const store::StoreResult& resul
   callbacks_.on_progress();
 }
 
-std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult& result) {
-  wire::LogPosition head;
-  std::int64_t head_store_revision = 0;
+std::string ChangeLog::verify_history(const Read& read, const store::StoreResult& result,
+                                      StoreHistory& history) {
   for (const store::StoreEntry& entry : result.ranges[kHeadRange]) {
     std::string error;
     const std::optional<wire::LogPosition> position = decode_head(cipher_, entry, error);
     if (!position) {
       return error;
     }
-    head = *position;
-    head_store_revision = entry.modification_revision;
+    history.head = *position;
   }
-  if (head.revision() < read.required_revision) {
-    return fmt::format("the store is at revision {}, but revision {} was committed earlier", head.revision(),
-                       read.required_revision);
+  for (std::size_t index = kRestoresRange; index < kFirstHistoryRange + read.required_positions.size();
+       ++index) {
+    for (const store::StoreEntry& entry : result.ranges[index]) {
+      if (!history.add_entry(entry.key, entry.value)) {
+        return fmt::format("the store key {} is malformed", entry.key);
+      }
+    }
   }
+  for (const wire::LogPosition& position : read.required_positions) {
+    if (!history.contains_position(position)) {
+      return history.describe_missing_position(position);
+    }
+  }
+  return {};
+}
+
+std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult& result) {
+  StoreHistory history;
+  if (std::string error = verify_history(read, result, history); !error.empty()) {
+    return error;
+  }
+  const wire::LogPosition& head = history.head;
   if (!is_ready_) {
-    skip_to_position(head);
+    if (backfill_local_record(result.ranges[kLogRange], head.revision())) {
+      return {};  // The barrier is not complete, so another read follows.
+    }
+    backfilled_revision_.reset();
+    skip_to_head(history);
     is_ready_ = true;
-  } else if (std::string error = apply_log_entries(read, result.ranges[kLogRange], head); !error.empty()) {
+  } else if (std::string error = apply_log_entries(read, result.ranges[kLogRange], history); !error.empty()) {
     return error;
   }
   if (head.revision() == get_revision()) {
     if (!is_same_position(head, position_)) {
       return describe_divergence(get_revision());
     }
-    head_store_revision_ = head_store_revision;
+    head_store_revision_ =
+        result.ranges[kHeadRange].empty() ? 0 : result.ranges[kHeadRange].front().modification_revision;
+  }
+  for (const wire::LogPosition& position : read.required_positions) {
+    if (position.revision() <= get_revision()) {
+      set_verified(position);
+    }
   }
   if (head.revision() > get_revision()) {
     is_catching_up_ = true;
@@ -172,42 +253,73 @@ std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult
   return {};
 }
 
+// A batch can commit while no controller runs, and the retry of its write is acknowledged afterwards.
+bool ChangeLog::backfill_local_record(const std::vector<store::StoreEntry>& entries,
+                                      std::uint64_t head_revision) {
+  if (!backfilled_revision_ || entries.empty()) {
+    return false;
+  }
+  for (const store::StoreEntry& entry : entries) {
+    const auto batch = decode_value<wire::LogBatch>(cipher_, entry.key, entry.value);
+    if (!batch) {
+      spdlog::error("the log entry {} cannot be decrypted, so the change record lacks it", entry.key);
+      return false;
+    }
+    local_record_->record_batch(*batch);
+    backfilled_revision_ = get_end_position(*batch).revision();
+  }
+  const bool has_more_entries = backfilled_revision_ < head_revision;
+  adapt_read_limit(entries, has_more_entries);
+  return has_more_entries;
+}
+
+void ChangeLog::adapt_read_limit(const std::vector<store::StoreEntry>& entries, bool has_more_entries) {
+  std::size_t byte_count = 0;
+  for (const store::StoreEntry& entry : entries) {
+    byte_count += entry.value.size();
+  }
+  log_read_limit_ = has_more_entries && byte_count < kTargetLogBytesPerRead
+                        ? std::min(2 * log_read_limit_, kMaxLogEntriesPerRead)
+                        : kMinLogEntriesPerRead;
+}
+
 std::string ChangeLog::apply_log_entries(const Read& read, const std::vector<store::StoreEntry>& entries,
-                                         const wire::LogPosition& head) {
+                                         const StoreHistory& history) {
+  const wire::LogPosition& head = history.head;
   const bool has_gap = entries.empty() || entries.front().key != get_log_key(read.position.revision() + 1);
   if (has_gap && head.revision() > get_revision()) {
-    if (!alarm_.empty()) {
-      return alarm_;  // Without the entries, nothing proves that the store has the lost writes again.
+    if (!alarm_.empty() && position_.history_id() == 0 && get_revision() > 0) {
+      // Without a history ID or the entries, nothing proves that the store has the lost writes again.
+      return fmt::format(
+          "the log after revision {} is trimmed; restart this controller if the store is repaired",
+          get_revision());
     }
     const std::uint64_t previous_revision = get_revision();
     gap_counter_.Increment();
-    skip_to_position(head);
+    skip_to_head(history);
     callbacks_.on_gap(previous_revision);
     return {};
   }
-  std::size_t byte_count = 0;
   for (const store::StoreEntry& entry : entries) {
     const auto batch = decode_value<wire::LogBatch>(cipher_, entry.key, entry.value);
     if (!batch) {
       return fmt::format("the log entry {} cannot be decrypted", entry.key);
     }
-    byte_count += entry.value.size();
     if (is_next_batch(*batch)) {
       apply_batch(*batch, entry.modification_revision);
     } else if (get_end_position(*batch).revision() > get_revision()) {
       return describe_divergence(get_revision());
     }
   }
-  const bool should_read_more = head.revision() > get_revision() && byte_count < kTargetLogBytesPerRead;
-  log_read_limit_ =
-      should_read_more ? std::min(2 * log_read_limit_, kMaxLogEntriesPerRead) : kMinLogEntriesPerRead;
+  adapt_read_limit(entries, head.revision() > get_revision());
   return {};
 }
 
 void ChangeLog::fill_records(const Read& read, const store::StoreResult& result,
                              std::uint64_t read_revision) {
   for (std::size_t index = 0; index < read.creators.size(); ++index) {
-    const std::vector<store::StoreEntry>& entries = result.ranges[kFirstRecordRange + index];
+    const std::vector<store::StoreEntry>& entries =
+        result.ranges[kFirstHistoryRange + read.required_positions.size() + index];
     if (entries.empty()) {
       wire::FaceRecord unregistered;
       unregistered.set_creator_id(to_integer(read.creators[index]));
@@ -233,6 +345,10 @@ void ChangeLog::append_batch(std::vector<wire::FaceRecord> records,
   wire::LogBatch& batch = *committed->mutable_batch();
   *batch.mutable_previous() = position_;
   batch.set_batch_id(runtime_.generate_random());
+  if (history_id_ == 0) {
+    history_id_ = batch.batch_id();
+  }
+  batch.set_history_id(history_id_);
   for (wire::FaceRecord& record : records) {
     *batch.add_records() = std::move(record);
   }
@@ -259,7 +375,7 @@ void ChangeLog::append_batch(std::vector<wire::FaceRecord> records,
 
 void ChangeLog::apply_committed_batch(const wire::CommittedBatch& committed) {
   const std::uint64_t end_revision = get_end_position(committed.batch()).revision();
-  observe_revision(end_revision);
+  observe_position(get_end_position(committed.batch()));
   if (is_ready_ && alarm_.empty() && is_next_batch(committed.batch())) {
     apply_batch(committed.batch(), committed.store_revision());
     callbacks_.on_progress();
@@ -279,19 +395,23 @@ void ChangeLog::apply_batch(const wire::LogBatch& batch, std::int64_t store_revi
   for (const wire::FaceRecord& record : batch.records()) {
     cache_.apply_change(record);
   }
-  if (callbacks_.on_batch_applied) {
-    callbacks_.on_batch_applied(batch);
+  if (local_record_ != nullptr) {
+    local_record_->record_batch(batch);
   }
 }
 
-void ChangeLog::skip_to_position(const wire::LogPosition& position) {
+void ChangeLog::skip_to_head(const StoreHistory& history) {
   recent_batch_ids_.clear();
-  set_position(position);
-  cache_.skip_to_revision(position.revision());
+  set_position(history.head);
+  cache_.skip_to_revision(history.head.revision());
+  if (local_record_ != nullptr) {
+    local_record_->record_head(history.head, history.restores);
+  }
 }
 
 void ChangeLog::set_position(const wire::LogPosition& position) {
   position_ = position;
+  set_verified(position);
   recent_batch_ids_[position.revision()] = position.batch_id();
   if (recent_batch_ids_.size() > kMaxRecentBatchCount) {
     recent_batch_ids_.erase(recent_batch_ids_.begin());

@@ -7,11 +7,17 @@ namespace privacy_relay::registry {
 void ConfirmationQuorum::set_confirmation(std::size_t controller_index, wire::Confirmation confirmation) {
   ControllerState& controller = controllers_[controller_index];
   controller.has_reported = controller.has_reported || confirmation.is_confirming();
+  controller.has_sent_positions = true;
   controller.deferred_confirmation = std::move(confirmation);
 }
 
 bool ConfirmationQuorum::has_majority_reported() const {
   const std::size_t count = std::ranges::count_if(controllers_, &ControllerState::has_reported);
+  return count > controllers_.size() / 2;
+}
+
+bool ConfirmationQuorum::has_majority_positions() const {
+  const std::size_t count = std::ranges::count_if(controllers_, &ControllerState::has_sent_positions);
   return count > controllers_.size() / 2;
 }
 

@@ -23,12 +23,15 @@ class ConfirmationQuorum {
   void advance_revision(const ChangeLog& log);
   // True once a majority of controllers, each past the wait after its restart, has reported its revision.
   [[nodiscard]] bool has_majority_reported() const;
+  // True once a majority of controllers has reported its positions, which cover every acknowledged write.
+  [[nodiscard]] bool has_majority_positions() const;
   [[nodiscard]] bool is_confirmed_by_majority(CreatorId creator, FaceVersion version) const;
 
  private:
   struct ControllerState {
     std::optional<wire::Confirmation> deferred_confirmation;
     bool has_reported = false;
+    bool has_sent_positions = false;
     std::uint64_t confirmed_revision = 0;
     absl::flat_hash_map<CreatorId, std::uint64_t> applied_versions;  // Of blocked creators.
   };

@@ -45,11 +45,15 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       group_gauge_(metrics.add_gauge("registry_groups", "Lease groups: the current one and unfenced ones.")),
       relays_(2 * kFenceLagPeriods),
       stored_groups_(
-          runtime, store, options.controller_index, [this](const auto& record) { load_groups(record); },
-          [this] { on_stored(); }),
+          runtime, store, options.controller_index, options.local_record,
+          [this](const auto& record) { load_groups(record); }, [this] { on_stored(); }),
       serial_timer_(runtime, period_, [this] { advance_serial(); }) {}
 
+// A further call acts like a restart: `record` then includes the groups of this process.
 void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
+  is_delegating_ = false;
+  history_ = {};
+  sent_fences_.clear();
   on_overrides_loaded_(record.direct_overrides());
   first_serial_ = (record.start_count() + 1) << kPeriodBitCount;
   serial_ = first_serial_;

@@ -35,6 +35,9 @@ class LeaseGroups {
     bool has_earlier_grants = true;  // Those of this controller's earlier processes may be unexpired.
   };
 
+  // Must be called for each change. The groups are loaded and stored only while the store is verified.
+  void set_store_verified(bool is_verified) { stored_groups_.set_store_verified(is_verified); }
+
   // Returns false if the connection has not named its relay, or that relay has a later connection.
   [[nodiscard]] bool add_request(Connection& connection, const wire::LeaseRequest& request);
   // True if the connection's relay may get a lease.

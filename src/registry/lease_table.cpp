@@ -66,7 +66,8 @@ void LeaseTable::send_message(Session& session, MessageType type,
   send_proto(*session.connection, type, proto);
 }
 
-void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& request) {
+void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& request,
+                             const wire::LogPosition& position) {
   const std::optional<SessionId> session_id = open_session(connection);
   if (!session_id) {
     return;
@@ -75,7 +76,8 @@ void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& r
   wire::LeaseGrant grant;
   grant.set_request_time(request.request_time());
   grant.set_duration_ms(static_cast<std::uint32_t>(lease_ / 1ms));
-  grant.set_revision(cache_.get_revision());
+  grant.set_revision(position.revision());
+  grant.set_history_id(position.history_id());
   groups_.add_delegation(grant);
   session.last_grant = {.expiry = runtime_.now() + lease_, .serial = grant.delegation().serial()};
   send_message(session, MessageType::kLeaseGrant, grant);
@@ -234,9 +236,10 @@ void LeaseTable::remove_expired_state() {
   }
 }
 
-std::uint64_t LeaseTable::fill_confirmation(wire::Confirmation& confirmation) const {
-  confirmation.set_confirmed_revision(reloading_creators_.empty() ? cache_.get_revision()
-                                                                  : revision_before_gap_);
+std::uint64_t LeaseTable::fill_confirmation(wire::Confirmation& confirmation,
+                                            std::uint64_t max_revision) const {
+  confirmation.set_confirmed_revision(
+      std::min(max_revision, reloading_creators_.empty() ? cache_.get_revision() : revision_before_gap_));
   std::set<std::pair<CreatorId, std::uint64_t>> blocked_writes;  // By the version that each one replaces.
   for (const auto& [push_id, push] : pending_pushes_) {
     blocked_writes.emplace(push.creator, push.previous_version);

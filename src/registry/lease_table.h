@@ -20,7 +20,8 @@ class LeaseTable {
   LeaseTable(Runtime& runtime, RecordCache& cache, LeaseGroups& groups, Duration lease,
              const Metrics& metrics);
 
-  void grant_lease(Connection& connection, const wire::LeaseRequest& request);
+  void grant_lease(Connection& connection, const wire::LeaseRequest& request,
+                   const wire::LogPosition& position);
   // Must be called for a session's first request.
   void set_identity(Connection& connection, const std::string& identity);
   // The connection's relay has left, which ends the leases of all its sessions.
@@ -39,8 +40,9 @@ class LeaseTable {
   // The cache has skipped the changes after `previous_revision`: reloads every subscribed face.
   void reload_faces(std::uint64_t previous_revision);
 
-  // Sets confirmed_revision and blocked_creators. Returns the number of writes that this confirms.
-  std::uint64_t fill_confirmation(wire::Confirmation& confirmation) const;
+  // Sets confirmed_revision, to at most `max_revision`, and blocked_creators. Returns the number of writes
+  // that this confirms.
+  std::uint64_t fill_confirmation(wire::Confirmation& confirmation, std::uint64_t max_revision) const;
   [[nodiscard]] bool has_lease(Connection& connection) const;
   [[nodiscard]] std::size_t count_leases() const;
   // The addresses of the relays that delay a write because they do not answer.

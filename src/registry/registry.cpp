@@ -35,6 +35,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
       : runtime_(runtime),
         controller_index_(options.controller_index),
         controller_count_(options.controller_addresses.size()),
+        local_record_(options.local_record),
         rejected_message_counter_(metrics.add_counter("registry_rejected_messages_total",
                                                       "Malformed or unauthorized registry messages.")),
         revision_gauge_(metrics.add_gauge("registry_revision", "The newest change log revision.")),
@@ -50,13 +51,19 @@ class Registry::Implementation : public ControllerLinks::Observer {
         leases_(runtime, cache_, groups_, options.lease, metrics),
         peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
                make_hello(options.controller_index)),
-        log_(runtime, store, cache_, options.controller_index, options.face_key,
+        log_(runtime, store, cache_, options.controller_index, options.face_key, options.local_record,
              {.on_progress = [this] { schedule_step(); },
               .on_gap = [this](std::uint64_t revision) { leases_.reload_faces(revision); },
               .on_commit = [this](const auto& batch) { broadcast_batch(batch); },
-              .on_batch_applied = options.on_batch_applied},
+              .on_verification_change =
+                  [this](bool is_verified) {
+                    restart_guard_.set_store_verified(is_verified);
+                    groups_.set_store_verified(is_verified);
+                    record_missing_positions();
+                  }},
              metrics),
-        restart_guard_(runtime, store, options.controller_index, options.lease),
+        restart_guard_(runtime, store, options.controller_index, options.lease,
+                       local_record_ != nullptr && local_record_->get_initial_state().state.has_groups()),
         quorum_(controller_count_),
         requests_(runtime, cache_, log_, quorum_, options.lease,
                   {.on_ready = [this] { schedule_step(); },
@@ -64,7 +71,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
                   metrics),
         tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }) {
     peers_.add_observer(*this);
-    log_.observe_revision(options.recorded_revision);
+    if (local_record_ != nullptr) {
+      local_record_->set_durability_observer([this] { schedule_step(); });
+      add_direct_overrides(local_record_->get_initial_state().state.direct_overrides());
+    }
     cache_.pin_creator(kOverridesRecordId);
     cache_.request_record(kOverridesRecordId);
   }
@@ -115,6 +125,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
       waits.push_back(
           fmt::format("writes wait for the leases of the silent relays at {}", fmt::join(addresses, ", ")));
     }
+    if (std::string failure = local_record_ != nullptr ? local_record_->describe_failure() : "";
+        !failure.empty()) {
+      waits.push_back(std::move(failure));
+    }
     return waits;
   }
 
@@ -156,12 +170,28 @@ class Registry::Implementation : public ControllerLinks::Observer {
   void add_direct_overrides(const wire::DirectOverrideList& list) {
     if (direct_overrides_.add_entries(list)) {
       leases_.broadcast_message(MessageType::kDirectOverrideList, direct_overrides_.make_list());
-      have_overrides_changed_ = true;
+      handle_override_change();
+    }
+  }
+
+  void handle_override_change() {
+    have_overrides_changed_ = true;
+    if (local_record_ != nullptr) {
+      local_record_->record_direct_overrides(direct_overrides_.make_list());
+    }
+  }
+
+  // A restore must learn of them, although it runs after the nodes that reported them have stopped.
+  void record_missing_positions() {
+    if (local_record_ != nullptr && (log_.is_ready() || !log_.get_alarm().empty())) {
+      local_record_->record_missing_positions(log_.is_store_verified() ? std::vector<wire::LogPosition>()
+                                                                       : log_.list_unverified_positions());
     }
   }
 
   void handle_lease_request(Connection& connection, const wire::LeaseRequest& request) {
-    log_.observe_revision(request.highest_revision());
+    log_.observe_position(make_position(request.highest_revision(), 0));
+    log_.observe_position(request.highest_position());
     remove_waiting_request(connection);
     if (!groups_.add_request(connection, request)) {
       send_proto(connection, MessageType::kSessionReset, wire::SessionReset());
@@ -180,11 +210,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
     }
     // A lagging controller may renew, because it confirms nothing that it lacks. It grants no first lease:
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
-    const bool may_be_rolled_back =
-        request.highest_revision() > log_.get_revision() || (!log_.get_alarm().empty() && log_.is_behind());
+    const bool may_be_rolled_back = request.highest_revision() > log_.get_revision() ||
+                                    (!log_.get_alarm().empty() && log_.has_unverified_positions());
     if (log_.is_ready() && restart_guard_.can_grant() &&
         (!may_be_rolled_back || (leases_.has_lease(connection) && log_.get_alarm().empty()))) {
-      leases_.grant_lease(connection, request);
+      leases_.grant_lease(connection, request, log_.get_position());
     }
   }
 
@@ -222,7 +252,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
         });
       case MessageType::kConfirmation:
         return handle_proto<wire::Confirmation>(message, [&](const auto& confirmation) {
-          log_.observe_revision(confirmation.revision());
+          log_.observe_position(make_position(confirmation.revision(), confirmation.history_id()));
+          for (const wire::LogPosition& position : confirmation.unverified_positions()) {
+            log_.observe_position(position);
+          }
           quorum_.set_confirmation(peer->second, confirmation);
         });
       case MessageType::kRecordRequest:
@@ -238,7 +271,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     wire::OverrideList list;
     if (CreatorId{record.creator_id()} == kOverridesRecordId && list.ParseFromString(record.reference())) {
       direct_overrides_.remove_merged_entries(list);
-      have_overrides_changed_ = true;
+      handle_override_change();
     }
   }
 
@@ -322,11 +355,18 @@ class Registry::Implementation : public ControllerLinks::Observer {
   void publish_confirmation() {
     wire::Confirmation confirmation;
     confirmation.set_revision(log_.get_revision());
-    confirmation.set_batch_id(log_.get_batch_id());
+    confirmation.set_batch_id(log_.get_position().batch_id());
+    confirmation.set_history_id(log_.get_position().history_id());
+    if (!log_.is_store_verified()) {
+      for (const wire::LogPosition& position : log_.list_unverified_positions()) {
+        *confirmation.add_unverified_positions() = position;
+      }
+    }
     std::uint64_t confirmed_count = 0;
     if (have_earlier_leases_ended() && log_.get_alarm().empty()) {
       confirmation.set_is_confirming(true);
-      confirmed_count = leases_.fill_confirmation(confirmation);
+      confirmed_count = leases_.fill_confirmation(
+          confirmation, local_record_ != nullptr ? local_record_->get_durable_revision() : UINT64_MAX);
     }
     // A change that confirms no further write waits for the next tick, which halves the messages of a write.
     const bool is_urgent = std::exchange(confirmed_count_, confirmed_count) < confirmed_count;
@@ -362,6 +402,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     leases_.remove_expired_state();
     cache_.request_record(kOverridesRecordId);  // A gap in the log empties the cache.
     request_missing_records();
+    record_missing_positions();
     is_confirmation_due_ = true;
     schedule_step();
     revision_gauge_.Set(static_cast<double>(log_.get_revision()));
@@ -373,6 +414,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   Runtime& runtime_;
   std::size_t controller_index_;
   std::size_t controller_count_;
+  LocalRecord* local_record_;
   prometheus::Counter& rejected_message_counter_;
   prometheus::Gauge& revision_gauge_;
   prometheus::Gauge& alarm_gauge_;

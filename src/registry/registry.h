@@ -11,6 +11,7 @@
 #include "protocol/face_request.h"
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
+#include "registry/local_record.h"
 #include "store/store.h"
 
 namespace privacy_relay::registry {
@@ -24,10 +25,7 @@ struct RegistryOptions {
   std::string face_key;        // Secret bytes, equal on all controllers.
   // Bounds the cached faces of creators that no relay subscribes to.
   std::size_t max_idle_cache_bytes = std::size_t{64} << 20U;
-  // Optional. Runs for every batch of the change log that this controller applies.
-  std::function<void(const wire::LogBatch&)> on_batch_applied;
-  // A revision that is known to have been committed. An older store raises the alarm.
-  std::uint64_t recorded_revision = 0;
+  LocalRecord* local_record = nullptr;  // Optional. It must outlive the registry.
 };
 
 struct RegistryStatus {

@@ -145,8 +145,9 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     request.restart_allowance = lease_;
   }
   if (age > (request.kind == Kind::kLoad ? kLoadTimeout : kStoreTimeout) + request.restart_allowance) {
+    const bool lacks_majority = is_blocked || (log_.is_ready() && !quorum_.has_majority_positions());
     return make_unavailable_result(fmt::format("{} did not respond within {} ms",
-                                               is_blocked ? "a majority of controllers" : "the store",
+                                               lacks_majority ? "a majority of controllers" : "the store",
                                                age / 1ms));
   }
   if (is_write) {
@@ -204,6 +205,10 @@ std::optional<FaceResult> RequestQueue::check_acknowledgment(const Request& requ
 }
 
 bool RequestQueue::await_barrier(Request& request) {
+  // Only the other controllers may know that the store is rolled back.
+  if (!quorum_.has_majority_positions()) {
+    return false;
+  }
   if (request.barrier_id == 0) {
     request.barrier_id = log_.request_barrier();
   }
@@ -223,7 +228,8 @@ bool RequestQueue::await_forwarded_write(Request& request) {
 // the nodes that would remember a higher one have reported; it could not acknowledge the write earlier
 // anyway.
 bool RequestQueue::can_append() const {
-  return !is_append_in_flight_ && log_.is_ready() && quorum_.has_majority_reported() && !log_.is_behind() &&
+  return !is_append_in_flight_ && log_.is_ready() && quorum_.has_majority_reported() &&
+         !log_.has_unverified_positions() &&
          (log_.get_revision() > failed_append_revision_ ||
           log_.is_barrier_complete(failed_append_barrier_id_));
 }
@@ -237,6 +243,7 @@ void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* 
   record.set_creator_id(to_integer(request.write.creator));
   record.set_version(log_.get_revision() + batch.records.size());
   record.set_reference(request.write.reference);
+  record.set_is_imported(request.write.is_probably_new);
   if (current == nullptr) {
     batch.absent_creators.push_back(request.write.creator);
   } else {

@@ -15,14 +15,23 @@ constexpr Duration kRetryDelay = 50ms;
 }  // namespace
 
 RestartGuard::RestartGuard(Runtime& runtime, store::Store& store, std::size_t controller_index,
-                           Duration lease)
+                           Duration lease, bool has_run_before)
     : runtime_(runtime),
       store_(store),
       key_(get_lease_key(controller_index)),
       lease_(std::chrono::ceil<std::chrono::milliseconds>(lease)),
       start_time_(runtime.now()),
-      retry_timer_(runtime.create_timer([this] { record_lease(); })) {
-  record_lease();
+      previous_lease_(has_run_before ? lease_ : 0ms),
+      retry_timer_(runtime.create_timer([this] { record_lease(); })) {}
+
+void RestartGuard::set_store_verified(bool is_verified) {
+  lifetime_ = std::make_shared<bool>();  // Discards the result of a transaction in flight.
+  retry_timer_->cancel();
+  if (is_verified) {
+    key_revision_ = 0;
+    confirmation_start_time_.reset();
+    record_lease();
+  }
 }
 
 void RestartGuard::record_lease() {

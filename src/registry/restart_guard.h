@@ -14,7 +14,12 @@ namespace privacy_relay::registry {
 // never run need not wait.
 class RestartGuard {
  public:
-  RestartGuard(Runtime& runtime, store::Store& store, std::size_t controller_index, Duration lease);
+  // `has_run_before` makes it wait for `lease` if the store has no duration.
+  RestartGuard(Runtime& runtime, store::Store& store, std::size_t controller_index, Duration lease,
+               bool has_run_before);
+
+  // Must be called for each change. The store is read and written only while it is verified.
+  void set_store_verified(bool is_verified);
 
   // True once the store has recorded that this controller may hold leases of the configured duration.
   [[nodiscard]] bool can_grant() const { return confirmation_start_time_.has_value(); }

@@ -24,6 +24,14 @@ std::string get_record_key(CreatorId creator) {
   return fmt::format("registry/0/face/{:016x}", to_integer(creator));
 }
 
+std::string get_history_key(std::uint64_t history_id) {
+  return fmt::format("{}{:016x}", kHistoryPrefix, history_id);
+}
+
+std::string get_restores_key() {
+  return fmt::format("{}restores", kHistoryPrefix);
+}
+
 std::string get_barrier_key(std::size_t controller_index) {
   return fmt::format("registry/0/barrier/{}", controller_index);
 }
@@ -44,6 +52,7 @@ wire::LogPosition get_end_position(const wire::LogBatch& batch) {
   wire::LogPosition position;
   position.set_revision(batch.previous().revision() + batch.records().size());
   position.set_batch_id(batch.batch_id());
+  position.set_history_id(batch.history_id());
   return position;
 }
 
@@ -53,6 +62,7 @@ std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher, con
     puts.push_back(encode_value(cipher, get_record_key(CreatorId{record.creator_id()}), record));
   }
   puts.push_back(encode_value(cipher, get_log_key(batch.previous().revision() + 1), batch));
+  puts.push_back({get_history_key(batch.history_id()), std::to_string(get_end_position(batch).revision())});
   wire::StoredHead head;
   head.set_format_version(kStoredFormatVersion);
   head.set_encrypted_position(encode_value(cipher, get_head_key(), get_end_position(batch)).value);

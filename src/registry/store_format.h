@@ -12,11 +12,17 @@
 namespace privacy_relay::registry {
 
 inline constexpr std::uint32_t kStoredFormatVersion = 1;
+// Below "controller/", because the `backup` of every release copies those keys.
+inline constexpr std::string_view kHistoryPrefix = "controller/history/";
 
 [[nodiscard]] std::string get_head_key();
 // The key of the batch that starts at `first_revision`. Keys sort by revision.
 [[nodiscard]] std::string get_log_key(std::uint64_t first_revision);
 [[nodiscard]] std::string get_record_key(CreatorId creator);
+// The last revision of that history, in decimal.
+[[nodiscard]] std::string get_history_key(std::uint64_t history_id);
+// The RestoreList.
+[[nodiscard]] std::string get_restores_key();
 // Written only to force a read through consensus.
 [[nodiscard]] std::string get_barrier_key(std::size_t controller_index);
 // The longest unexpired lease that the controller may have granted, in decimal milliseconds.
@@ -28,7 +34,7 @@ inline constexpr std::uint32_t kStoredFormatVersion = 1;
 
 [[nodiscard]] wire::LogPosition get_end_position(const wire::LogBatch& batch);
 
-// Returns the puts that commit `batch`: its records, its log entry and the new head.
+// Returns the puts that commit `batch`: its records, its log entry, its history and, last, the new head.
 [[nodiscard]] std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher,
                                                                      const wire::LogBatch& batch);
 

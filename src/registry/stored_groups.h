@@ -7,35 +7,50 @@
 
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
+#include "registry/local_record.h"
 #include "store/store.h"
 
 namespace privacy_relay::registry {
 
+// True if the writer of `record` had written or loaded `ancestor`, or a successor of it.
+[[nodiscard]] bool is_successor(const wire::StoredLeaseGroups& record,
+                                const wire::StoredLeaseGroups& ancestor);
+
 // One controller's record of its lease groups in the store.
 class StoredGroups {
  public:
-  // `on_read` receives the record of the previous process, once. It is empty if there was none.
-  // `on_stored` runs whenever is_stored() has become true.
-  StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index,
+  // `on_read` receives the record of the previous process, which is empty if there was none. It runs again,
+  // with the union of both, if the store later has a record that this process has neither written nor loaded.
+  // It must call set_record(). `on_stored` runs whenever is_stored() has become true. `local_record` may be
+  // null; its copy replaces an older record in the store.
+  StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index, LocalRecord* local_record,
                std::function<void(const wire::StoredLeaseGroups&)> on_read, std::function<void()> on_stored);
 
+  // Must be called for each change. The store is read and written only while it is verified.
+  void set_store_verified(bool is_verified);
   // Writes `record`, and retries until it is stored or replaced. Requires that `on_read` has been invoked.
-  void set_record(const wire::StoredLeaseGroups& record);
+  void set_record(wire::StoredLeaseGroups record);
   // True if the store has the record of the last set_record(), and no other write of this process can commit.
-  [[nodiscard]] bool is_stored() const { return value_ && !is_writing_; }
+  [[nodiscard]] bool is_stored() const { return record_ && !is_writing_ && !needs_read_; }
 
  private:
   void write_value();
-  void on_result(const store::StoreResult& result, const std::optional<std::string>& written_value);
+  void on_result(const store::StoreResult& result, std::uint64_t write_count);
+  void load_record(const wire::StoredLeaseGroups& stored);
 
   Runtime& runtime_;
   store::Store& store_;
   std::string key_;
+  LocalRecord* local_record_;
   std::function<void(const wire::StoredLeaseGroups&)> on_read_;
   std::function<void()> on_stored_;
-  std::optional<std::string> value_;
+  std::uint64_t process_id_;
+  wire::StoredLeaseGroups loaded_record_;  // The newest one of another process.
+  std::optional<wire::StoredLeaseGroups> record_;
   std::int64_t key_revision_ = 0;
-  bool is_writing_ = true;
+  bool is_store_verified_ = false;
+  bool needs_read_ = true;  // key_revision_ may be from another store.
+  bool is_writing_ = false;
   std::unique_ptr<Timer> retry_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

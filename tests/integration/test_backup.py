@@ -7,6 +7,7 @@ import pytest
 
 from cluster import wait_until
 from controller_support import list_admin_records, start_admitted_publisher, wait_for_output
+from create_release_fixture import wait_for_group_leases
 from store_members import STORE_ONLY, copy_disk, kill_members, read_values, replace_disk, wait_for_members
 
 
@@ -51,6 +52,11 @@ def wait_for_record(cluster, version):
         with sqlite3.connect(path) as connection:
             return connection.execute("SELECT 1 FROM progress WHERE revision >= ?", [version]).fetchall()
     wait_until(lambda: all(map(has_version, cluster.directory.glob("data/changes-*.sqlite"))))
+
+
+def remove_change_record(cluster, controller_index):
+    for path in cluster.directory.glob(f"data/changes-*-{controller_index}.sqlite*"):
+        path.unlink()
 
 
 @pytest.mark.sanitized
@@ -124,6 +130,95 @@ def test_restore_refuses_a_record_that_lacks_its_newest_writes(start_cluster, tm
     next(cluster.directory.glob("data/changes-*-revision-*")).unlink()
     result = cluster.run_command("restore", "--input", tmp_path / "backup", check=False)
     assert result.returncode == 1 and "-revision-* is missing" in result.stderr
+
+
+def test_returning_controller_reveals_writes_to_a_rolled_back_store(start_cluster, tmp_path):
+    cluster = start_cluster(relays=0, workers=0)
+    informed, replaced, lagging = cluster.controllers
+    register_face(cluster, 1)
+    wait_until(lambda: read_values(cluster.stores[0]) is not None)
+    old_disk = copy_disk(cluster.stores[0], tmp_path / "old")
+    lagging.drain()
+    cluster.run_command("face", "delete", "--creator", 1)
+    cluster.run_command("admin", "force-black", 8)
+    replace_store(cluster, old_disk)
+    remove_change_record(cluster, 1)
+    replaced.start()
+    lagging.start()
+    for creator in (2, 3, 4):
+        register_face(cluster, creator)
+    cluster.run_command("admin", "force-black", 9)
+
+    informed.start()
+    wait_until(lambda: all(node.get_metric("registry_alarm") == 1 for node in cluster.controllers))
+    assert "registry alarm" in cluster.run_command("backup", "--output", tmp_path / "new", check=False).stderr
+    for controller in cluster.controllers:
+        controller.drain()
+    assert "two histories" in cluster.run_command("restore", check=False).stderr
+    cluster.run_command("restore", "--accept-incomplete-record")
+    start_nodes(cluster)
+    assert list_registered_creators(cluster, [1, 2, 3, 4]) == [2, 3, 4]
+    assert [entry["target"] for entry in list_admin_records(cluster, "overrides")] == ["8", "9"]
+
+    cluster.run_command("backup", "--output", tmp_path / "new")
+    cluster.run_command("face", "delete", "--creator", 2)
+    replace_store(cluster)
+    cluster.run_command("restore", "--input", tmp_path / "new")
+    start_nodes(cluster)
+    assert list_registered_creators(cluster, [1, 2, 3, 4]) == [3, 4]
+
+
+def test_restarted_controller_records_the_writes_that_it_missed(start_cluster, tmp_path):
+    cluster = start_cluster(relays=0, workers=0)
+    wait_for_record(cluster, register_face(cluster, 1))
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    cluster.controllers[2].drain()
+    cluster.run_command("face", "delete", "--creator", 1)
+    for index in (0, 1):
+        cluster.controllers[index].drain()
+        remove_change_record(cluster, index)
+    start_nodes(cluster)
+    wait_for_record(cluster, register_face(cluster, 2))
+    replace_store(cluster)
+    summary = json.loads(cluster.run_command("restore", "--input", tmp_path / "backup").stdout)
+    assert summary["replayed_deletion_count"] == 1
+
+
+def test_restore_keeps_a_direct_override_that_only_the_controllers_have(cluster, tmp_path):
+    register_face(cluster, 7)
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    wait_for_group_leases(cluster)
+    kill_members(cluster.stores)
+    cluster.run_command("admin", "force-black", 7)
+    wait_until(lambda: list_admin_records(cluster, "overrides"))
+    for controller in cluster.controllers:
+        controller.drain()
+    replace_store(cluster)
+    cluster.run_command("restore", "--input", tmp_path / "backup")
+    for index, controller in enumerate(cluster.controllers):
+        remove_change_record(cluster, index)
+        controller.start()
+    assert list_registered_creators(cluster, [7]) == [7]
+    wait_until(lambda: [entry["target"] for entry in list_admin_records(cluster, "overrides")] == ["7"])
+
+
+def test_lease_groups_outlast_an_emptied_store_without_faces(cluster):
+    for is_store_emptied in (False, True):
+        wait_for_group_leases(cluster)
+        for controller in cluster.controllers:
+            controller.drain()
+        if is_store_emptied:
+            kill_members(cluster.stores)
+            for member in cluster.stores:
+                replace_disk(member)
+                member.start()
+        for controller in cluster.controllers:
+            controller.start()
+        for controller in cluster.controllers:
+            controller.wait_until_ready()
+            wait_until(lambda: controller.get_metric("registry_fences_total") > 0, description="a fence")
+    register_face(cluster, 1)
+    wait_for_group_leases(cluster)
 
 
 def test_controller_starts_with_a_damaged_record_and_keeps_it(start_cluster):

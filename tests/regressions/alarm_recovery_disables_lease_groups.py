@@ -21,7 +21,7 @@ from harness.recovery import restart_control_plane
 from harness.summaries import format_summary, list_frames, require_verified_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60, xfail="strict")]
+VARIANTS = [Variant(seconds=60)]
 
 
 def main():

@@ -22,7 +22,7 @@ from harness.recovery import restart_control_plane
 from harness.summaries import list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="strict")]
+VARIANTS = [Variant(seconds=45)]
 
 
 def main():

@@ -19,7 +19,7 @@ from harness.operations import erase_state, run_checked, start_nodes
 from harness.recovery import copy_change_records, finish_restore, prepare_restore
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 CREATORS = range(1, 21)

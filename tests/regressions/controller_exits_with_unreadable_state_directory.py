@@ -13,7 +13,7 @@ from harness.environment import IS_CONTROL
 from harness.namespaces import skip_without_namespaces
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def main():

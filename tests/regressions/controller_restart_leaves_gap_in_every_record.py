@@ -22,7 +22,7 @@ from harness.operations import run_checked, start_nodes
 from harness.recovery import copy_change_records, finish_restore, prepare_restore
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=50, core_count=2)]
 
 
 CREATOR_COUNT, WRITER_COUNT, RESTART_COUNT = 20_000, 6, 4

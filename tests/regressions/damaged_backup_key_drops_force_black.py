@@ -17,7 +17,7 @@ from harness.recovery import copy_change_records, finish_restore, prepare_restor
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict"), Variant("--control", seconds=20)]
+VARIANTS = [Variant(seconds=20), Variant("--control", seconds=20)]
 
 
 def main():

@@ -14,7 +14,7 @@ from harness.faces import register_face
 from harness.operations import start_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict")]
+VARIANTS = [Variant(seconds=20)]
 
 
 def main():

@@ -27,7 +27,7 @@ from harness.processes import set_parent_death_signal
 from harness.recovery import copy_change_records, finish_restore, prepare_restore
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30)]
 
 
 DELETED_CREATOR, MIN_HELD_BYTES = 7, 8192

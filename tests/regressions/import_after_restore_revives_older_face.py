@@ -19,7 +19,7 @@ from harness.recovery import copy_change_records, finish_restore, prepare_restor
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 def main():

@@ -24,7 +24,7 @@ from harness.recovery import copy_change_records, finish_restore
 from harness.tcp_proxy import route_store_through_proxies
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict")]
+VARIANTS = [Variant(seconds=30)]
 
 
 def read_key_revision(cluster, context, key):

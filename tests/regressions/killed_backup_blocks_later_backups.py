@@ -19,7 +19,7 @@ from harness.processes import set_parent_death_signal
 from harness.store import find_etcd_process_id
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def signal_etcd_processes(cluster, signal_number):

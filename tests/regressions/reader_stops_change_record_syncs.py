@@ -14,7 +14,7 @@ from harness.environment import IS_CONTROL
 from harness.faces import register_face
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict")]
+VARIANTS = [Variant(seconds=20)]
 
 
 def trace_controller(cluster):

@@ -6,7 +6,7 @@ members have no data" and for RegistryAlarm. The alarm names the missing revisio
 `restore` finds that a majority of records "reach" the old revision, and exits with 0 instead of naming what
 is missing.
 
---control: host 2 runs during the deletion.
+--control: the controllers of hosts 0 and 1 keep their disks.
 """
 
 import shutil
@@ -22,7 +22,7 @@ from harness.recovery import copy_change_records, finish_restore
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict"), Variant("--control", seconds=30)]
+VARIANTS = [Variant(seconds=30), Variant("--control", seconds=30)]
 
 
 def main():
@@ -30,14 +30,13 @@ def main():
         stores, controllers = cluster.list_nodes("store"), cluster.list_nodes("controller")
         register_face(cluster, 7)
         time.sleep(2)
-        if not IS_CONTROL:
-            cluster.terminate_nodes(["controller-2", "store-2"])
+        cluster.terminate_nodes(["controller-2", "store-2"])
         print("deletion:", run_checked(cluster, "face", "delete", "--creator", 7))
         time.sleep(3)
         for name in stores + controllers:
             cluster.kill_node(name)
         time.sleep(0.3)
-        erase_state(cluster, stores[:2] + controllers[:2])
+        erase_state(cluster, stores[:2] + ([] if IS_CONTROL else controllers[:2]))
         shutil.copytree(cluster.get_state_path("store-2"), cluster.get_state_path("store-0"))
         start_nodes(cluster, stores)
         for name in controllers:

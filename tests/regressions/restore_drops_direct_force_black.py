@@ -22,7 +22,7 @@ from harness.recovery import copy_change_records, prepare_restore
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="strict")]
+VARIANTS = [Variant(seconds=45)]
 
 
 def main():

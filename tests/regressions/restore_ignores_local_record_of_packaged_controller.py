@@ -22,7 +22,7 @@ from harness.processes import run_tool
 from harness.recovery import copy_change_records, prepare_restore
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():

@@ -23,7 +23,7 @@ from harness.processes import run_tool
 from harness.streams import sample_stream
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, xfail="strict"), Variant("--control", seconds=40)]
+VARIANTS = [Variant(seconds=40), Variant("--control", seconds=40)]
 
 
 FAULT = get_option("fault", "read_only")

@@ -27,7 +27,7 @@ from harness.outcome import require_success
 from harness.processes import run_tool
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict"), Variant("--alarm-clears", seconds=35, xfail="strict")]
+VARIANTS = [Variant(seconds=30), Variant("--alarm-clears", seconds=35)]
 
 
 IS_ALARM_CASE = "--alarm-clears" in sys.argv

@@ -20,7 +20,7 @@ from harness.recovery import copy_change_records, finish_restore, prepare_restor
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict"), Variant("--control", seconds=30)]
+VARIANTS = [Variant(seconds=30), Variant("--control", seconds=30)]
 
 
 def main():

@@ -1,6 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "backup/revision_marker.h"
 #include "backup/store_restore.h"
+#include "protocol/direct_overrides.h"
 #include "registry/store_format.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
@@ -12,6 +16,14 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+constexpr std::uint64_t kOverridesId = to_integer(kOverridesRecordId);
+
+std::string make_override_list(const std::string& forced_creator) {
+  wire::OverrideList list;
+  list.add_entries()->set_target(forced_creator);
+  return list.SerializeAsString();
+}
+
 class RestoreTest : public testing::Test {
  protected:
   // Commits one write, and adds it to the records of `controllers`.
@@ -19,13 +31,17 @@ class RestoreTest : public testing::Test {
                   const std::vector<int>& controllers = {0, 1, 2}) {
     wire::LogBatch batch;
     batch.mutable_previous()->set_revision(revision_++);
+    batch.set_history_id(history_id_);
     wire::FaceRecord& record = *batch.add_records();
     record.set_creator_id(creator_id);
     record.set_version(revision_);
     record.set_reference(reference);
     store_->apply_transaction({.puts = registry::encode_batch(cipher_, batch)});
     for (const int controller : controllers) {
-      records_.at(controller).append_writes({{creator_id, revision_, reference.empty()}}, {});
+      records_.at(controller)
+          .append_writes({{creator_id, revision_, reference.empty(),
+                           creator_id == kOverridesId ? reference : "", history_id_}},
+                         {});
     }
   }
 
@@ -35,6 +51,20 @@ class RestoreTest : public testing::Test {
             .ranges.at(0)
             .at(0);
     return decode_face_record(cipher_, entry.key, entry.value);
+  }
+
+  void expect_refused_restore(const std::string& cause) {
+    const std::int64_t store_revision = store_->get_revision();
+    EXPECT_THAT([&] { restore_store(execute_, cipher_, options_); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
+    EXPECT_EQ(store_->get_revision(), store_revision);
+  }
+
+  void expect_refused_backup(const std::string& cause) {
+    const std::uint64_t record_count = verify_backup(cipher_, get_path("backup")).record_count;
+    EXPECT_THAT([&] { write_backup(execute_, cipher_, get_path("backup")); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
+    EXPECT_EQ(verify_backup(cipher_, get_path("backup")).record_count, record_count);
   }
 
   void lose_store() { store_.emplace(runtime_); }
@@ -55,6 +85,7 @@ class RestoreTest : public testing::Test {
   RestoreOptions options_{.backup_path = get_path("backup"),
                           .record_paths = {{get_path("0")}, {get_path("1")}, {}}};
   std::uint64_t revision_ = 0;
+  std::uint64_t history_id_ = 1;
 };
 
 TEST_F(RestoreTest, RecordsFillEachOthersGapsAndARemainingGapIsRefused) {
@@ -112,10 +143,18 @@ TEST_F(RestoreTest, LeaseSerialsExceedThoseOfStartsAfterTheBackup) {
 TEST_F(RestoreTest, RecordOverridesAClockThatIsBehind) {
   write_backup(execute_, cipher_, options_.backup_path);
   records_[0].append_writes({}, {.revision = std::uint64_t{1} << 40U, .term = 5000});
+  wire::RecordedState state;
+  state.mutable_restores()->add_restores()->set_new_revision(std::uint64_t{1} << 40U);
+  state.mutable_groups()->set_start_count(9000);
+  records_[0].write_state(state);
   options_.time = {};
   const RestoreSummary summary = restore_store(execute_, cipher_, options_);
   EXPECT_GT(summary.new_revision, std::uint64_t{1} << 40U);
   EXPECT_GT(summary.new_term, 5000);
+  wire::StoredLeaseGroups groups;
+  ASSERT_TRUE(groups.ParseFromString(
+      execute_({.reads = {{.begin_key = registry::get_groups_key(0)}}}).ranges.at(0).at(0).value));
+  EXPECT_GT(groups.start_count(), 9000);
 }
 
 TEST_F(RestoreTest, DeletionDuringTheBackupIsRepeated) {
@@ -158,13 +197,118 @@ TEST_F(RestoreTest, InterruptionAtAnyStepLeavesNoReadableRegistryAndCanBeRepeate
       ASSERT_STREQ(error.what(), "interrupted");
     }
     if (store_->get_revision() > 1) {
-      const store::StoreEntry head =
-          execute_({.reads = {{.begin_key = registry::get_head_key()}}}).ranges.at(0).at(0);
-      EXPECT_THROW(static_cast<void>(decode_head_revision(cipher_, head.value)), std::runtime_error);
+      EXPECT_THROW(static_cast<void>(read_store_history(execute_, cipher_)), std::runtime_error);
     }
     restore_store(execute_, cipher_, options_);
     EXPECT_EQ(read_face(1).reference(), "");
     EXPECT_EQ(read_face(2).reference(), "face");
+  }
+}
+
+TEST_F(RestoreTest, BackupIsNotReplacedByAnEmptyStoreOrAnotherHistory) {
+  write_face(1, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  lose_store();
+  expect_refused_backup("the store is at revision 0, but revision 1 was committed earlier");
+  revision_ = 0;
+  history_id_ = 2;
+  write_face(2, "face", {});
+  write_face(3, "face", {});
+  expect_refused_backup("lacks revision 1 of history 0000000000000001");
+  EXPECT_THROW(write_backup(execute_, cipher_, get_path("other"), {registry::make_position(1, 1)}),
+               std::runtime_error);
+  EXPECT_FALSE(std::filesystem::exists(get_path("other")));
+}
+
+TEST_F(RestoreTest, BackupIsReplacedOnlyAfterARestoreThatHadItsContent) {
+  write_face(1, "face");
+  std::ofstream(options_.backup_path) << "no backup";
+  write_backup(execute_, cipher_, options_.backup_path);
+  lose_store();
+  restore_store(execute_, cipher_, {.record_paths = options_.record_paths});
+  expect_refused_backup("the store was restored from revision 0");
+  lose_store();
+  restore_store(execute_, cipher_, options_);
+  EXPECT_EQ(write_backup(execute_, cipher_, options_.backup_path).record_count, 1);
+}
+
+TEST_F(RestoreTest, DamagedEntryOfABackupIsRefusedInBothFormats) {
+  write_face(kOverridesId, make_override_list("8"));
+  write_backup(execute_, cipher_, options_.backup_path);
+  lose_store();
+  Database backup(options_.backup_path);
+  backup.execute("UPDATE entries SET value = '7' WHERE key = ?", {registry::get_history_key(1)});
+  expect_refused_restore("its checksum is");
+  backup.execute("UPDATE summary SET format_version = 1");
+  backup.execute("UPDATE entries SET key = 'x' WHERE key = ?",
+                 {registry::get_record_key(kOverridesRecordId)});
+  expect_refused_restore("unknown key");
+}
+
+TEST_F(RestoreTest, TwoHistoriesAreRefusedOrMergedWithEveryDeletionAndOverride) {
+  write_face(1, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  const std::int64_t store_revision = store_->get_revision();
+  write_face(1, "", {0});
+  write_face(kOverridesId, make_override_list("8"), {0});
+  store_->roll_back(store_revision);
+  revision_ = 1;
+  history_id_ = 2;
+  write_face(2, "face", {1});
+  write_face(3, "face", {1});
+  write_face(kOverridesId, make_override_list("9"), {1});
+  for (const std::filesystem::path& backup_path : {std::filesystem::path(), get_path("backup")}) {
+    options_.backup_path = backup_path;
+    options_.accepts_incomplete_record = false;
+    expect_refused_restore("two histories have written revision 3");
+    options_.accepts_incomplete_record = true;
+    restore_store(execute_, cipher_, options_);
+    EXPECT_EQ(read_face(1).reference(), "");
+    EXPECT_THAT(read_face(kOverridesId).reference(),
+                testing::AllOf(HasSubstr(make_override_list("8")), HasSubstr(make_override_list("9"))));
+    lose_store();
+  }
+}
+
+TEST_F(RestoreTest, RecordThatBeganAtTheRolledBackRevisionDoesNotCount) {
+  write_face(1, "face", {0});
+  wire::RecordedState state;
+  state.set_first_revision(1);
+  records_[1].write_state(state);
+  records_[1].append_writes({}, {.revision = 1});
+  options_.backup_path.clear();
+  expect_refused_restore("may have been created after the loss");
+}
+
+TEST_F(RestoreTest, NoDelayedRequestRevivesADeletedFace) {
+  write_face(1, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(1, "");
+  lose_store();
+  std::vector<store::StoreTransaction> earlier_transactions;
+  restore_store(
+      [&](const store::StoreTransaction& transaction) {
+        store::StoreResult result = execute_(transaction);
+        std::ranges::for_each(earlier_transactions, execute_);
+        earlier_transactions.insert(earlier_transactions.begin(), transaction);
+        return result;
+      },
+      cipher_, options_);
+  EXPECT_EQ(read_face(1).reference(), "");
+}
+
+TEST_F(RestoreTest, RepetitionAfterTheLastWriteListsTheSameLostCreators) {
+  write_face(1, "face");
+  write_face(3, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(1, "second face");
+  write_face(2, "face");
+  lose_store();
+  for (const std::filesystem::path& backup_path :
+       {get_path("backup"), get_path("backup"), std::filesystem::path()}) {
+    options_.backup_path = backup_path;
+    EXPECT_THAT(restore_store(execute_, cipher_, options_).lost_creator_ids, testing::ElementsAre(1, 2));
+    EXPECT_EQ(read_face(3).reference(), "face");
   }
 }
 

@@ -258,6 +258,51 @@ TEST_F(RegistryTest, ConfirmationOfALostRevisionDoesNotAcknowledgeAnotherWrite) 
   EXPECT_EQ(wait_for_result(pending).status, FaceStatus::kUnavailable);
 }
 
+TEST_F(RegistryTest, RelayRevealsAnotherHistoryThatHasPassedItsRevision) {
+  replace_face(0, kAlice, make_reference("first"));
+  const std::int64_t backup_revision = backend.get_revision();
+  replace_face(0, kAlice, "");
+  SubscribingRelay& relay = add_relay({kAlice});
+  relay.node.pause();
+  kill_controllers();
+  backend.roll_back(backup_revision);
+  start_controllers();
+  replace_face(0, kBob, make_reference("first"));
+  replace_face(0, kBob, make_reference("second"));
+  relay.node.resume();
+  network.run_for(kLease);
+  for (std::size_t index = 0; index < controllers.size(); ++index) {
+    EXPECT_THAT(execute_read(index, kAlice).error, HasSubstr("lacks revision 2 of history"));
+  }
+}
+
+TEST_F(RegistryTest, ControllersThatLoadedAnEmptyStoreFenceTheLeasesOfTheRealOne) {
+  replace_face(0, kAlice, make_reference("first"));
+  add_relays(5, {kAlice});
+  store::StoreTransaction real_content;
+  for (const char* prefix : {"controller/", "registry/"}) {
+    for (const store::StoreEntry& entry : read_store_entries(prefix)) {
+      real_content.puts.push_back({entry.key, entry.value});
+    }
+  }
+  kill_controllers();
+  partition_from_controllers(relays[0]);
+  backend.roll_back(1);
+  start_controllers();
+  network.run_for(2 * kLease);
+  ASSERT_THAT(get_status(0).alarm, HasSubstr("revision 1"));
+  ASSERT_EQ(relays[0].get_reference(kAlice), make_reference("first"));
+
+  backend.apply_transaction(real_content);
+  network.run_for(500ms);
+  replace_face(0, kAlice, "");
+  EXPECT_EQ(relays[0].get_reference(kAlice), "black");
+  network.heal_all();
+  network.run_for(3 * kLease);
+  kill_controllers();
+  EXPECT_TRUE(keeps_all_leases(3 * kLease));
+}
+
 TEST_F(RegistryTest, MessagesFromOtherRolesAreRejected) {
   replace_face(0, kAlice, make_reference("first"));
   wire::FaceSubscribe subscription;
