@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +14,16 @@ namespace privacy_relay::backup {
 namespace {
 
 constexpr std::size_t kFingerprintBytes = 8;
+
+// SQLite has no checksums of its own.
+std::uint64_t compute_checksum(std::string_view bytes) {
+  return XXH64(bytes.data(), bytes.size(), 0);
+}
+
+std::uint64_t compute_checksum(const RecordedWrite& write) {
+  return compute_checksum(fmt::format("{} {} {} {} {} {}", write.creator_id, write.version, write.is_deletion,
+                                      write.history_id, write.is_import, write.overrides));
+}
 
 }  // namespace
 
@@ -57,7 +68,8 @@ void ChangeRecord::create_tables() {
         "CREATE TABLE IF NOT EXISTS revision_ranges (first, last INTEGER PRIMARY KEY)",
         "CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS revision, 0 AS term",
         "ALTER TABLE writes ADD COLUMN history_id", "ALTER TABLE writes ADD COLUMN is_import",
-        "CREATE TABLE state (id INTEGER PRIMARY KEY, value)",
+        "ALTER TABLE writes ADD COLUMN checksum",
+        "CREATE TABLE state (id INTEGER PRIMARY KEY, value, checksum)",
         "CREATE TABLE histories (history_id INTEGER PRIMARY KEY, last)",
         "INSERT INTO histories SELECT 0, revision FROM progress", "COMMIT"}) {
     database_.execute(sql);
@@ -73,7 +85,8 @@ bool ChangeRecord::has_table(std::string_view name) {
 
 void ChangeRecord::write_state(const wire::RecordedState& state) {
   create_tables();
-  database_.execute("REPLACE INTO state VALUES (0, ?)", {state.SerializeAsString()});
+  const std::string value = state.SerializeAsString();
+  database_.execute("REPLACE INTO state VALUES (0, ?, ?)", {value, compute_checksum(value)});
 }
 
 void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, RecordedProgress progress) {
@@ -83,9 +96,11 @@ void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, Recor
   std::size_t first_index = 0;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const RecordedWrite& write = writes[index];
-    database_.execute("REPLACE INTO writes VALUES (?, ?, ?, ?, ?, ?)",
-                      {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.overrides,
-                       write.history_id, write.is_import ? 1U : 0U});
+    database_.execute(
+        "REPLACE INTO writes SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7 "
+        "WHERE NOT EXISTS (SELECT 1 FROM writes WHERE creator_id = ?1 AND version > ?2)",
+        {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.overrides, write.history_id,
+         write.is_import ? 1U : 0U, compute_checksum(write)});
     last_revisions[write.history_id] = write.version;
     progress.revision = std::max(progress.revision, write.version);
     if (index + 1 == writes.size() || writes[index + 1].version != write.version + 1) {
@@ -93,7 +108,8 @@ void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, Recor
     }
   }
   for (const auto& [history_id, revision] : last_revisions) {
-    database_.execute("REPLACE INTO histories VALUES (?, ?)", {history_id, revision});
+    database_.execute("INSERT INTO histories VALUES (?1, ?2) ON CONFLICT DO UPDATE SET last = max(last, ?2)",
+                      {history_id, revision});
   }
   database_.execute(
       "UPDATE progress SET revision = max(revision, ?1), term = max(term, ?2) "
@@ -105,7 +121,9 @@ void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, Recor
 void ChangeRecord::add_revision_range(std::uint64_t first, std::uint64_t last) {
   database_.execute("DELETE FROM revision_ranges WHERE last = ? RETURNING first", {first - 1},
                     [&first](const Database::Row& row) { first = row.get_integer(0); });
-  database_.execute("REPLACE INTO revision_ranges VALUES (?, ?)", {first, last});
+  database_.execute(
+      "INSERT INTO revision_ranges VALUES (?1, ?2) ON CONFLICT DO UPDATE SET first = min(first, ?1)",
+      {first, last});
 }
 
 // A checkpoint would sync nothing while another process has a read transaction.
@@ -123,7 +141,7 @@ bool ChangeRecord::requires_marker() {
 void ChangeRecord::read_table(std::string_view name,
                               const std::function<void(const Database::Row&)>& on_row) {
   if (has_table(name)) {
-    database_.execute(fmt::format("SELECT *, 0, 0 FROM {}", name), {}, on_row);
+    database_.execute(fmt::format("SELECT *, 0, 0, 0 FROM {}", name), {}, on_row);
   }
 }
 
@@ -140,8 +158,9 @@ RecordSummary ChangeRecord::read_summary() {
     summary.last_revisions[row.get_integer(0)] = row.get_integer(1);
   });
   read_table("state", [&](const Database::Row& row) {
-    if (!summary.state.ParseFromString(row.get_bytes(1))) {
-      throw DamagedDatabaseError(fmt::format("{}: the state is not a RecordedState", path_.string()));
+    const std::string value = row.get_bytes(1);
+    if (compute_checksum(value) != row.get_integer(2) || !summary.state.ParseFromString(value)) {
+      throw DamagedDatabaseError(fmt::format("{}: the state is damaged", path_.string()));
     }
   });
   return summary;
@@ -149,8 +168,15 @@ RecordSummary ChangeRecord::read_summary() {
 
 void ChangeRecord::read_writes(const std::function<void(RecordedWrite)>& on_write) {
   read_table("writes", [&](const Database::Row& row) {
-    on_write({row.get_integer(0), row.get_integer(1), row.get_integer(2) != 0, row.get_bytes(3),
-              row.get_integer(4), row.get_integer(5) != 0});
+    RecordedWrite write{row.get_integer(0), row.get_integer(1), row.get_integer(2) != 0,
+                        row.get_bytes(3),   row.get_integer(4), row.get_integer(5) != 0};
+    // Earlier releases wrote no checksum.
+    if (const std::uint64_t checksum = row.get_integer(6);
+        checksum != 0 && checksum != compute_checksum(write)) {
+      throw DamagedDatabaseError(
+          fmt::format("{}: the write of creator {} is damaged", path_.string(), write.creator_id));
+    }
+    on_write(std::move(write));
   });
 }
 

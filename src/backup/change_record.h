@@ -66,7 +66,7 @@ class ChangeRecord {
   // Also upgrades the tables of earlier releases. Reading needs no upgrade, so it works on a full disk.
   void create_tables();
   [[nodiscard]] bool has_table(std::string_view name);
-  // A missing table has no rows. Two columns with the value 0 follow those of the table.
+  // A missing table has no rows. Three columns with the value 0 follow those of the table.
   void read_table(std::string_view name, const std::function<void(const Database::Row&)>& on_row);
   void add_revision_range(std::uint64_t first, std::uint64_t last);
 

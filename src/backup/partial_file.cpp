@@ -33,8 +33,12 @@ void remove_abandoned_files(const fs::path& target) {
 }  // namespace
 
 PartialFile::PartialFile(const fs::path& target)
-    : target_(fs::absolute(target)),
+    : target_(fs::weakly_canonical(fs::absolute(target))),
       path_(fmt::format("{}.{}.partial", target_.string(), std::random_device()())) {
+  if (const fs::file_status status = fs::symlink_status(target_);
+      fs::exists(status) && !fs::is_regular_file(status)) {
+    throw std::runtime_error(fmt::format("{} is neither a regular file nor a link to one", target.string()));
+  }
   remove_abandoned_files(target_);
   lock_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL);
   check_system_call(lock_first_byte(lock_), "lock " + path_.string());

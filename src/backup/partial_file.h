@@ -10,7 +10,7 @@ namespace privacy_relay::backup {
 // Methods throw std::runtime_error after an I/O error.
 class PartialFile {
  public:
-  // Also removes the partial files of `target` whose processes were killed.
+  // Follows symbolic links. Also removes the partial files of `target` whose processes were killed.
   explicit PartialFile(const std::filesystem::path& target);
   PartialFile(const PartialFile&) = delete;
   PartialFile& operator=(const PartialFile&) = delete;

@@ -18,6 +18,7 @@ struct Record {
   RecordSummary summary;
   wire::LogPosition marked_position;
   bool lacks_marker = false;
+  std::string damage;  // If not empty, only the marker is used.
 
   [[nodiscard]] std::vector<wire::LogPosition> list_positions() const {
     std::vector<wire::LogPosition> positions = summary.list_positions();
@@ -26,11 +27,32 @@ struct Record {
   }
 };
 
+// Passes the record's writes to `on_write`, unless any part of it is damaged.
+Record read_record(std::size_t controller_index, const std::filesystem::path& path,
+                   const std::function<void(RecordedWrite)>& on_write) {
+  Record record{.controller_index = controller_index,
+                .path = path,
+                .marked_position = RevisionMarker(path).get_position()};
+  try {
+    ChangeRecord file(path, Database::Access::kReadOnly);
+    file.read_writes([](const RecordedWrite&) {});
+    record.summary = file.read_summary();
+    record.lacks_marker = record.marked_position.revision() == 0 && file.requires_marker();
+    file.read_writes(on_write);
+  } catch (const DamagedDatabaseError& error) {
+    record.damage = error.what();
+  }
+  return record;
+}
+
 // Returns why the controller may have confirmed writes that its record and marker do not show, if it may.
 std::string find_exclusion_reason(const Record& record, std::uint64_t restored_revision, bool is_backup) {
   const wire::RecordedState& state = record.summary.state;
   const std::uint64_t revision =
       std::max(record.summary.progress.revision, record.marked_position.revision());
+  if (!record.damage.empty()) {
+    return record.damage;
+  }
   if (record.lacks_marker) {
     return fmt::format("the file {}-revision-* is missing", record.path.string());
   }
@@ -146,16 +168,12 @@ RecordedChanges read_recorded_changes(const RecordPaths& paths, const registry::
   std::vector<Record> records;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const std::filesystem::path& path : paths[index]) {
-      ChangeRecord file(path, Database::Access::kReadOnly);
-      const RevisionMarker marker(path);
-      records.push_back({index, path, file.read_summary(), marker.get_position(),
-                         marker.get_revision() == 0 && file.requires_marker()});
-      merge_summary(records.back(), changes);
-      file.read_writes([&](RecordedWrite write) {
+      records.push_back(read_record(index, path, [&](RecordedWrite write) {
         if (!content.contains_position(registry::make_position(write.version, write.history_id))) {
           merge_write(std::move(write), changes);
         }
-      });
+      }));
+      merge_summary(records.back(), changes);
     }
   }
   std::vector<std::string> reasons;

@@ -175,7 +175,7 @@ void ChangeLog::on_read_result(const Read& read, const store::StoreResult& resul
     const std::string inconsistency = apply_snapshot(read, result);
     if (read.barrier_id != 0) {
       set_alarm(inconsistency);
-      is_backing_off_ = is_backing_off_ || !inconsistency.empty();
+      is_backing_off_ = is_backing_off_ || (!inconsistency.empty() && !is_catching_up_);
     } else if (!inconsistency.empty()) {
       ++requested_barrier_id_;  // Only a read through consensus can tell a stale reply from a rollback.
     }
@@ -243,6 +243,11 @@ std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult
     if (position.revision() <= get_revision()) {
       set_verified(position);
     }
+  }
+  if (!alarm_.empty() && is_behind() && head.revision() > get_revision()) {
+    // An earlier process of this controller may have confirmed the writes that it has not applied yet.
+    is_catching_up_ = true;
+    return "the store is repaired, and this controller is still applying its log";
   }
   if (head.revision() > get_revision()) {
     is_catching_up_ = true;
@@ -379,7 +384,7 @@ void ChangeLog::apply_committed_batch(const wire::CommittedBatch& committed) {
   if (is_ready_ && alarm_.empty() && is_next_batch(committed.batch())) {
     apply_batch(committed.batch(), committed.store_revision());
     callbacks_.on_progress();
-  } else if (end_revision > get_revision()) {
+  } else if (end_revision > get_revision() && alarm_.empty()) {
     is_catching_up_ = true;
     start_read();
   }

@@ -280,6 +280,38 @@ TEST_F(RestoreTest, RecordThatBeganAtTheRolledBackRevisionDoesNotCount) {
   expect_refused_restore("may have been created after the loss");
 }
 
+TEST_F(RestoreTest, DamagedRecordIsIgnoredAndDoesNotCount) {
+  write_face(1, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(kOverridesId, make_override_list("8"));
+  Database(get_path("0"))
+      .execute("UPDATE writes SET overrides = ? WHERE version = 2", {make_override_list("9")});
+  lose_store();
+  expect_refused_restore("is damaged");
+  options_.record_paths[2] = {get_path("2")};
+  restore_store(execute_, cipher_, options_);
+  EXPECT_EQ(read_face(kOverridesId).reference(), make_override_list("8"));
+}
+
+TEST_F(RestoreTest, WriteThatIsRecordedAgainReplacesNothingNewer) {
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(1, "face", {0});
+  write_face(1, "", {0});
+  write_face(2, "face", {0});
+  records_[0].append_writes({{2, 3, false, "", history_id_}, {1, 1, false, "", history_id_}}, {});
+  lose_store();
+  EXPECT_EQ(restore_store(execute_, cipher_, options_).replayed_deletion_count, 1);
+}
+
+TEST_F(RestoreTest, BackupReplacesTheTargetOfASymbolicLink) {
+  std::filesystem::create_symlink(get_path("backup"), get_path("link"));
+  EXPECT_THROW(write_backup(execute_, cipher_, get_path("link")), std::runtime_error);
+  write_backup(execute_, cipher_, get_path("backup"));
+  write_face(1, "face");
+  write_backup(execute_, cipher_, get_path("link"));
+  EXPECT_EQ(verify_backup(cipher_, get_path("backup")).record_count, 1);
+}
+
 TEST_F(RestoreTest, NoDelayedRequestRevivesADeletedFace) {
   write_face(1, "face");
   write_backup(execute_, cipher_, options_.backup_path);

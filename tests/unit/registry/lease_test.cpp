@@ -276,15 +276,37 @@ TEST_F(RegistryTest, RelayRevealsAnotherHistoryThatHasPassedItsRevision) {
   }
 }
 
+store::StoreTransaction copy_store_content(RegistryCluster& cluster) {
+  store::StoreTransaction content;
+  for (const char* prefix : {"controller/", "registry/"}) {
+    for (const store::StoreEntry& entry : cluster.read_store_entries(prefix)) {
+      content.puts.push_back({entry.key, entry.value});
+    }
+  }
+  return content;
+}
+
+TEST_F(RegistryTest, AlarmLastsUntilTheRepairedStoreIsReplayed) {
+  constexpr std::uint64_t kWriteCount = 20;
+  for (std::uint64_t index = 0; index < kWriteCount; ++index) {
+    replace_face(0, kAlice, make_reference(std::to_string(index)));
+  }
+  const store::StoreTransaction real_content = copy_store_content(*this);
+  backend.roll_back(1);
+  network.set_isolated(controllers[0].node, true);
+  restart_controller(0);
+  ASSERT_TRUE(network.run_until([&] { return get_status(0).is_ready; }, kLease));
+  network.heal_all();
+  ASSERT_TRUE(network.run_until([&] { return !get_status(0).alarm.empty(); }, 2 * kLease));
+  backend.apply_transaction(real_content);
+  ASSERT_TRUE(network.run_until([&] { return get_status(0).alarm.empty(); }, kLease));
+  EXPECT_EQ(get_status(0).revision, kWriteCount);
+}
+
 TEST_F(RegistryTest, ControllersThatLoadedAnEmptyStoreFenceTheLeasesOfTheRealOne) {
   replace_face(0, kAlice, make_reference("first"));
   add_relays(5, {kAlice});
-  store::StoreTransaction real_content;
-  for (const char* prefix : {"controller/", "registry/"}) {
-    for (const store::StoreEntry& entry : read_store_entries(prefix)) {
-      real_content.puts.push_back({entry.key, entry.value});
-    }
-  }
+  const store::StoreTransaction real_content = copy_store_content(*this);
   kill_controllers();
   partition_from_controllers(relays[0]);
   backend.roll_back(1);
