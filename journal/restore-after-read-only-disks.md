@@ -11,4 +11,4 @@ every restore after a crash would be refused. The shared rule is in [store-histo
 
 **Cost.** One directory sync before each acknowledgment. Read-only or stalled disks on a majority block writes.
 
-**Test.** The case `restore_misses_acknowledged_deletion`.
+**Test.** The cases `restore_misses_acknowledged_deletion` and `restore_after_power_loss_revives_deleted_face`.
