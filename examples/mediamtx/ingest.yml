@@ -1,7 +1,12 @@
-# Takes a phone's RTMP or SRT push and publishes it to the cluster. It holds unprocessed video, so only the
+# Takes a phone's RTMPS push and publishes it to the cluster. It holds unprocessed video, so only the
 # `publish` command on this host may read from it. docs/media.md shows how to run it.
-rtmpAddress: :1935
-srtAddress: :8890
+rtmpsAddress: :1937
+rtmpEncryption: optional
+rtmpServerCert: ingest.crt
+rtmpServerKey: ingest.key
+# These two are unencrypted, so keep them on loopback. Even with a passphrase, SRT sends the password in the clear.
+rtmpAddress: 127.0.0.1:1935
+srtAddress: 127.0.0.1:8890
 rtsp: false
 hls: false
 webrtc: false
@@ -30,13 +35,13 @@ paths:
   ~^in/(0|[1-9][0-9]*)$:
     # RTMP has the least delay, but libav reads only H.264 from it. `publish` is restarted after a signal. If it
     # fails, as when the cluster refuses the stream, the phone is disconnected.
-    # MediaMTX expands $NAME, and leaves $''NAME to the shell.
+    # MediaMTX expands $NAME, and leaves $''NAME to the shell, which keeps the password off the command lines.
     runOnReady: |
       sh -c '
-        input="srt://127.0.0.1:8890/?streamid=read:in/$G1:bridge:$MTX_AUTHINTERNALUSERS_0_PASS"
+        export input="srt://127.0.0.1:8890/?streamid=read:in/$G1:bridge:$''MTX_AUTHINTERNALUSERS_0_PASS"
         if curl --silent --unix-socket ingest.sock localhost/v3/paths/get/in/$G1 | grep --quiet H264; then
-          input="rtmp://127.0.0.1:1935/in/$G1?user=bridge&pass=$MTX_AUTHINTERNALUSERS_0_PASS"
+          input="rtmp://127.0.0.1:1935/in/$G1?user=bridge&pass=$''MTX_AUTHINTERNALUSERS_0_PASS"
         fi
-        while privacy-relay publish --creator $G1 --input "$''input" || [ $''? -gt 128 ]; do sleep 0.2; done
+        while privacy-relay publish --creator $G1 --input env:input || [ $''? -gt 128 ]; do sleep 0.2; done
         curl --silent --unix-socket ingest.sock --request POST \
           "localhost/v3/{rtmp,rtmps,srt}conns/kick/$MTX_SOURCE_ID" >/dev/null'

@@ -20,7 +20,9 @@ authInternalUsers:
 paths:
   # A leading zero would start one more encoder for the same creator.
   ~^live/(0|[1-9][0-9]*)$:
-    runOnDemand: >-
-      privacy-relay subscribe --creator $G1 --grace 30 --no-audio
-      --output rtmp://127.0.0.1:1936/live/$G1?user=bridge&pass=$MTX_AUTHINTERNALUSERS_0_PASS
+    # MediaMTX expands $NAME, and leaves $''NAME to the shell, which keeps the password off the command lines.
+    runOnDemand: |
+      sh -c '
+        export output="rtmp://127.0.0.1:1936/live/$G1?user=bridge&pass=$''MTX_AUTHINTERNALUSERS_0_PASS"
+        exec privacy-relay subscribe --creator $G1 --grace 30 --no-audio --output env:output'
     runOnDemandRestart: true

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <utility>
 
+#include "base/environment_reference.h"
 #include "cli/command.h"
 #include "cli/stream_client.h"
 #include "client/publisher.h"
@@ -200,7 +201,8 @@ void add_publish_command(CLI::App& app) {
       .add_option(
           "--input", flags->input,
           "A video file or URL, or a file of concatenated frames. Standard input is '-' for frames and "
-          "'pipe:0' for video")
+          "'pipe:0' for video. env:NAME reads the value from the environment")
+      ->transform(resolve_environment_reference)
       ->type_name("FILE|URL");
   CLI::Option* synthetic = source.add_flag("--synthetic")->description("Generate a scene with moving faces");
   source.require_option(1);

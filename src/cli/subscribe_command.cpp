@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/environment_reference.h"
 #include "cli/command.h"
 #include "cli/stream_client.h"
 #include "video/frame_sink.h"
@@ -171,7 +172,10 @@ void add_subscribe_command(CLI::App& app) {
   command.get_option("--fps")
       ->description("Frame rate in the Y4M header. Default: the stream's declared rate")
       ->default_str("");
-  command.add_option("--output", flags->sink.location, "'-' is standard output")
+  command
+      .add_option("--output", flags->sink.location,
+                  "'-' is standard output. env:NAME reads the value from the environment")
+      ->transform(resolve_environment_reference)
       ->type_name("FILE|URL")
       ->capture_default_str();
   command

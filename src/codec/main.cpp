@@ -2,11 +2,13 @@
 // register` run it as a child process, so that no other process loads libav. Its command line is internal:
 //   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE]   writes pictures to standard output
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
+// URL may be env:NAME.
 #include <csignal>
 #include <cstdio>
 #include <system_error>
 #include <vector>
 
+#include "base/environment_reference.h"
 #include "codec/decoder.h"
 #include "codec/encoder.h"
 
@@ -51,10 +53,12 @@ void encode_video(const std::string& url, const std::string& ca_path, bool is_au
 void run_command(std::vector<std::string> arguments) {
   arguments.emplace_back();  // The default of CA_FILE.
   if (arguments.size() > 4 && arguments[0] == "decode") {
-    decode_video({arguments[1], std::stoi(arguments[2]), std::stod(arguments[3]), arguments[4]},
+    decode_video({resolve_environment_reference(arguments[1]), std::stoi(arguments[2]),
+                  std::stod(arguments[3]), arguments[4]},
                  write_picture);
   } else if (arguments.size() > 2 && arguments[0] == "encode") {
-    encode_video(arguments[1], arguments[2], arguments.size() > 3 && arguments[3] == "no-audio");
+    encode_video(resolve_environment_reference(arguments[1]), arguments[2],
+                 arguments.size() > 3 && arguments[3] == "no-audio");
   } else {
     throw std::invalid_argument("this program is internal; use privacy-relay publish or subscribe");
   }

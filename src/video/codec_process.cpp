@@ -20,30 +20,34 @@ std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url
                                                           double max_frames_per_second,
                                                           const std::string& ca_path) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process(
-      {"decode", url, std::to_string(max_height), std::to_string(max_frames_per_second), ca_path}, true);
+  codec->start_process(url,
+                       {"decode", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(max_height),
+                        std::to_string(max_frames_per_second), ca_path},
+                       true);
   return codec;
 }
 
 std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url, const std::string& ca_path,
                                                           bool is_audio_omitted) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({"encode", url, ca_path, is_audio_omitted ? "no-audio" : ""}, false);
+  codec->start_process(
+      url, {"encode", "env:PRIVACY_RELAY_CODEC_URL", ca_path, is_audio_omitted ? "no-audio" : ""}, false);
   return codec;
 }
 
-void CodecProcess::start_process(std::vector<std::string> arguments, bool is_decoder) {
+void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments,
+                                 bool is_decoder) {
   Pipe pipe;
   // A smaller pipe still works, so a failure is ignored.
   fcntl(pipe.reader.get(), F_SETPIPE_SZ, kPipeBytes);
-  process_.emplace(
-      ChildProcessOptions{.executable = get_component_path("privacy-relay-codec"),
-                          .arguments = std::move(arguments),
-                          .output_descriptor = is_decoder ? pipe.writer.get() : -1,
-                          .is_error_output_inherited = true,
-                          .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
-                          // libavfilter links OpenBLAS, which would start a thread for each core.
-                          .additional_environment = {"OPENBLAS_NUM_THREADS=1"}});
+  process_.emplace(ChildProcessOptions{
+      .executable = get_component_path("privacy-relay-codec"),
+      .arguments = std::move(arguments),
+      .output_descriptor = is_decoder ? pipe.writer.get() : -1,
+      .is_error_output_inherited = true,
+      .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
+      // libavfilter links OpenBLAS, which would start a thread for each core.
+      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + url}});
   descriptor_ = std::move(is_decoder ? pipe.reader : pipe.writer);
 }
 

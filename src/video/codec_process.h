@@ -44,7 +44,8 @@ class CodecProcess {
   [[nodiscard]] bool finish();
 
  private:
-  void start_process(std::vector<std::string> arguments, bool is_decoder);
+  // `url` may hold a password, so it is passed in the environment.
+  void start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder);
 
   FileDescriptor descriptor_;
   std::optional<ChildProcess> process_;

@@ -1,6 +1,7 @@
 """The configurations in examples/mediamtx, on loopback ports of their own."""
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -28,8 +29,10 @@ def run_mediamtx(cluster, name, ports, passwords):
     text = (SOURCE_DIRECTORY / f"examples/mediamtx/{name}.yml").read_text()
     text = text.replace("privacy-relay publish", f"privacy-relay publish --fps {FRAME_RATE}")
     for example_port, port in ports.items():
-        text = text.replace(f" :{example_port}", f" 127.0.0.1:{port}")
-        text = text.replace(f":{example_port}/", f":{port}/")
+        text = re.sub(rf"(127\.0\.0\.1)?:{example_port}\b", f"127.0.0.1:{port}", text)
+    if name == "ingest":
+        subprocess.run("openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=localhost -keyout ingest.key "
+                       "-out ingest.crt".split(), cwd=cluster.directory, check=True, capture_output=True)
     path, log_path = cluster.directory / f"{name}.yml", cluster.directory / f"{name}.log"
     path.write_text(text)
     environment = {**os.environ, "PRIVACY_RELAY_CONFIG": str(cluster.config_path),
@@ -62,8 +65,9 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
     cluster = start_cluster(**get_video_options())
     clip.write_clip(tmp_path / "h264.mp4", "close", 3 * FRAME_RATE, FRAME_RATE, height=360)
     run_ffmpeg("-i", tmp_path / "h264.mp4", "-c:v", encoder, "-tune", "zerolatency", tmp_path / "clip.mp4")
-    rtmp_port, srt_port, viewer_port, hls_port = find_free_ports(4)
-    with (run_mediamtx(cluster, "ingest", {1935: rtmp_port, 8890: srt_port}, ["first", "phone"]),
+    rtmp_port, rtmps_port, srt_port, viewer_port, hls_port = find_free_ports(5)
+    ingest_ports = {1935: rtmp_port, 1937: rtmps_port, 8890: srt_port}
+    with (run_mediamtx(cluster, "ingest", ingest_ports, ["first", "phone"]),
           run_mediamtx(cluster, "viewers", {1936: viewer_port, 8888: hls_port}, ["second"])):
         ingest_url = f"rtmp://127.0.0.1:{rtmp_port}/in/42"
         viewer_url = f"rtmp://127.0.0.1:{viewer_port}/live/42"
@@ -105,7 +109,7 @@ def run_phone_setup(cluster, protocol, encoder="libx264"):
     destination = {"rtmp": ["flv", "rtmp://127.0.0.1:1935/in/42?user=creator-42&pass=phone"],
                    "srt": ["mpegts", "srt://127.0.0.1:8890?latency=400000&pkt_size=1316"
                                      "&streamid=publish:in/42:creator-42:phone"]}[protocol]
-    with run_mediamtx(cluster, "ingest", {1935: 1935, 8890: 8890}, ["first", "phone"]) as server:
+    with run_mediamtx(cluster, "ingest", {1935: 1935, 1937: 1937, 8890: 8890}, ["first", "phone"]) as server:
         yield server, link, lambda: start_ffmpeg(cluster, "-re", "-i", clip_path, "-c", "copy", "-f",
                                                  *destination, prefix=link.prefix)
 
@@ -190,6 +194,35 @@ def test_phone_is_disconnected_if_the_cluster_is_full(request, start_cluster, pr
     with run_phone_setup(cluster, protocol) as (_, _, start_phone):
         assert start_phone().wait(20) != 0
     assert "NO_CAPACITY" in (cluster.directory / "ingest.log").read_text()
+
+
+def list_command_lines(pid):
+    """Return those of the process and of its descendants."""
+    command_lines = [Path(f"/proc/{pid}/cmdline").read_text()]
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        for child in path.read_text().split():
+            command_lines += list_command_lines(child)
+    return command_lines
+
+
+@run_in_network_namespace
+def test_unchanged_example_exposes_no_input_and_no_password(request, start_cluster):
+    cluster = start_cluster(**get_video_options())
+    with run_mediamtx(cluster, "ingest", {}, ["secret-1", "secret-2"]) as ingest_server:
+        sockets = subprocess.check_output(["ss", "-Hlntu"], text=True).splitlines()
+        assert [line.split()[4] for line in sockets if " 127.0.0.1:" not in line] == ["*:1937"]
+        sender = ["-re", "-f", "lavfi", "-i", f"testsrc2=rate={FRAME_RATE}", "-c:v", "libx264", "-tune",
+                  "zerolatency", "-g", FRAME_RATE, "-f", "flv", "-rw_timeout", 2_000_000]
+        location = "localhost:1937/in/42?user=creator-42&pass=secret-2"
+        assert start_ffmpeg(cluster, *sender, f"rtmp://{location}").wait(30) != 0
+        start_ffmpeg(cluster, *sender, "-tls_verify", 1, "-ca_file", cluster.directory / "ingest.crt",
+                     f"rtmps://{location}")
+        wait_until(lambda: "publishing stream" in (cluster.directory / "ingest.log").read_text())
+        with run_mediamtx(cluster, "viewers", {}, ["secret-3"]) as viewer_server:
+            Viewer(cluster).wait_for_frames("v" * FRAME_RATE)
+            for server in (ingest_server, viewer_server):
+                command_lines = "".join(list_command_lines(server.pid))
+                assert "privacy-relay-codec" in command_lines and "secret-" not in command_lines
 
 
 def test_output_is_black_for_the_grace_period_and_then_ends(start_cluster, tmp_path):

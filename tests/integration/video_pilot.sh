@@ -43,6 +43,7 @@ source manual.sh
 
 # Like a phone and a player, these reconnect until the servers listen and the stream is live.
 until ffmpeg -nostdin -v error -re -loop 1 -framerate 5 -i scene.png -pix_fmt yuv420p -c:v libx264 -preset ultrafast \
-  -tune zerolatency -g 5 -f flv 'rtmp://127.0.0.1:1935/in/42?user=creator-42&pass=PHONE_PASSWORD'; do sleep 1; done &
+  -tune zerolatency -g 5 -f flv -tls_verify 1 -ca_file "$STATE_DIRECTORY/ingest.crt" \
+  'rtmps://localhost:1937/in/42?user=creator-42&pass=PHONE_PASSWORD'; do sleep 1; done &
 until ffmpeg -nostdin -v error -y -analyzeduration 500000 -i rtmp://127.0.0.1:1936/live/42 -c copy -frames:v 10 \
   viewer.flv; do sleep 1; done

@@ -1,6 +1,7 @@
 """The MediaMTX example on free loopback ports."""
 
 import os
+import re
 import socket
 import subprocess
 import time
@@ -23,16 +24,19 @@ class MediaServers:
         ports = {
             1935: find_free_port(),
             1936: find_free_port(),
+            1937: find_free_port(),
             8888: find_free_port(),
             8890: find_free_port(socket.SOCK_DGRAM),
         }
+        subprocess.run(
+            "openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=localhost -keyout ingest.key "
+            "-out ingest.crt".split(), cwd=WORK_DIRECTORY, check=True, capture_output=True,
+        )
         self.processes = {}
         for name in ("ingest", "viewers"):
             text = (CHECKOUT / f"examples/mediamtx/{name}.yml").read_text()
             for default_port, port in ports.items():
-                text = text.replace(f" :{default_port}\n", f" 127.0.0.1:{port}\n").replace(
-                    f":{default_port}/", f":{port}/"
-                )
+                text = re.sub(rf"(127\.0\.0\.1)?:{default_port}\b", f"127.0.0.1:{port}", text)
             (WORK_DIRECTORY / f"{name}.yml").write_text(text)
             environment = {**os.environ, "MTX_AUTHINTERNALUSERS_0_PASS": "bridgepass"}
             if name == "ingest":
