@@ -119,6 +119,17 @@ TEST_F(KeysTest, RevocationFailsWhileACertificateOfAnotherAuthorityRemainsValid)
       ThrowsMessage<std::invalid_argument>(HasSubstr("revoked 1 certificate(s) of \"node\", but 1 remain")));
 }
 
+TEST_F(KeysTest, RevocationReachesTheTargetOfALinkedBundle) {
+  const fs::path node_directory = directory_.get_path() / "node";
+  export_node_keys(keys_, Role::kWorker, "node", {}, node_directory);
+  fs::remove(keys_ / "ca.crt");
+  fs::create_symlink(node_directory / "ca.crt", keys_ / "ca.crt");
+  revoke_node(keys_, "node");
+  EXPECT_TRUE(fs::is_symlink(keys_ / "ca.crt"));
+  EXPECT_THAT([&] { return TlsContext(node_directory, Role::kWorker).get_role(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("revoked")));
+}
+
 TEST_F(KeysTest, GenerationReplacesNoKeyAndDropsNoRevocationList) {
   const PrivateKeyPointer key = read_private_key(keys_ / "relay.key");
   for (const char* name : {"ca.crt", "relay.crt"}) {
