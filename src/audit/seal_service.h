@@ -17,6 +17,8 @@ class SealService {
  public:
   SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path);
 
+  void set_key(SealKey key) { key_ = std::move(key); }
+
  private:
   struct Contact {
     RelayAddress relay;

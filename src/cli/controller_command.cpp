@@ -40,7 +40,7 @@ void run_controller(const ControllerFlags& flags) {
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
   EventLoop& loop = node.get_loop();
   loop.set_coalescing_interval(kCoalescingInterval);
-  const TokenAuthority authority(config.key_directory);
+  TokenAuthority authority(config.key_directory);
   const std::unique_ptr<store::Store> store = store::create_etcd_store(loop, config, node.get_metrics());
   const std::string face_key = load_face_key(config.key_directory);
   backup::ChangeRecorder change_recorder(
@@ -70,6 +70,10 @@ void run_controller(const ControllerFlags& flags) {
   audit::SealService seal_service(loop, node.get_http_server(),
                                   audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
                                   config.state_directory / ("audit-relays-" + std::to_string(flags.index)));
+  node.set_secret_reload([&] {
+    authority.reload_keys();
+    seal_service.set_key(audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));
+  });
   controller::StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
 

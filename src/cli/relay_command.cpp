@@ -126,7 +126,8 @@ void run_relay(const RelayFlags& flags) {
              .key_directory = config.key_directory,
              .http_listen_address = flags.http_listen_address,
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
-  const TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
+  TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
+  node.set_secret_reload([&authorizer] { authorizer.reload_keys(); });
   const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(node, config, flags);
   std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
   std::vector<std::unique_ptr<RelayThread>> threads;

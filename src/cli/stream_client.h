@@ -73,9 +73,8 @@ struct StreamClient {
     if (!flags.token_path.empty()) {
       get_token = create_token_file_reader(flags.token_path);
     } else if (flags.token.empty()) {
-      get_token = [authority = TokenAuthority(config.key_directory, {action}), action](CreatorId subject) {
-        return authority.issue_token(action, subject);
-      };
+      get_token = [authority = std::make_shared<TokenAuthority>(config.key_directory, std::vector{action}),
+                   action](CreatorId subject) { return authority->issue_token(action, subject); };
     }
   }
 

@@ -113,15 +113,23 @@ void Node::handle_termination_signal() {
 }
 
 void Node::reload_certificates() {
+  // Invalid certificates must not keep a replaced secret valid, nor the reverse.
+  bool is_accepted = true;
+  try {
+    reload_secrets_();
+  } catch (const std::runtime_error& error) {
+    is_accepted = false;
+    spdlog::error("refused the new token secrets and kept the previous ones: {}", error.what());
+  }
   try {
     tls_context_->reload();
     publish_expiry_time(metrics_, *tls_context_);
-    get_reload_counter(metrics_, "accepted").Increment();
     spdlog::info("reloaded the certificates");
   } catch (const std::runtime_error& error) {
-    get_reload_counter(metrics_, "refused").Increment();
+    is_accepted = false;
     spdlog::error("refused the new certificates and kept the previous ones: {}", error.what());
   }
+  get_reload_counter(metrics_, is_accepted ? "accepted" : "refused").Increment();
 }
 
 HttpResponse Node::handle_partition_request(const HttpRequest& request) {

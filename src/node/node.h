@@ -51,6 +51,8 @@ class Node {
   void set_readiness_check(std::function<bool()> is_ready) { is_ready_ = std::move(is_ready); }
   // For a node that has more to suspend than its loops.
   void set_partition_callback(std::function<void(bool)> callback) { on_partition_ = std::move(callback); }
+  // Runs on SIGHUP. It throws std::runtime_error if it refuses the new files.
+  void set_secret_reload(std::function<void()> reload) { reload_secrets_ = std::move(reload); }
   // The route exists only with fault injection, and requires the admin client certificate.
   void add_debug_route(const std::string& method, const std::string& pattern, HttpServer::Handler handler);
 
@@ -75,6 +77,7 @@ class Node {
   std::vector<std::unique_ptr<EventLoop>> additional_loops_;
   std::function<bool()> is_ready_;
   std::function<void(bool)> on_partition_;
+  std::function<void()> reload_secrets_ = [] {};
   std::function<void()> start_drain_;
   bool is_draining_ = false;
 };

@@ -76,17 +76,31 @@ std::optional<std::string> find_claim_denial(const nlohmann::json& claims, Actio
 
 }  // namespace
 
-TokenAuthority::TokenAuthority(const std::filesystem::path& key_directory,
-                               const std::vector<Action>& actions) {
-  for (const Action action : actions) {
-    keys_[action] = load_token_key(key_directory, action);
+TokenAuthority::TokenAuthority(std::filesystem::path key_directory, const std::vector<Action>& actions)
+    : key_directory_(std::move(key_directory)), actions_(actions) {
+  reload_keys();
+}
+
+void TokenAuthority::reload_keys() {
+  std::map<Action, std::string> keys;
+  for (const Action action : actions_) {
+    keys[action] = load_token_key(key_directory_, action);
   }
+  const std::lock_guard lock(mutex_);
+  keys_ = std::move(keys);
+}
+
+std::optional<std::string> TokenAuthority::find_key(Action action) const {
+  const std::lock_guard lock(mutex_);
+  const auto key = keys_.find(action);
+  return key == keys_.end() ? std::nullopt : std::optional(key->second);
 }
 
 std::string TokenAuthority::issue_token(Action action, std::optional<CreatorId> creator,
                                         std::chrono::seconds lifetime) const {
   const std::string action_name(get_action_name(action));
-  if (!keys_.contains(action)) {
+  const std::optional<std::string> key = find_key(action);
+  if (!key) {
     throw std::invalid_argument(fmt::format("the key for {} tokens is not loaded", action_name));
   }
   if (action == Action::kAdmin && creator) {
@@ -95,7 +109,7 @@ std::string TokenAuthority::issue_token(Action action, std::optional<CreatorId> 
   if ((action == Action::kPublish || action == Action::kFace) && !creator) {
     throw std::invalid_argument(fmt::format("a {} token requires a creator ID", action_name));
   }
-  jwt::jwt_object token(jwt::params::algorithm(jwt::algorithm::HS256), jwt::params::secret(keys_.at(action)));
+  jwt::jwt_object token(jwt::params::algorithm(jwt::algorithm::HS256), jwt::params::secret(*key));
   token.add_claim("sub", creator ? std::to_string(to_integer(*creator)) : std::string(kAnySubject))
       .add_claim("action", action_name)
       .add_claim("exp", get_unix_time() + lifetime.count());
@@ -111,8 +125,8 @@ std::optional<std::string> TokenAuthority::find_denial(std::string_view token, A
     return fmt::format("the token is not an HS256 JWT of at most {} bytes", kMaxTokenBytes);
   }
   const std::string text(token);
-  const auto key = keys_.find(action);
-  if (key == keys_.end() || !has_valid_signature(text, key->second)) {
+  const std::optional<std::string> key = find_key(action);
+  if (!key || !has_valid_signature(text, *key)) {
     return fmt::format("the token is not signed with this cluster's key for the action {}",
                        get_action_name(action));
   }

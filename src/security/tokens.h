@@ -4,6 +4,7 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -17,9 +18,13 @@ class TokenAuthority : public Authorizer {
  public:
   // Loads the keys of `actions`; every other action is denied. A relay passes {kPublish, kSubscribe}.
   // Throws std::runtime_error if a key file is missing or invalid.
-  explicit TokenAuthority(const std::filesystem::path& key_directory,
+  explicit TokenAuthority(std::filesystem::path key_directory,
                           const std::vector<Action>& actions = {Action::kPublish, Action::kSubscribe,
                                                                 Action::kFace, Action::kAdmin});
+
+  // Reads the key files again. If one is invalid it throws std::runtime_error, and the previous keys stay in
+  // use.
+  void reload_keys();
 
   // A `creator` of nullopt is the subject "*": required for kAdmin, allowed for kSubscribe (egress).
   // Throws std::invalid_argument for any other combination, or if the key of `action` is not loaded.
@@ -30,6 +35,11 @@ class TokenAuthority : public Authorizer {
                                                        CreatorId creator) const override;
 
  private:
+  [[nodiscard]] std::optional<std::string> find_key(Action action) const;
+
+  std::filesystem::path key_directory_;
+  std::vector<Action> actions_;
+  mutable std::mutex mutex_;
   std::map<Action, std::string> keys_;
 };
 
