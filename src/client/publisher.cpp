@@ -67,6 +67,11 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void finish() {
+    if (epoch_ == Epoch{} && frames_.get_next_sequence() == SequenceNumber{} && !is_stopped_) {
+      // A PublishOpen would replace the creator's live stream, possibly a later one, with an empty stream.
+      admission_request_.reset();
+      stop(std::nullopt);
+    }
     end_deadline_ = std::min(end_deadline_, runtime_.now() + end_timeout_);
     if (!std::exchange(is_ending_, true) && connection_) {
       send_end();
@@ -80,6 +85,7 @@ class Publisher::Session : private ConnectionHandler {
   void handle_admission(const wire::PlacementResponse& response) {
     admission_request_.reset();
     if (response.has_error()) {
+      is_stopped_ = true;
       handler_.on_finished(response.error());
       return;
     }

@@ -56,7 +56,8 @@ class Publisher {
   // Assigns the next sequence number, starting from 0. It never blocks and never refuses a frame before
   // finish(): a frame that cannot reach a relay in time becomes black. `frame` must not be modified later.
   SequenceNumber publish_frame(Buffer frame);
-  // Ends the stream after the frames published so far.
+  // Ends the stream after the frames published so far. A stream without frames that has not been opened on a
+  // relay is cancelled instead, which succeeds and replaces no other stream.
   void finish();
 
   // The newest known placement. Its stream_id is 0 before admission.

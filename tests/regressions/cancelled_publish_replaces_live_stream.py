@@ -18,7 +18,7 @@ from harness.operations import wait_for_admission
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=15, core_count=2)]
 
 
 CREATORS = range(1, 11)
