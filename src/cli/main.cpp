@@ -1,6 +1,10 @@
-#include <fmt/format.h>
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <exception>
 
 #include "cli/command.h"
@@ -37,7 +41,13 @@ void limit_environment_to_selected_commands(CLI::App& parent) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  // Otherwise the next file or socket would become standard error, and receive the messages.
+  if (fcntl(STDERR_FILENO, F_GETFD) == -1) {
+    dup2(open("/dev/null", O_WRONLY), STDERR_FILENO);
+  }
   try {
+    // By default spdlog writes to standard output, which may carry frames.
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("privacy-relay"));
     CLI::App app("Relays live video through face-blurring workers and emits only verified or black frames.",
                  "privacy-relay");
     app.set_version_flag("--version", PRIVACY_RELAY_VERSION);
@@ -48,7 +58,7 @@ int main(int argument_count, char** arguments) {
     CLI11_PARSE(app, argument_count, arguments);
     return 0;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "privacy-relay: {}\n", error.what());
+    std::fprintf(stderr, "privacy-relay: %s\n", error.what());  // fmt::print() throws if the write fails.
     return 1;
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/environment_reference.h"
 #include "cli/command.h"
+#include "cli/progress.h"
 #include "cli/stream_client.h"
 #include "client/publisher.h"
 #include "client/synthetic_source.h"
@@ -53,7 +54,7 @@ class PublishJob : private PublisherHandler {
     timer_->arm_at(client_.loop.now());
     client_.loop.run();
     if (frame_count_ > 0) {
-      fmt::print(stderr, "published {} frames\n", frame_count_);
+      print_progress("published {} frames\n", frame_count_);
     }
     if (!failure_.empty()) {
       throw std::runtime_error(failure_);
@@ -62,23 +63,22 @@ class PublishJob : private PublisherHandler {
 
  private:
   void on_opened() override {
-    fmt::print(stderr, "publishing stream {}\n", publisher_->get_placement().stream_id());
+    print_progress("publishing stream {}\n", publisher_->get_placement().stream_id());
     is_open_ = true;
     timer_->arm_at(client_.loop.now());
   }
 
   void on_moved(const wire::RelayEndpoint& relay, Epoch epoch) override {
-    fmt::print(stderr, "moved to {} with epoch {}\n", relay.address(), to_integer(epoch));
+    print_progress("moved to {} with epoch {}\n", relay.address(), to_integer(epoch));
   }
 
   void on_congested(double bytes_per_second) override {
-    fmt::print(stderr,
-               "the uplink carries only {:.0f} bytes/s, so some frames are black; lower the bit rate\n",
-               bytes_per_second);
+    print_progress("the uplink carries only {:.0f} bytes/s, so some frames are black; lower the bit rate\n",
+                   bytes_per_second);
   }
 
   void on_relay_unreachable(const std::string& address, const std::string& cause) override {
-    fmt::print(stderr, "cannot reach relay {}: {}; retrying\n", address, cause);
+    print_progress("cannot reach relay {}: {}; retrying\n", address, cause);
   }
 
   void on_finished(const std::optional<wire::Error>& error) override {

@@ -67,6 +67,7 @@ struct StreamClient {
         controllers(loop, config.get_controller_addresses()),
         get_token([token = flags.token](CreatorId) { return token; }) {
     disable_core_dumps();
+    std::signal(SIGPIPE, SIG_IGN);
     if (std::isnan(flags.frames_per_second)) {
       throw std::invalid_argument("--fps is not a number");
     }

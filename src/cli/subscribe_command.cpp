@@ -4,6 +4,7 @@
 
 #include "base/environment_reference.h"
 #include "cli/command.h"
+#include "cli/progress.h"
 #include "cli/stream_client.h"
 #include "video/frame_sink.h"
 
@@ -47,8 +48,8 @@ class SubscribeJob : private SubscriptionHandler {
     client_.loop.run();
     if (is_subscribed_) {
       sink_.finish();
-      fmt::print(stderr, "received {} frames, {} black{}\n", frame_count_, black_count_,
-                 black_counts_.empty() ? "" : fmt::format(" {}", black_counts_));
+      print_progress("received {} frames, {} black{}\n", frame_count_, black_count_,
+                     black_counts_.empty() ? "" : fmt::format(" {}", black_counts_));
     }
     if (!failure_.empty()) {
       throw std::runtime_error(failure_);
@@ -57,7 +58,7 @@ class SubscribeJob : private SubscriptionHandler {
 
  private:
   void on_locate_retry(const wire::Error& cause) override {
-    fmt::print(stderr, "retrying after {}\n", format_error(cause));
+    print_progress("retrying after {}\n", format_error(cause));
   }
 
   // The file is opened only now, so that a refused subscription does not truncate an earlier recording.
@@ -67,7 +68,7 @@ class SubscribeJob : private SubscriptionHandler {
       is_subscribed_ = true;
       restart_grace_period();
     }
-    fmt::print(stderr, "receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
+    print_progress("receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
 
   void on_frame(const OutputFrame& frame) override {
@@ -121,8 +122,8 @@ class SubscribeJob : private SubscriptionHandler {
   void await_next_stream(const std::optional<wire::Error>& error) {
     if (!stream_failure_) {
       stream_failure_ = error ? format_error(*error) : "";
-      fmt::print(stderr, "waiting for the creator's next stream after {}\n",
-                 error ? *stream_failure_ : "the end");
+      print_progress("waiting for the creator's next stream after {}\n",
+                     error ? *stream_failure_ : "the end");
       schedule_filler(client_.loop.now());
     }
     options_.first_sequence.reset();

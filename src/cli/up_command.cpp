@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/progress.h"
 #include "cluster/cluster.h"
 #include "net/event_loop.h"
 #include "process/core_count.h"
@@ -68,8 +69,8 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
       }
       has_changed = true;
       is_exit_reported[index] = is_restart_disabled;
-      fmt::print(stderr, "{} exited with {}{}\n", cluster.get_plan().nodes[index].name, *exit_code,
-                 is_restart_disabled ? "" : "; restarting it");
+      print_progress("{} exited with {}{}\n", cluster.get_plan().nodes[index].name, *exit_code,
+                     is_restart_disabled ? "" : "; restarting it");
       if (!is_restart_disabled) {
         cluster.start_node(index);
       }
@@ -117,6 +118,7 @@ void run_up(UpFlags flags) {
   fmt::print("status page: https://{}/\n", plan.config.controllers.front().http_address);
   std::fflush(stdout);
 
+  std::signal(SIGPIPE, SIG_IGN);
   supervise_nodes(cluster, loop, node_list_path, flags.is_restart_disabled);
   cluster.stop_all_nodes(kStopTimeout);
   std::filesystem::remove(node_list_path);

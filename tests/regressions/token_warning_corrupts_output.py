@@ -16,7 +16,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 FRAME_BYTES = 12 + 8 * 6 * 256
