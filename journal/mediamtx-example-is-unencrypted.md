@@ -7,8 +7,7 @@ on the command lines of the shell, `publish` and the codec, and in the pilot on 
 **Cause.** The example left encryption to the operator, and a URL could be passed only as an argument.
 
 **Fix.** Phones push with RTMPS. RTMP and SRT listen on loopback, where `publish` reads them. `--input` and `--output`
-accept `env:NAME`, the codec always gets its URL from the environment, and the pilot passes the passwords with
-`--preserve-env`.
+accept `env:NAME`, the codec always gets its URL from the environment, and the pilot passes the passwords on standard input.
 
 **Rejected, without building them.** An SRT passphrase encrypts the video but not `streamid`, whose password also
 permits an RTMPS push. With the passphrase as the only credential, the path would be open to anonymous RTMPS pushes.
