@@ -10,7 +10,7 @@ from datetime import datetime, timezone
 import pytest
 
 from cluster import wait_until
-from controller_support import list_admin_records, start_admitted_publisher
+from controller_support import list_admin_records, start_publisher
 
 SEEDS = os.environ.get("PRIVACY_RELAY_AUDIT_SEEDS", "1").split()
 WINDOW_SECONDS = 1
@@ -23,11 +23,16 @@ class WatchedStream:
 
     def __init__(self, cluster, creator):
         self.cluster, self.creator, self.outputs = cluster, creator, []
-        self.publisher = start_admitted_publisher(cluster, creator)
+        self.publisher = wait_until(self.try_admission)
         self.subscriber = cluster.start_command("subscribe", "--creator", creator, "--format", "json",
                                                 stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         threading.Thread(target=self.read_outputs, daemon=True).start()
         self.wait_for_visible_frames()
+
+    def try_admission(self):
+        """A relay is ready before the leader has its first report of the workers' capacity."""
+        publisher = start_publisher(self.cluster, self.creator)
+        return publisher.stderr.readline().startswith("publishing stream") and publisher
 
     def read_outputs(self):
         for line in self.subscriber.stdout:
