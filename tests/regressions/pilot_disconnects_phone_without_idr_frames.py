@@ -16,11 +16,11 @@ from harness.processes import start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=30, core_count=3, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4, xfail="strict")]
 
 
 def check_phone():
-    start_video_cluster(detector="yunet", extra_settings="video.detection_height = 270")
+    start_video_cluster(detector="yunet", extra_settings="video.detection_height = 180")
     servers = MediaServers()
     phone = start_program(
         *FFMPEG, "-re", "-f", "lavfi", "-i", "testsrc2=s=640x360:r=10", "-c:v", "libx264",

@@ -17,7 +17,7 @@ from harness.processes import run_program, start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=35, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=35, core_count=4, min_core_count=4, xfail="strict")]
 
 
 FRAME_RATE = 8
@@ -29,7 +29,7 @@ def check_pid_change():
         *FFMPEG, "-f", "lavfi", "-i", f"testsrc2=s=320x180:r={FRAME_RATE}:d=3", "-c:v", "libx264",
         "-g", FRAME_RATE, "-bf", 0, clip_path,
     )
-    start_video_cluster(detector="yunet")
+    start_video_cluster(detector="yunet", extra_settings="video.detection_height = 180")
     url = f"udp://127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
     start_program(
         BINARY, "subscribe", "--creator", 42, "--format", "json", "--output", output_path,

@@ -1,14 +1,14 @@
 """With a raised quorum, streams are admitted that fit only the smallest quorum, or streams that fit are
 refused.
 
-This is the simulation test RaisedQuorumRefusesNewStreams with the seeds 1 to 24.
---control: only seed 24, which that test uses.
+This simulates the scenario of the test RaisedQuorumRefusesNewStreams with the seeds 1 to 24.
+It has no --control.
 """
 
 import tomllib
 
 from harness.case import run_main
-from harness.environment import IS_CONTROL, SOURCE_DIRECTORY
+from harness.environment import SOURCE_DIRECTORY
 from harness.simulator import simulate_scenario
 from harness.variant import Variant
 
@@ -21,7 +21,7 @@ def main():
     return any(
         simulate_scenario(SCENARIO_PATH, "--transform", "opaque", "--seed", seed)["admitted_streams"]
         != expected_count
-        for seed in ([24] if IS_CONTROL else range(1, 25))
+        for seed in range(1, 25)
     )
 
 

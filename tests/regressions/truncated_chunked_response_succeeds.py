@@ -16,7 +16,10 @@ from harness.processes import run_program, start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=20, core_count=2, xfail="strict"), Variant("--control", seconds=25, core_count=2)]
+VARIANTS = [
+    Variant(seconds=20, core_count=4, min_core_count=4, xfail="strict"),
+    Variant("--control", seconds=25, core_count=4, min_core_count=4),
+]
 
 
 FRAME_COUNT = 40
@@ -39,7 +42,7 @@ def check_responses():
             encode_chunk(content)[:half_length],
         ),
     }
-    start_video_cluster()
+    start_video_cluster(extra_settings="video.detection_height = 180")
     has_fault = False
     for name, (extra_header, body) in responses.items():
         with socket.create_server(("127.0.0.1", 0)) as server:
