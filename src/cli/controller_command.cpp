@@ -26,6 +26,7 @@ constexpr Duration kRecordSyncPeriod = 1s;
 
 struct ControllerFlags : IndexedNodeFlags {
   std::optional<std::string> deployment_id;
+  std::string replaced_address;
 };
 
 void run_controller(const ControllerFlags& flags) {
@@ -54,7 +55,8 @@ void run_controller(const ControllerFlags& flags) {
        .face_key = face_key,
        .recorded_term = change_recorder.get_initial_term(),
        .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
-       .local_record = &change_recorder},
+       .local_record = &change_recorder,
+       .replaced_address = flags.replaced_address},
       node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(
@@ -90,6 +92,10 @@ void add_controller_command(CLI::App& app) {
   const auto flags = std::make_shared<ControllerFlags>();
   add_node_flags(command, *flags);
   command.add_option("--deployment-id", flags->deployment_id, "Overrides registry.deployment_id");
+  command
+      .add_option("--replaces", flags->replaced_address,
+                  "The earlier address of this controller, where it has stopped for good")
+      ->type_name("ADDRESS");
   command.callback([flags] { run_controller(*flags); });
 }
 

@@ -32,6 +32,7 @@ struct ControllerOptions {
   std::uint64_t recorded_term = 0;
   std::function<void(std::uint64_t term)> on_elected = [](std::uint64_t) {};
   registry::LocalRecord* local_record = nullptr;  // See RegistryOptions.
+  std::string replaced_address;                   // See RegistryOptions.
 };
 
 class Controller {

@@ -90,6 +90,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
+    request.set_controller_count(static_cast<std::uint32_t>(links_.size()));
     *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
     return request;

@@ -42,6 +42,12 @@ std::string describe_divergence(std::uint64_t revision) {
 
 }  // namespace
 
+std::string describe_unreadable_record(CreatorId creator) {
+  return fmt::format(
+      "the store is damaged: its record of {} cannot be decrypted",
+      creator == kOverridesRecordId ? "the overrides" : fmt::format("creator {}", to_integer(creator)));
+}
+
 ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
                      std::string_view face_key, LocalRecord* local_record, Callbacks callbacks,
                      const Metrics& metrics)
@@ -325,6 +331,7 @@ void ChangeLog::fill_records(const Read& read, const store::StoreResult& result,
   for (std::size_t index = 0; index < read.creators.size(); ++index) {
     const std::vector<store::StoreEntry>& entries =
         result.ranges[kFirstHistoryRange + read.required_positions.size() + index];
+    const bool was_unreadable = unreadable_creators_.erase(read.creators[index]) > 0;
     if (entries.empty()) {
       wire::FaceRecord unregistered;
       unregistered.set_creator_id(to_integer(read.creators[index]));
@@ -336,7 +343,10 @@ void ChangeLog::fill_records(const Read& read, const store::StoreResult& result,
                    decode_value<wire::FaceRecord>(cipher_, entries[0].key, entries[0].value)) {
       cache_.fill_record(*record, read_revision);
     } else {
-      spdlog::error("the stored face record {} cannot be decrypted", entries[0].key);
+      if (!was_unreadable) {
+        spdlog::error("the stored face record {} cannot be decrypted", entries[0].key);
+      }
+      unreadable_creators_.insert(read.creators[index]);
       unreadable_record_counter_.Increment();
       is_backing_off_ = true;
     }

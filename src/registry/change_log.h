@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@
 #include "registry/store_history.h"
 
 namespace privacy_relay::registry {
+
+[[nodiscard]] std::string describe_unreadable_record(CreatorId creator);
 
 // Follows the ordered change log in the store and applies it to a RecordCache. It also loads the records
 // that the cache requests, trims the log, and refuses a store that has lost committed writes.
@@ -65,6 +68,8 @@ class ChangeLog {
   // True if this controller's recent history covers `revision` and no batch `batch_id` ended there.
   [[nodiscard]] bool is_diverged(std::uint64_t revision, std::uint64_t batch_id) const;
   [[nodiscard]] const std::string& get_alarm() const { return alarm_; }
+  // Those whose stored record could not be decrypted at its last read.
+  [[nodiscard]] const std::set<CreatorId>& get_unreadable_creators() const { return unreadable_creators_; }
 
  private:
   // The state when a read was sent.
@@ -115,6 +120,7 @@ class ChangeLog {
   std::int64_t head_store_revision_ = 0;  // The head key's modification revision at position_.
   bool is_ready_ = false;
   std::string alarm_;
+  std::set<CreatorId> unreadable_creators_;
   RevisionsByHistory verified_revisions_;  // position_ is a successor of each.
   RevisionsByHistory unverified_revisions_;
   // Until the log is ready: the local record has the writes up to this revision.

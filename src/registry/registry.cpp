@@ -1,11 +1,13 @@
 #include "registry/registry.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/codec.h"
 #include "protocol/controller_links.h"
 #include "protocol/relay_identity.h"
 #include "registry/lease_table.h"
+#include "registry/membership_guard.h"
 #include "registry/request_queue.h"
 #include "registry/restart_guard.h"
 
@@ -57,17 +59,22 @@ class Registry::Implementation : public ControllerLinks::Observer {
               .on_commit = [this](const auto& batch) { broadcast_batch(batch); },
               .on_verification_change =
                   [this](bool is_verified) {
-                    restart_guard_.set_store_verified(is_verified);
-                    groups_.set_store_verified(is_verified);
+                    membership_guard_.set_store_verified(is_verified);
                     record_missing_positions();
                   }},
              metrics),
         restart_guard_(runtime, store, options.controller_index, options.lease,
                        local_record_ != nullptr && local_record_->get_initial_state().state.has_groups()),
+        membership_guard_(runtime, store, options,
+                          [this](bool is_member) {
+                            restart_guard_.set_store_verified(is_member);
+                            groups_.set_store_verified(is_member);
+                          }),
         quorum_(controller_count_),
         requests_(runtime, cache_, log_, quorum_, options.lease,
                   {.on_ready = [this] { schedule_step(); },
-                   .forward_write = [this](const FaceWrite& write) { return forward_write(write); }},
+                   .forward_write = [this](const FaceWrite& write) { return forward_write(write); },
+                   .get_alarm = [this]() -> const std::string& { return get_alarm(); }},
                   metrics),
         tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }) {
     peers_.add_observer(*this);
@@ -107,7 +114,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   [[nodiscard]] RegistryStatus get_status() const {
     return {.is_ready = log_.is_ready() && restart_guard_.can_grant(),
-            .alarm = log_.get_alarm(),
+            .alarm = get_alarm(),
             .revision = log_.get_revision(),
             .leased_relay_count = leases_.count_leases(),
             .waits = describe_waits()};
@@ -115,6 +122,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
  private:
   friend class Registry;
+
+  [[nodiscard]] const std::string& get_alarm() const {
+    return log_.get_alarm().empty() ? membership_guard_.get_refusal() : log_.get_alarm();
+  }
 
   [[nodiscard]] std::vector<std::string> describe_waits() const {
     std::vector<std::string> waits = groups_.describe_waits();
@@ -128,6 +139,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
     if (std::string failure = local_record_ != nullptr ? local_record_->describe_failure() : "";
         !failure.empty()) {
       waits.push_back(std::move(failure));
+    }
+    if (const std::set<CreatorId>& creators = log_.get_unreadable_creators(); !creators.empty()) {
+      waits.push_back(describe_unreadable_record(*creators.begin()));
     }
     return waits;
   }
@@ -190,6 +204,15 @@ class Registry::Implementation : public ControllerLinks::Observer {
   }
 
   void handle_lease_request(Connection& connection, const wire::LeaseRequest& request) {
+    // The relay's majority would not intersect every majority that confirms a write.
+    if (request.controller_count() != 0 &&
+        request.controller_count() / 2 + controller_count_ / 2 + 2 <= controller_count_) {
+      if (request.has_endpoint()) {
+        spdlog::error("relay {} gets no lease: its configuration has {} controllers, expected {}",
+                      request.endpoint().address(), request.controller_count(), controller_count_);
+      }
+      return;
+    }
     log_.observe_position(make_position(request.highest_revision(), 0));
     log_.observe_position(request.highest_position());
     remove_waiting_request(connection);
@@ -212,7 +235,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
     const bool may_be_rolled_back = request.highest_revision() > log_.get_revision() ||
                                     (!log_.get_alarm().empty() && log_.has_unverified_positions());
-    if (log_.is_ready() && restart_guard_.can_grant() &&
+    if (log_.is_ready() && restart_guard_.can_grant() && membership_guard_.get_refusal().empty() &&
         (!may_be_rolled_back || (leases_.has_lease(connection) && log_.get_alarm().empty()))) {
       leases_.grant_lease(connection, request, log_.get_position());
     }
@@ -363,7 +386,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
       }
     }
     std::uint64_t confirmed_count = 0;
-    if (have_earlier_leases_ended() && log_.get_alarm().empty()) {
+    if (have_earlier_leases_ended() && get_alarm().empty()) {
       confirmation.set_is_confirming(true);
       confirmed_count = leases_.fill_confirmation(
           confirmation, local_record_ != nullptr ? local_record_->get_durable_revision() : UINT64_MAX);
@@ -406,7 +429,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     is_confirmation_due_ = true;
     schedule_step();
     revision_gauge_.Set(static_cast<double>(log_.get_revision()));
-    alarm_gauge_.Set(log_.get_alarm().empty() ? 0 : 1);
+    alarm_gauge_.Set(get_alarm().empty() ? 0 : 1);
     lease_gauge_.Set(static_cast<double>(leases_.count_leases()));
     cache_gauge_.Set(static_cast<double>(cache_.get_entry_count()));
   }
@@ -434,6 +457,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   absl::flat_hash_map<const Connection*, std::size_t> peer_indices_;  // Incoming connections.
   ChangeLog log_;
   RestartGuard restart_guard_;
+  MembershipGuard membership_guard_;
   ConfirmationQuorum quorum_;
   RequestQueue requests_;
   std::size_t last_writer_index_ = controller_index_;

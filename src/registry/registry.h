@@ -26,6 +26,8 @@ struct RegistryOptions {
   // Bounds the cached faces of creators that no relay subscribes to.
   std::size_t max_idle_cache_bytes = std::size_t{64} << 20U;
   LocalRecord* local_record = nullptr;  // Optional. It must outlive the registry.
+  // The earlier address of this controller, at which an operator has stopped it for good.
+  std::string replaced_address;
 };
 
 struct RegistryStatus {

@@ -128,8 +128,8 @@ void RequestQueue::process_requests() {
 }
 
 std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch& batch, TimePoint now) {
-  if (!log_.get_alarm().empty()) {
-    return make_unavailable_result("registry alarm: " + log_.get_alarm());
+  if (const std::string& alarm = callbacks_.get_alarm(); !alarm.empty()) {
+    return make_unavailable_result("registry alarm: " + alarm);
   }
   const Duration age = now - request.start_time;
   if (request.committed_version) {
@@ -145,6 +145,9 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     request.restart_allowance = lease_;
   }
   if (age > (request.kind == Kind::kLoad ? kLoadTimeout : kStoreTimeout) + request.restart_allowance) {
+    if (log_.get_unreadable_creators().contains(request.write.creator)) {
+      return make_unavailable_result(describe_unreadable_record(request.write.creator));
+    }
     const bool lacks_majority = is_blocked || (log_.is_ready() && !quorum_.has_majority_positions());
     return make_unavailable_result(fmt::format("{} did not respond within {} ms",
                                                lacks_majority ? "a majority of controllers" : "the store",

@@ -24,6 +24,8 @@ class RequestQueue {
     std::function<void()> on_ready;
     // Sends the write to another controller and returns true, unless this one should commit it.
     std::function<bool(const FaceWrite&)> forward_write;
+    // Every request fails while it is not empty.
+    std::function<const std::string&()> get_alarm;
   };
 
   RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log, const ConfirmationQuorum& quorum,

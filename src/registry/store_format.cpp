@@ -40,6 +40,10 @@ std::string get_lease_key(std::size_t controller_index) {
   return fmt::format("registry/lease/{}", controller_index);
 }
 
+std::string get_controllers_key() {
+  return "registry/controllers";
+}
+
 std::string get_groups_key(std::size_t controller_index) {
   return fmt::format("registry/groups/{}", controller_index);
 }

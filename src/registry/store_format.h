@@ -27,6 +27,8 @@ inline constexpr std::string_view kHistoryPrefix = "controller/history/";
 [[nodiscard]] std::string get_barrier_key(std::size_t controller_index);
 // The longest unexpired lease that the controller may have granted, in decimal milliseconds.
 [[nodiscard]] std::string get_lease_key(std::size_t controller_index);
+// The StoredControllers.
+[[nodiscard]] std::string get_controllers_key();
 // The controller's StoredLeaseGroups.
 [[nodiscard]] std::string get_groups_key(std::size_t controller_index);
 // The OverrideList that release 0.2.0 wrote, in plaintext. It is version 0 of the record kOverridesRecordId.

@@ -3,7 +3,6 @@ any relay.
 
 Two [[controllers]] are added to the file and started, and controller-0 gets SIGTERM as the first step of the
 rolling restart. The script fails if frames that were published after either acknowledgment show the face.
---control: the relays restart with the new file before the commands.
 """
 
 import collections
@@ -11,14 +10,13 @@ import time
 
 from harness.case import run_main
 from harness.cluster import LocalCluster
-from harness.environment import IS_CONTROL
 from harness.faces import register_face
 from harness.operations import wait_for_lease_groups
 from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=50)]
 
 
 ADDED_CONTROLLERS = ["controller-1", "controller-2"]
@@ -48,10 +46,6 @@ def main():
         time.sleep(6)
         print("ready:", {name: cluster.is_ready(name) for name in ADDED_CONTROLLERS})
         print("status:", cluster.run_command("status").stdout.splitlines()[:1])
-        for name in cluster.list_nodes("relay") if IS_CONTROL else []:
-            cluster.terminate_nodes([name])
-            cluster.start_node(name)
-            time.sleep(5)
         cluster.terminate_nodes(["controller-0"])
         visible_count = 0
         for creator, command in ((1, ("face", "delete", "--creator", 1)), (2, ("admin", "force-black", 2))):

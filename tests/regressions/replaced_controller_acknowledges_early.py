@@ -4,7 +4,7 @@ visible.
 Two controllers, one relay and one worker are cut off from the other nodes; clients still reach that relay.
 controller-0 is then started on another host. The script fails if frames that were published after either
 acknowledgment show the face.
---control: the cut-off controller-0 is killed before its replacement starts.
+--control: the cut-off controller-0 is killed before its replacement starts with --replaces.
 """
 
 import collections
@@ -19,7 +19,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=75)]
 
 
 def main():
@@ -38,6 +38,8 @@ def main():
         require_condition(subscriber.count_outcomes()["face"], "the face was never visible")
         if IS_CONTROL:
             cluster.kill_node("controller-0")
+            flags = ["--replaces", cluster.get_address("controller-0")]
+            cluster.commands[replacement] = cluster.commands[replacement] + flags
         # The reachable nodes restart with the replacement's address.
         text = cluster.config_path.read_text()
         for ports in (cluster.ports, cluster.http_ports):

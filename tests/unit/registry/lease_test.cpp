@@ -325,6 +325,41 @@ TEST_F(RegistryTest, ControllersThatLoadedAnEmptyStoreFenceTheLeasesOfTheRealOne
   EXPECT_TRUE(keeps_all_leases(3 * kLease));
 }
 
+TEST_F(RegistryTest, AnotherControllerCountNeedsANewDeploymentId) {
+  controllers[0].options.controller_addresses.resize(1);
+  restart_controller(0);
+  network.run_for(2 * kLease);
+  EXPECT_THAT(get_status(0).alarm, HasSubstr("has 1 controllers, but the cluster has 3"));
+  EXPECT_EQ(execute_write(0, {kBob, make_reference("bob"), {}, "request"}).status, FaceStatus::kUnavailable);
+  kill_controllers();
+  controllers[0].options.deployment_id = "second";
+  controllers[0].start();
+  replace_face(0, kAlice, make_reference("first"));
+}
+
+TEST_F(RegistryTest, ControllerAtAnotherAddressMustNameTheOneThatItReplaces) {
+  controllers[1].kill();
+  for (const std::size_t index : {0, 2}) {
+    controllers[index].options.controller_addresses[0] = "controller-0:2";
+    restart_controller(index);
+  }
+  network.run_for(2 * kLease);
+  EXPECT_THAT(get_status(0).alarm, HasSubstr("--replaces controller-0:1"));
+  EXPECT_EQ(execute_write(2, {kBob, make_reference("bob"), {}, "request"}).status, FaceStatus::kUnavailable);
+  for (const char* replaced_address : {"controller-0:1", ""}) {
+    controllers[0].options.replaced_address = replaced_address;
+    restart_controller(0);
+    replace_face(0, kAlice, make_reference(replaced_address));
+  }
+}
+
+TEST_F(RegistryTest, RelayThatKnowsTooFewControllersGetsNoLease) {
+  SubscribingRelay relay(network.add_node("relay-9", Role::kRelay), {addresses[0]},
+                         make_directory_options("relay-9"));
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 2 * kLease));
+  EXPECT_TRUE(add_relay().has_lease());
+}
+
 TEST_F(RegistryTest, MessagesFromOtherRolesAreRejected) {
   replace_face(0, kAlice, make_reference("first"));
   wire::FaceSubscribe subscription;

@@ -173,6 +173,8 @@ TEST_F(RegistryTest, RecordCopiedToAnotherCreatorIsRejected) {
   backend.apply_transaction(
       {.puts = {{get_record_key(kBob), read_store_entries("registry/0/face/")[0].value}}});
   EXPECT_EQ(execute_read(0, kBob).status, FaceStatus::kUnavailable);
+  EXPECT_THAT(execute_read(0, kBob).error, HasSubstr("creator 2 cannot be decrypted"));
+  EXPECT_THAT(get_status(0).waits, testing::Contains(HasSubstr("creator 2 cannot be decrypted")));
   replace_face(0, CreatorId{3}, make_reference("unaffected"));
 }
 
