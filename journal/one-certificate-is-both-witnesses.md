@@ -5,16 +5,15 @@ two declared domains and a faulty plugin that was faster than the others. The st
 
 **Cause.** The verifiers compared the domains of the workers' own `WorkerHello` messages, which nothing authenticated.
 
-**Fix.** `keys export --node --failure-domain` puts the domain in the certificate. With `witness` and `regions`, a relay
-takes a worker's domain from the certificate of the connection that carries its results. A certificate without a domain
-keeps the first one declared with it, so it is one domain, and two such certificates in one rack are still one domain.
-Controllers apply the same rule, so that admission and `admin workers` see the domains that count. `up`, `bench` and the
-pilot issue a certificate to each worker, which `worker --certificate` selects.
+**Fix.** `keys export --node --failure-domain` puts the domain in the certificate. A certificate without a domain keeps
+the first one declared with it at each relay. With `witness` and `regions`, a relay does not use a worker whose declared
+domain differs from that of the certificate on the connection that would carry its results. `up`, `bench` and the pilot
+issue a certificate to each worker, which `worker --certificate` selects. The first version moved such a worker to its
+certificate's domain, which [leaked](shared-certificate-splits-failure-domain.md).
 
 **Rejected, without building them.** Using the serial number as the domain would turn two hosts of one rack into two
-domains. Refusing a worker whose declaration differs would make its usability depend on the order in which each relay
-connects. Applying the rule with `checker` would remove the spreading over domains from clusters with a shared
-certificate, where no result confirms another.
+domains. Applying the rule with `checker` would take workers from clusters with a shared certificate, where no result
+confirms another.
 
 **Cost.** A `witness` or video cluster whose workers share `worker.crt` is one domain, and black, until its hosts have
 their own certificates. A host with two valid certificates can still be two domains, which is how `up` and the pilot
@@ -22,4 +21,4 @@ work on one machine. Relays' domains stay declared, because no result depends on
 
 **Tests.** `tests/regressions/one_certificate_is_both_witnesses.py`, whose correct workers now have their own
 certificates: no leak, and the other creators' streams are visible.
-`test_workers_with_one_certificate_never_confirm_each_other` checks the relay's rule without the controllers'.
+`test_workers_with_one_certificate_never_confirm_each_other` covers a certificate that names a domain.

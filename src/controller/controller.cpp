@@ -71,8 +71,7 @@ class Controller::Implementation {
               sessions_.erase(id);
             },
             metrics.add_counter("controller_rejected_messages_total", "Malformed or unexpected messages."),
-            metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading."),
-            config.verifier != VerifierKind::kChecker},
+            metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading.")},
         listener_(runtime.listen(
             options.listen_address.empty() ? config.controllers.at(options.index).address
                                            : options.listen_address,

@@ -253,7 +253,7 @@ bool Session::register_relay(const wire::RelayHello& hello) {
   return true;
 }
 
-bool Session::register_worker(wire::WorkerHello hello) {
+bool Session::register_worker(const wire::WorkerHello& hello) {
   if (!is_valid_name(hello.name()) || !is_valid_name(hello.address()) || hello.slot_count() == 0) {
     return false;
   }
@@ -270,16 +270,6 @@ bool Session::register_worker(wire::WorkerHello hello) {
   }
   if (context_.health.get_membership().workers.contains(hello.incarnation())) {
     return false;
-  }
-  if (context_.binds_worker_domains) {
-    if (std::string domain = connection_->bind_failure_domain(hello.failure_domain());
-        domain != hello.failure_domain()) {
-      spdlog::warn(
-          "worker {} declares the failure domain {}, but its certificate belongs to {}; issue one with "
-          "`keys export --node NAME --failure-domain DOMAIN`",
-          hello.name(), hello.failure_domain(), domain);
-      hello.set_failure_domain(std::move(domain));
-    }
   }
   worker_ = &context_.health.add_worker(*this, hello);
   return true;

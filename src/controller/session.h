@@ -24,7 +24,6 @@ struct SessionContext {
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
   prometheus::Counter& send_overflow_counter;
-  bool binds_worker_domains = false;  // The verifier needs results from two failure domains.
 };
 
 // One accepted connection. It checks each message against the peer's role and routes it.
@@ -54,7 +53,7 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   [[nodiscard]] bool handle_placement_request(const Message& message,
                                               const PlacementService::Respond& respond);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
-  [[nodiscard]] bool register_worker(wire::WorkerHello hello);
+  [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
   [[nodiscard]] bool may_read_requests();
   void release_replaced_streams(const wire::RelayLoad& load);
   void record_ends(const wire::StreamEnds& ends);

@@ -164,6 +164,12 @@ void WorkerLink::cancel_attempt(std::uint64_t attempt_id) {
 }
 
 void WorkerLink::on_message(Connection& connection, const Message& message) {
+  if (!is_ready_ && !verify_failure_domain()) {
+    on_closed(connection,
+              fmt::format("its certificate belongs to another failure domain than {}", declared_domain_));
+    connect_time_ += kReplacedWorkerBackoff;
+    return;
+  }
   if (handle_message(message)) {
     return;
   }
@@ -176,12 +182,11 @@ void WorkerLink::on_message(Connection& connection, const Message& message) {
   }
 }
 
-// Results that confirm each other must come from two domains, which one certificate can never provide.
-void WorkerLink::bind_failure_domain() {
-  if (verifier_.get_demand({}).result_count < 2) {
-    return;
-  }
-  source_.failure_domain_hash = hash_text(connection_->bind_failure_domain(declared_domain_));
+// Results that confirm each other must come from two domains, which one certificate can never provide. Moving
+// the worker to its certificate's domain instead would let it confirm the workers of its true domain.
+bool WorkerLink::verify_failure_domain() {
+  return verifier_.get_demand({}).result_count < 2 ||
+         connection_->bind_failure_domain(declared_domain_) == declared_domain_;
 }
 
 bool WorkerLink::handle_message(const Message& message) {
@@ -194,7 +199,6 @@ bool WorkerLink::handle_message(const Message& message) {
     if (!is_ready_) {
       return false;
     }
-    bind_failure_domain();
     connection_->limit_retransmission(kRetransmissionTimeout);
     connect_failure_count_ = 0;
     return true;

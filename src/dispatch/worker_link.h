@@ -141,7 +141,7 @@ class WorkerLink : ConnectionHandler {
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] bool handle_message(const Message& message);
-  void bind_failure_domain();
+  [[nodiscard]] bool verify_failure_domain();
   void send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification, Duration remaining,
                      std::uint32_t flags);
   void record_load_report(TimePoint now, const ResultHeader& header);
