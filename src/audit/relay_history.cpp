@@ -52,7 +52,8 @@ void RelayHistory::record_contact(RelayAddress relay) {
   const auto [entry, is_new] = relays_.try_emplace(relay.name());
   RelayAddress& known = entry->second;
   if (!is_new) {
-    relay.set_start_unix_nanoseconds(known.start_unix_nanoseconds());
+    relay.set_start_unix_nanoseconds(
+        std::min(relay.start_unix_nanoseconds(), known.start_unix_nanoseconds()));
   }
   if (is_new || relay.http_address() != known.http_address() || relay.has_stopped() != known.has_stopped()) {
     next_save_time_ = 0;
@@ -64,6 +65,14 @@ void RelayHistory::record_contact(RelayAddress relay) {
     start_time_ = std::max(start_time_, oldest->second.contact_unix_nanoseconds());
     relays_.erase(oldest);
   }
+}
+
+void RelayHistory::record_connection(const std::string& name) {
+  RelayAddress relay;
+  relay.set_name(name);
+  relay.set_start_unix_nanoseconds(read_unix_nanoseconds());
+  const auto known = relays_.find(name);
+  record_contact(known == relays_.end() ? relay : known->second);
 }
 
 void RelayHistory::save_changes() {

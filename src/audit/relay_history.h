@@ -19,6 +19,8 @@ class RelayHistory {
   ~RelayHistory();
 
   void record_contact(RelayAddress relay);
+  // For a relay on the wire protocol, which may emit frames without ever requesting a seal.
+  void record_connection(const std::string& name);
   // Call it periodically. It writes the file on another thread if the file is outdated.
   void save_changes();
   [[nodiscard]] RelayList get_list() const;

@@ -187,6 +187,7 @@ void Report::check_continuity(Summary& summary) const {
       summary.incomplete_log_names.insert(std::move(log_name));
     }
     summary.unsealed_count += timeline.count_unsealed_boundaries(query_);
+    summary.has_unrecorded_relay |= timeline.has_unrecorded_relay(query_);
     summary.is_period_covered |= timeline.spans_period(query_);
   }
 }

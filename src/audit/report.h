@@ -37,6 +37,7 @@ class Report {
     std::size_t unsealed_count = 0;
     std::uint64_t missing_count = 0;             // Sequence numbers without a record, between those with one.
     std::set<std::string> incomplete_log_names;  // See StreamTimeline::list_incomplete_logs().
+    bool has_unrecorded_relay = false;           // See StreamTimeline::has_unrecorded_relay().
     bool is_period_covered = false;              // StreamTimeline::spans_period() holds for one stream.
     std::vector<std::string> alterations;
   };

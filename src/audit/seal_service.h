@@ -17,6 +17,7 @@ class SealService {
  public:
   SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path);
 
+  [[nodiscard]] RelayHistory& get_history() { return history_; }
   void set_key(SealKey key) { key_ = std::move(key); }
 
  private:

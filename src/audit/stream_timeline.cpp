@@ -13,7 +13,7 @@ namespace {
 constexpr std::uint64_t kHandoverNanoseconds = 1s / 1ns;
 
 bool is_closing_event(const Record& record) {
-  return record.event() == EVENT_CLOSED || record.event() == EVENT_ENDED;
+  return record.event() == EVENT_CLOSED || record.event() == EVENT_ENDED || record.event() == EVENT_MOVED;
 }
 
 // Earlier releases recorded no events.
@@ -27,6 +27,16 @@ bool are_consecutive(const Record* previous, const Record& next) {
     return next.event() == EVENT_OPENED || is_first_frame(next);
   }
   return next.sequence() == previous->sequence() + (previous->event() == EVENT_NONE ? 1 : 0);
+}
+
+// False at either end of the context, where the other relay's event of a handover may be just outside it.
+bool is_handover_near_period(const Record& event, const Query& query) {
+  const std::uint64_t handover_end = event.unix_nanoseconds() + kHandoverNanoseconds;
+  if (event.event() == EVENT_OPENED) {
+    return handover_end >= query.first_unix_nanoseconds();
+  }
+  return (event.event() == EVENT_CLOSED || event.event() == EVENT_MOVED) &&
+         handover_end < query.last_unix_nanoseconds() + kContextPeriod / 1ns;
 }
 
 }  // namespace
@@ -97,15 +107,26 @@ bool StreamTimeline::has_unknown_epoch(const Query& query) const {
   for (const Record* record : records_) {
     epochs.insert(record->epoch());
   }
-  // At either end of the context, the other relay's event may be just outside it.
-  const std::uint64_t context_end = query.last_unix_nanoseconds() + kContextPeriod / 1ns;
   return std::ranges::any_of(records_, [&](const Record* record) {
-    const std::uint64_t handover_end = record->unix_nanoseconds() + kHandoverNanoseconds;
-    if (record->event() == EVENT_OPENED) {
-      return !epochs.contains(record->epoch() - 1) && handover_end >= query.first_unix_nanoseconds();
+    return is_handover_near_period(*record, query) &&
+           !epochs.contains(record->event() == EVENT_OPENED ? record->epoch() - 1 : record->epoch() + 1);
+  });
+}
+
+bool StreamTimeline::has_unrecorded_relay(const Query& query) const {
+  return std::ranges::any_of(records_, [&](const Record* event) {
+    if (!is_handover_near_period(*event, query)) {
+      return false;
     }
-    return record->event() == EVENT_CLOSED && !epochs.contains(record->epoch() + 1) &&
-           handover_end < context_end;
+    if (event->event() == EVENT_OPENED) {
+      return event->sequence() > 0 && std::ranges::none_of(records_, [&](const Record* other) {
+               return other->event() == EVENT_NONE ? other->sequence() + 1 == event->sequence()
+                                                   : other->epoch() < event->epoch();
+             });
+    }
+    return event->event() == EVENT_MOVED && std::ranges::none_of(records_, [&](const Record* other) {
+             return other->epoch() > event->epoch();
+           });
   });
 }
 

@@ -18,6 +18,8 @@ class StreamTimeline {
 
   // The logs that have records of the stream, and may have lost others of the period.
   [[nodiscard]] std::vector<std::string> list_incomplete_logs(const Query& query) const;
+  // Whether a handover shows that a relay served the stream, and that relay has no record of it.
+  [[nodiscard]] bool has_unrecorded_relay(const Query& query) const;
   // The unsealed records that are not frames of the period, but on which list_incomplete_logs() depends.
   [[nodiscard]] std::size_t count_unsealed_boundaries(const Query& query) const;
   // Whether the records show which relay had the publisher at each time of the period, so that no other log

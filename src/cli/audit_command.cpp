@@ -61,6 +61,9 @@ std::vector<std::string> list_unconfirmed_reasons(const audit::Report::Summary& 
                     "or no start or end yet",
                     log_name));
   }
+  if (summary.has_unrecorded_relay) {
+    reasons.emplace_back("a stream moved from or to a relay of which no record was found");
+  }
   if (!incomplete_sources.empty() && !summary.is_period_covered) {
     reasons.push_back(
         fmt::format("the records do not span the period, and these sources are unavailable or incomplete: {}",

@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kResignTimeout = 500ms;
 // 200 relays send over 1,000 messages a second, and each would otherwise cost a wake-up.
 constexpr Duration kCoalescingInterval = 1ms;
+constexpr Duration kRelayHistoryPeriod = 250ms;
 constexpr Duration kRecordSyncPeriod = 1s;
 
 struct ControllerFlags : IndexedNodeFlags {
@@ -72,6 +73,11 @@ void run_controller(const ControllerFlags& flags) {
   audit::SealService seal_service(loop, node.get_http_server(),
                                   audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
                                   config.state_directory / ("audit-relays-" + std::to_string(flags.index)));
+  const PeriodicTimer relay_history_timer(loop, kRelayHistoryPeriod, [&] {
+    for (const controller::RelaySummary& relay : controller.list_relays()) {
+      seal_service.get_history().record_connection(relay.endpoint.node_name());
+    }
+  });
   node.set_secret_reload([&] {
     authority.reload_keys();
     seal_service.set_key(audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));

@@ -49,9 +49,9 @@ void AuditEventWriter::record_heartbeat_if_due(SequenceNumber next_sequence, Tim
   }
 }
 
-void AuditEventWriter::record_close(bool has_ended, SequenceNumber next_sequence) {
+void AuditEventWriter::record_close(audit::Event event, SequenceNumber next_sequence) {
   if (std::exchange(is_open_, false)) {
-    append_event(has_ended ? audit::EVENT_ENDED : audit::EVENT_CLOSED, next_sequence);
+    append_event(event, next_sequence);
   }
 }
 

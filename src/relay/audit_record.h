@@ -20,7 +20,7 @@ class AuditEventWriter {
   // These two do nothing unless the stream is open. After a close, no frame may be emitted until the next
   // open.
   void record_heartbeat_if_due(SequenceNumber next_sequence, TimePoint now);
-  void record_close(bool has_ended, SequenceNumber next_sequence);
+  void record_close(audit::Event event, SequenceNumber next_sequence);
 
  private:
   void append_event(audit::Event event, SequenceNumber next_sequence);

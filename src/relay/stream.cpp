@@ -41,7 +41,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
 }
 
 Stream::~Stream() {
-  audit_events_.record_close(has_publisher_end(), get_emitted_end());
+  record_closing_event();
   evict_publisher(wire::UNKNOWN_STREAM, "is no longer on this relay");
   fanout_.close(make_stream_error(wire::UNKNOWN_STREAM, "is no longer on this relay"));
 }
@@ -225,13 +225,20 @@ void Stream::complete_end() {
   if (phase_ != Phase::kEnding || pipeline_.get_window().has_waiting_slots()) {
     return;
   }
-  audit_events_.record_close(/*has_ended=*/true, get_emitted_end());
+  record_closing_event();
   wire::StreamEnd end;
   end.set_stream_id(assignment_.placement().stream_id());
   end.set_creator_id(assignment_.placement().creator_id());
   end.set_end_sequence(to_integer(get_emitted_end()));
   delegate_.on_end(end);
   enter_phase(Phase::kStoringEnd);
+}
+
+void Stream::record_closing_event() {
+  const audit::Event event = has_publisher_end()          ? audit::EVENT_ENDED
+                             : phase_ == Phase::kReserved ? audit::EVENT_MOVED
+                                                          : audit::EVENT_CLOSED;
+  audit_events_.record_close(event, get_emitted_end());
 }
 
 void Stream::enter_phase(Phase phase) {
@@ -323,7 +330,7 @@ void Stream::sweep(TimePoint now) {
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   pipeline_.sweep(now);
   if (publisher_ == nullptr && !pipeline_.get_window().has_waiting_slots()) {
-    audit_events_.record_close(has_publisher_end(), get_emitted_end());
+    record_closing_event();
   }
   audit_events_.record_heartbeat_if_due(get_emitted_end(), now);
   const Wait wait = get_wait();

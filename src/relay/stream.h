@@ -111,6 +111,7 @@ class Stream : private FramePipeline::Delegate {
   void enter_phase(Phase phase);
   void evict_publisher(wire::ErrorCode code, const std::string& description);
   void complete_end();
+  void record_closing_event();
   void on_output() override;
   void list_output_working_set(WorkingSet& working_set) const override;
   void update_subscriptions();

@@ -110,14 +110,14 @@ def test_workers_with_one_certificate_never_confirm_each_other(start_cluster):
     cluster = start_cluster(relays=1, workers=3, failure_domains=3, settings='verifier = "witness"')
     assert {"worker-0", "worker-1"} in list_witness_sets(1)
 
-    # The controllers keep their connections and three domains, so only the relay's own check applies.
     worker, relay, directory = cluster.workers[1], cluster.relays[0], cluster.directory / "worker-keys"
     for suffix in (".crt", ".key"):
         shutil.copy(directory / f"worker-0{suffix}", directory / f"worker-1{suffix}")
     reload_certificates([worker], "accepted")
     relay.drain()
     relay.start()
-    wait_until(lambda: relay.get_metric("healthy_workers") == 3)
+    wait_until(lambda: "belongs to another failure domain than domain-1" in relay.log_path.read_text())
+    wait_until(lambda: relay.get_metric("healthy_workers") == 2)
     wait_until(lambda: cluster.run_command("publish", "--creator", 2, "--synthetic", "--frames", 1,
                                            check=False).returncode == 0)
     witness_sets = list_witness_sets(3)

@@ -104,6 +104,14 @@ TEST(Report, ReturnToAnEarlierRelayNeedsTheEpochInBetween) {
   EXPECT_TRUE(summarize_ranges({first, {2, 130, 135, false, 2, EVENT_CLOSED}, third}).is_period_covered);
 }
 
+TEST(Report, HandoverNeedsRecordsOfBothRelays) {
+  const FrameRange first{1, 0, 150, false, 1, EVENT_MOVED};
+  const FrameRange second{2, 150, 300, false, 2};
+  EXPECT_TRUE(summarize_ranges({first}).has_unrecorded_relay);
+  EXPECT_TRUE(summarize_ranges({second}).has_unrecorded_relay);
+  EXPECT_FALSE(summarize_ranges({first, second}).has_unrecorded_relay);
+}
+
 TEST(Report, EndCoversTheRestOfThePeriodOnlyForItsOwnStream) {
   const FrameRange ended{1, 0, 150, false, 1, EVENT_ENDED};
   EXPECT_TRUE(summarize_ranges({ended}, /*selects_stream=*/true).is_period_covered);
