@@ -164,13 +164,14 @@ void WorkerLink::cancel_attempt(std::uint64_t attempt_id) {
 }
 
 void WorkerLink::on_message(Connection& connection, const Message& message) {
-  if (!is_ready_ && !verify_failure_domain()) {
-    on_closed(connection,
-              fmt::format("its certificate belongs to another failure domain than {}", declared_domain_));
-    connect_time_ += kReplacedWorkerBackoff;
-    return;
-  }
+  const bool is_first_message = !is_ready_;
   if (handle_message(message)) {
+    // Only the greeting shows that declared_domain_ is from the process that has this certificate.
+    if (is_first_message && !verify_failure_domain()) {
+      on_closed(connection,
+                fmt::format("its certificate belongs to another failure domain than {}", declared_domain_));
+      connect_time_ += kReplacedWorkerBackoff;
+    }
     return;
   }
   if (!is_ready_ && message.type == MessageType::kWorkerGreeting) {
