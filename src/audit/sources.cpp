@@ -44,8 +44,13 @@ KnownRelays list_relays(EventLoop& loop, const Config& config) {
       RelayAddress& merged = known.relays.try_emplace(relay.name(), relay).first->second;
       const std::uint64_t start_time =
           std::min(merged.start_unix_nanoseconds(), relay.start_unix_nanoseconds());
+      // A controller that has had no seal request from the relay does not know its address.
+      const std::string any_address = std::max(merged.http_address(), relay.http_address());
       if (relay.contact_unix_nanoseconds() > merged.contact_unix_nanoseconds()) {
         merged = relay;
+      }
+      if (merged.http_address().empty()) {
+        merged.set_http_address(any_address);
       }
       merged.set_start_unix_nanoseconds(start_time);
     }
@@ -93,7 +98,9 @@ SourceErrors query_cluster(const Config& config, Report& report) {
     const RelayAddress& relay = entry++->second;
     const std::string holder = fmt::format("relay {:?}", relay.name());
     EvidenceList list;
-    if (!parse_response(result, list)) {
+    if (relay.http_address().empty()) {
+      errors.failures.push_back(holder + " has no audit log, or cannot reach the controllers' HTTP ports");
+    } else if (!parse_response(result, list)) {
       errors.failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
     }
     if (!is_answer_complete(relay, list, report.get_query())) {

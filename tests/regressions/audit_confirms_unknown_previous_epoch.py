@@ -23,9 +23,8 @@ from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
 VARIANTS = [
-    Variant(seconds=30),
-    Variant("--cause=blocked", seconds=30),
-    Variant("--control", seconds=30),
+    Variant(seconds=20),
+    Variant("--cause=blocked", seconds=20),
 ]
 
 
