@@ -68,8 +68,11 @@ void measure_verifier(VerifierKind kind, const std::string& transform_name, std:
   measure_step("relay: verify results", samples, [&](Sample& sample) {
     verify::Verification& state = sample.verification;
     state.votes.clear();
-    return verifier->verify_result(state, {state.binding, sample.output, {1, 1}}).frame ||
-           verifier->verify_result(state, {state.binding, sample.output, {2, 2}}).frame ||
+    if (verifier->verify_result(state, {state.binding, sample.output, {1, 1}}).frame) {
+      return true;
+    }
+    state.record_own_canary(1);
+    return verifier->verify_result(state, {state.binding, sample.output, {2, 2}}).frame ||
            verifier->release_frame(state, {}, true);
   });
   measure_step("relay: prepare canary", samples, [&](Sample& /*sample*/) {

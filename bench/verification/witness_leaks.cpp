@@ -24,7 +24,7 @@ constexpr std::uint64_t kMaxStrangerCount = 6;
 constexpr Dimensions kDimensions{4, 2};
 constexpr Duration kTickPeriod = 2ms;
 constexpr Duration kCanaryInterval = 20ms;
-constexpr Duration kOwnCanaryInterval = 40ms;
+constexpr Duration kHedgeDelay = 40ms;
 constexpr TimePoint kOnsetTime{500ms};
 constexpr double kTargetFramesPerHour = 1.2e6 * 3600;
 
@@ -38,12 +38,18 @@ struct Totals {
       0;  // The sum over emitted frames of the probability that their votes coincide.
 };
 
+struct OwnCanaries {
+  std::uint64_t sent_count = 0;
+  TimePoint next_time;
+  std::vector<std::uint64_t> passed_workers;
+};
+
 struct Frame {
   verify::Verification verification;
   Buffer expected_output;  // Empty for a canary.
   Buffer correct_result;
   TimePoint arrival_time;
-  TimePoint send_time;  // Of its latest attempt or canary.
+  std::shared_ptr<OwnCanaries> own_canaries = std::make_shared<OwnCanaries>();  // Shared with those canaries.
   std::uint64_t stranger_count = 0;
   std::uint64_t first_worker = 0;
   std::uint64_t attempt_count = 0;
@@ -98,7 +104,7 @@ class Episode {
     send_attempts(frames_.emplace_back(std::move(frame)), arrival_time);
   }
 
-  void add_canary(std::uint64_t worker) {
+  Frame& add_canary(std::uint64_t worker) {
     last_canary_time_ = now_;
     Frame& canary = frames_.emplace_back(
         Frame{.verification = verifier_->prepare_canary({}, {}, face_, random_.generate()),
@@ -106,6 +112,7 @@ class Episode {
               .first_worker = worker});
     canary.correct_result = canary.verification.expected_output;
     send_attempts(canary, now_);
+    return canary;
   }
 
   void send_attempts(Frame& frame, TimePoint time) {
@@ -113,7 +120,6 @@ class Episode {
     while (frame.pending_results.size() < result_count && frame.attempt_count < kMaxAttemptCount) {
       const std::uint64_t worker = (frame.first_worker + frame.attempt_count++) % kWorkerCount;
       worker::BoundOutput output{frame.verification.binding, frame.correct_result};
-      frame.send_time = time;
       if (time >= kOnsetTime && is_faulty_.at(worker) && random_.generate_fraction() < skip_rate_) {
         output.frame = Buffer::copy_from(output.frame.view());
         corrupter_.corrupt_output(worker::FaultMode::kSkipFace, frame.verification.payload, output);
@@ -131,15 +137,22 @@ class Episode {
       (void)verifier_->verify_result(frame.verification, results.begin()->second);
     }
     send_attempts(frame, now_);
+    OwnCanaries& own_canaries = *frame.own_canaries;
+    for (const std::uint64_t worker : own_canaries.passed_workers) {
+      frame.verification.record_own_canary(worker);
+    }
     const verify::Demand demand = verifier_->get_demand(frame.verification);
     const Duration remaining = frame.arrival_time + kFrameDeadline - now_;
     if (frame.expected_output.empty()) {
+      if (results.empty() && frame.attempt_count == 1) {
+        own_canaries.passed_workers.push_back(frame.first_worker % kWorkerCount);
+      }
       return results.empty();
     }
     if (demand.needs_own_canary) {
-      if (demand.result_count == 0 && now_ >= frame.send_time + kOwnCanaryInterval) {
-        frame.send_time = now_;
-        add_canary(frame.verification.votes.back().source.worker_incarnation);
+      if (own_canaries.sent_count < frame.attempt_count && now_ >= own_canaries.next_time) {
+        own_canaries.next_time = now_ + kHedgeDelay;
+        add_canary(frame.first_worker + own_canaries.sent_count++).own_canaries = frame.own_canaries;
       }
     } else if (demand.needs_canary && now_ >= last_canary_time_ + kCanaryInterval) {
       add_canary(frame.first_worker);
@@ -162,7 +175,7 @@ class Episode {
       return;
     }
     ++totals_.frame_count;
-    totals_.dispatch_count += static_cast<double>(frame.attempt_count);
+    totals_.dispatch_count += static_cast<double>(frame.attempt_count + frame.own_canaries->sent_count);
     if (!output) {
       ++totals_.blank_count;
       return;

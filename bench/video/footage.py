@@ -22,6 +22,7 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster, Stream, start_cluster
 sys.path.append(str(SOURCE_DIRECTORY / "bench"))
 from processes import read_cpu_seconds  # noqa: E402
 
+OBSCURED_FRAME_COUNT = 10  # The first frames of a stream do not show the scene.
 ADMISSION_ATTEMPT_COUNT = 30
 MIN_FACE_WIDTH = 32
 MAX_PIXEL_ERROR = 12  # Of a visible pixel, after smoothing. It allows for the output's H.264.
@@ -106,6 +107,7 @@ def measure_strangers(cluster: LocalCluster, arguments: argparse.Namespace) -> N
              [prepare_video(path, arguments.centerface, arguments.directory) for path in arguments.inputs])
     for clip_path, labels in clips:
         tally, visible_shares = Tally(), []
+        labels = {index: faces for index, faces in labels.items() if index >= OBSCURED_FRAME_COUNT}
         for frame in relay_clip(cluster, 1, clip_path, labels):
             is_scenery = numpy.ones_like(frame.is_visible)
             for face in frame.faces:

@@ -51,6 +51,7 @@ class RelayThread {
     relay::RelayOptions options{.listen_address = offset_port(flags.listen_address, loop_index),
                                 .controller_addresses = config.get_controller_addresses(),
                                 .verifier = config.verifier,
+                                .masking_policy = config.video.policy,
                                 .config = config.relay};
     options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
     options.endpoint.set_node_name(flags.name);

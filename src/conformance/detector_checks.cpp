@@ -16,7 +16,8 @@ void check_decoys(Detector& detector, std::uint64_t seed) {
   for (const PictureSize size : {PictureSize{138, 414}, {360, 640}, {480, 480}, {554, 414}, {640, 360}}) {
     const DecoyPattern pattern = select_decoy_pattern(seed, SequenceNumber{} + size.width);
     const Buffer payload =
-        create_payload(size, pattern, [](const MutablePictureView& scene) { fill_picture(scene, kBlack); });
+        create_payload(size, pattern, SearchMode::kUpright,
+                       [](const MutablePictureView& scene) { fill_picture(scene, kBlack); });
     Regions regions = find_regions(detector, payload.view()).value_or(Regions{});
     require(remove_decoys(regions, size, pattern), "the boxes do not match the decoys below a {} x {} scene",
             size.width, size.height);

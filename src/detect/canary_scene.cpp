@@ -61,8 +61,8 @@ CanaryScene::CanaryScene(int detection_height, std::uint64_t seed, bool tests_re
   }
 }
 
-Buffer CanaryScene::draw_payload() const {
-  return create_payload(size_, pattern_, [this](const MutablePictureView& scene) {
+Buffer CanaryScene::draw_payload(SearchMode mode) const {
+  return create_payload(size_, pattern_, mode, [this](const MutablePictureView& scene) {
     fill_picture(scene, {background_luma_, kGray[1], kGray[2]});
     for (const auto& [portrait, tile] : tiles_) {
       draw_portrait(portrait, scene, tile);
@@ -97,7 +97,8 @@ int count_failed_canaries(Detector& detector, std::uint64_t seed, bool tests_rec
   int failed_count = 0;
   for (std::uint64_t index = 0; index < kSceneCount; ++index) {
     const CanaryScene scene(index % 2 == 0 ? 180 : 360, seed * kSceneCount + index, tests_recall);
-    const Buffer payload = scene.draw_payload();
+    const Buffer payload =
+        scene.draw_payload(tests_recall ? SearchMode::kAllOrientations : SearchMode::kUpright);
     // The regions pass through their encoding, which has checks of its own.
     const std::string result = encode_regions(find_regions(detector, payload.view()).value_or(Regions{}));
     const std::optional<Regions> regions = decode_regions(to_bytes(result), model.embedding_length);

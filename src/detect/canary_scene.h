@@ -15,7 +15,7 @@ class CanaryScene {
   // Requires detection_height >= 180. `tests_recall` adds a small, a tilted and a profile face.
   CanaryScene(int detection_height, std::uint64_t seed, bool tests_recall);
 
-  [[nodiscard]] Buffer draw_payload() const;
+  [[nodiscard]] Buffer draw_payload(SearchMode mode) const;
   // True if `regions` covers every face, and identifies the creator unless `reference` is empty. `payload` is
   // the result of draw_payload().
   [[nodiscard]] bool is_correct(Regions regions, ByteView payload, const FaceModel& model,

@@ -10,6 +10,8 @@ constexpr int kSlotCount = 6;
 // Its face has 80 pixels, the least that a detector must find, and six slots fit below a 640-pixel scene.
 constexpr int kSlotSide = 106;
 constexpr int kMinPayloadWidth = 3 * kSlotSide;
+// Between the scene and the band, so that the box of a decoy never starts in the scene.
+constexpr int kGapHeight = 14;
 
 int get_slots_per_row(int width) {
   return std::max(width, kMinPayloadWidth) / kSlotSide;
@@ -21,8 +23,8 @@ int get_band_height(int width) {
 
 Box get_slot(PictureSize scene_size, int index) {
   const int slots_per_row = get_slots_per_row(scene_size.width);
-  return {index % slots_per_row * kSlotSide, scene_size.height + index / slots_per_row * kSlotSide, kSlotSide,
-          kSlotSide};
+  return {index % slots_per_row * kSlotSide,
+          scene_size.height + kGapHeight + index / slots_per_row * kSlotSide, kSlotSide, kSlotSide};
 }
 
 bool has_decoy(DecoyPattern pattern, int index) {
@@ -47,19 +49,31 @@ PictureSize get_canvas_size(PictureSize input_size, int detection_height) {
                             detection_height);
 }
 
-Buffer create_payload(PictureSize scene_size, DecoyPattern pattern,
+Buffer create_payload(PictureSize scene_size, DecoyPattern pattern, SearchMode mode,
                       const std::function<void(const MutablePictureView&)>& draw_scene) {
   const PictureSize size{std::max(scene_size.width, kMinPayloadWidth),
-                         scene_size.height + get_band_height(scene_size.width)};
-  return create_picture({.size = size}, [&](const MutablePictureView& payload) {
-    fill_picture(payload, kGray);
-    draw_scene(payload.crop({0, 0, scene_size.width, scene_size.height}));
-    for (int index = 0; index < kSlotCount; ++index) {
-      if (has_decoy(pattern, index)) {
-        draw_portrait(static_cast<Portrait>(index % 2), payload, get_slot(scene_size, index));
-      }
-    }
-  });
+                         scene_size.height + kGapHeight + get_band_height(scene_size.width)};
+  return create_picture({.size = size, .timestamp = std::chrono::microseconds(to_integer(mode))},
+                        [&](const MutablePictureView& payload) {
+                          fill_picture(payload, kGray);
+                          draw_scene(payload.crop({0, 0, scene_size.width, scene_size.height}));
+                          for (int index = 0; index < kSlotCount; ++index) {
+                            if (has_decoy(pattern, index)) {
+                              draw_portrait(static_cast<Portrait>(index % 2), payload,
+                                            get_slot(scene_size, index));
+                            }
+                          }
+                        });
+}
+
+SearchMode get_search_mode(ByteView payload) {
+  return static_cast<SearchMode>(parse_picture_header(payload).value().timestamp.count());
+}
+
+PictureView view_scene(ByteView payload) {
+  const PictureView picture = view_picture(payload);
+  const auto [width, height] = picture.get_size();
+  return picture.crop({0, 0, width, height - kGapHeight - get_band_height(width)});
 }
 
 bool is_in_decoy_band(const Box& face, PictureSize payload_size) {
@@ -67,16 +81,18 @@ bool is_in_decoy_band(const Box& face, PictureSize payload_size) {
 }
 
 bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern) {
+  // A detector extends the box of a face that the scene's edge cuts. That box must not be taken for a decoy.
+  std::stable_partition(regions.faces.begin(), regions.faces.end(),
+                        [&](const Box& face) { return face.top >= scene_size.height; });
   for (int index = 0; index < kSlotCount; ++index) {
     const std::optional<std::size_t> match =
         find_covering_face(regions, get_portrait_face(get_slot(scene_size, index)));
-    if (match.has_value() != has_decoy(pattern, index) ||
-        (match &&
-         std::ranges::count(regions.candidates, regions.faces[*match], &FaceDescription::face) > 0)) {
+    const bool is_correct = has_decoy(pattern, index)
+                                ? match && std::ranges::count(regions.candidates, regions.faces[*match],
+                                                              &FaceDescription::face) == 0
+                                : !match || regions.faces[*match].top < scene_size.height;
+    if (!is_correct) {
       return false;
-    }
-    if (match) {
-      regions.faces.erase(regions.faces.begin() + static_cast<std::ptrdiff_t>(*match));
     }
   }
   std::erase_if(regions.faces, [&](const Box& face) { return face.top >= scene_size.height; });

@@ -2,29 +2,47 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
+#include <map>
+#include <optional>
 #include <vector>
 
+#include "base/types.h"
 #include "picture/box.h"
 
 namespace privacy_relay {
 
-// The boxes that were hidden in each stream's latest pictures. A face that the detector loses for a moment
+// The boxes that were found in each stream's latest pictures. A face that the detector loses for a moment
 // stays hidden by them.
 class RegionHistory {
  public:
-  static constexpr std::size_t kHeldPictureCount = 10;
+  static constexpr std::uint64_t kHeldPictureCount = 10;
 
-  // Records `boxes`, and returns them with those of the stream's previous kHeldPictureCount pictures, at
-  // `size`.
-  [[nodiscard]] std::vector<Box> extend_boxes(StreamId stream, PictureSize size, std::vector<Box> boxes);
+  // Marks the picture as pending.
+  void expect_boxes(StreamId stream, SequenceNumber sequence);
+  void record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> boxes);
+
+  // The next three refer to the picture `sequence` and the kHeldPictureCount pictures before it.
+
+  [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
+  // Afterwards none is pending, so that no later picture waits for them.
+  void abandon_pending_pictures(StreamId stream, SequenceNumber sequence);
+  // Returns their boxes at `size`, or nullopt if those of any picture are unknown: it failed, or another
+  // relay or an earlier stream had it.
+  [[nodiscard]] std::optional<std::vector<Box>> list_held_boxes(StreamId stream, SequenceNumber sequence,
+                                                                PictureSize size);
 
  private:
   struct PictureBoxes {
+    bool is_pending = true;
     PictureSize size;
     std::vector<Box> boxes;
   };
-  using Streams = absl::flat_hash_map<StreamId, std::deque<PictureBoxes>>;
+  using Pictures = std::map<SequenceNumber, PictureBoxes>;
+  using Streams = absl::flat_hash_map<StreamId, Pictures>;
+
+  [[nodiscard]] Pictures& get_pictures(StreamId stream);
+  [[nodiscard]] std::pair<Pictures::iterator, Pictures::iterator> find_held_pictures(StreamId stream,
+                                                                                     SequenceNumber sequence);
 
   // A stream that has no picture during a whole generation is dropped.
   Streams current_generation_;

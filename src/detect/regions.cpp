@@ -1,9 +1,11 @@
 #include "detect/regions.h"
 
 #include <cstring>
+#include <numbers>
 
 #include "detect/decoy_band.h"
 #include "detect/face_quality.h"
+#include "picture/drawing.h"
 
 namespace privacy_relay {
 namespace {
@@ -62,6 +64,44 @@ bool is_outline_plausible(const Box& outline, PictureSize scene_size) {
          outline.get_area() <= kMaxOutlineShare * scene_size.width * scene_size.height;
 }
 
+// True if `box`, from a copy of the scene, shows a face that `regions` already has.
+bool is_duplicate(const Regions& regions, const Box& box) {
+  const Box center{box.left + box.width / 2, box.top + box.height / 2, 1, 1};
+  // A rotated copy yields inexact boxes on an upright face, which would hide the creator.
+  return std::ranges::any_of(regions.candidates,
+                             [&](const auto& other) { return contains_box(other.face, center); }) ||
+         std::ranges::any_of(regions.faces,
+                             [&](const Box& face) { return contains_box(get_head_box(face), box); });
+}
+
+// Searches copies of `scene` at half its size, in four orientations. The upright one has the faces that an
+// adjacent decoy hides from the detector. Returns false if the detector fails.
+bool add_faces_of_rotated_copies(Detector& detector, const PictureView& scene, Regions& regions) {
+  const PictureSize size{(scene.get_size().width + 2) / 4 * 2, (scene.get_size().height + 2) / 4 * 2};
+  if (size.height == 0) {
+    return false;
+  }
+  const Buffer reduced = create_picture({.size = size}, std::bind_front(scale_picture, scene));
+  for (int turn_count = 0; turn_count < 4; ++turn_count) {
+    const PictureSize copy_size = turn_count % 2 == 0 ? size : PictureSize{size.height, size.width};
+    const Rotation rotation(size, copy_size, turn_count * std::numbers::pi / 2);
+    const Buffer copy = create_picture(
+        {.size = copy_size}, std::bind_front(rotate_picture, view_picture(reduced.view()), rotation));
+    const std::optional<std::vector<Box>> boxes = detector.detect_faces(copy.view());
+    if (!boxes) {
+      return false;
+    }
+    for (const Box& copy_box : *boxes) {
+      const Box box = scale_box(rotation.map_box_to_source(copy_box), size, scene.get_size());
+      if (regions.faces.size() < kMaxFaceCount && box.top < scene.get_size().height &&
+          !is_duplicate(regions, box)) {
+        regions.faces.push_back(box);
+      }
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
@@ -70,6 +110,10 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
     return std::nullopt;
   }
   Regions regions{.faces = *faces};
+  const SearchMode mode = get_search_mode(payload);
+  if (mode == SearchMode::kUprightWithoutCandidates) {
+    return regions;
+  }
   const PictureSize size = parse_picture_header(payload).value().size;
   std::erase_if(*faces, [&](const Box& face) { return is_in_decoy_band(face, size); });
   for (std::size_t index = 0; index < kMaxCandidateCount && detector.get_model().embedding_length > 0;
@@ -85,6 +129,10 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
     if (has_face && is_outline_on_face(*candidate)) {
       regions.candidates.push_back(std::move(*candidate));
     }
+  }
+  if (mode == SearchMode::kAllOrientations &&
+      !add_faces_of_rotated_copies(detector, view_scene(payload), regions)) {
+    return std::nullopt;
   }
   return regions;
 }

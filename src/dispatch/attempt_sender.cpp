@@ -14,7 +14,7 @@ bool AttemptSender::try_start_attempt(PendingFrame& frame, TimePoint now) {
   }
   AttemptCounters& counters = context_.counters;
   const bool is_first_attempt = frame.attempts.size() < frame.get_demand().quorum_size;
-  if (!is_first_attempt && !budget_.has_token(frame.is_burst || stream.is_input_suspect)) {
+  if (!is_first_attempt && !budget_.has_token(frame.is_burst || stream.is_input_suspect(now))) {
     counters.budget_denials.Increment();
     return false;
   }
@@ -33,13 +33,17 @@ bool AttemptSender::try_start_attempt(PendingFrame& frame, TimePoint now) {
   return true;
 }
 
-void AttemptSender::start_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now) {
+void AttemptSender::prepare_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now) {
+  canary.start_canary(*frame.stream, now);
   context_.counters.hold_canaries.Increment();
   canary.verifier = frame.verifier;
-  canary.verification =
-      frame.verifier->prepare_canary(StreamId{to_integer(frame.stream->id) | kCanaryIdBit}, frame.sequence,
-                                     frame.stream->workers.get_face(), context_.runtime.generate_random());
-  // A leak needs a fault on every worker of the frame, so any one of them can expose it.
+  canary.verification = frame.verifier->prepare_hold_canary(
+      StreamId{to_integer(frame.stream->id) | kCanaryIdBit}, frame.sequence, frame.stream->workers.get_face(),
+      context_.runtime.generate_random());
+}
+
+void AttemptSender::start_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now) {
+  prepare_canary(canary, frame, now);
   for (const AffinitySet::Member& member : frame.stream->workers.get_members()) {
     const auto is_on_member = [&](const SentAttempt& attempt) {
       return attempt.is_executed() && attempt.is_from(*member.link);
@@ -49,6 +53,54 @@ void AttemptSender::start_canary(PendingFrame& canary, const PendingFrame& frame
       return;
     }
   }
+}
+
+// A leak needs a fault on every worker of the frame, so any one of them can expose it.
+void AttemptSender::start_own_canary_if_due(FrameTable& frames, PendingFrame& frame, TimePoint now) {
+  using CanaryState = SentAttempt::CanaryState;
+  const auto may_release_frame = [&](const SentAttempt& attempt) {
+    const bool is_on_time = attempt.is_awaited() && now < attempt.hedge_time;
+    return attempt.canary_state == CanaryState::kPending
+               ? (is_on_time || attempt.has_vote()) &&
+                     now < frame.canary_time + (attempt.hedge_time - attempt.send_time)
+               : attempt.canary_state == CanaryState::kPassed && is_on_time;
+  };
+  const bool is_first = std::ranges::count(frame.attempts, CanaryState::kNone, &SentAttempt::canary_state) ==
+                        std::ssize(frame.attempts);
+  if (frame.count_attempts(may_release_frame) > 0 ||
+      (!is_first && !budget_.has_token(frame.is_burst || frame.stream->is_input_suspect(now)))) {
+    return;
+  }
+  const AffinitySet::Member* selected_member = nullptr;
+  std::size_t selected_index = 0;
+  std::pair min_cost(true, UINT32_MAX);
+  for (const AffinitySet::Member& member : frame.stream->workers.get_members()) {
+    for (std::size_t index = 0; index < frame.attempts.size(); ++index) {
+      const SentAttempt& attempt = frame.attempts[index];
+      const std::pair cost(!attempt.has_vote(), member.link->get_pending_count());
+      if (attempt.is_from(*member.link) && attempt.canary_state == CanaryState::kNone && cost < min_cost &&
+          (attempt.has_vote() || (attempt.is_awaited() && now < attempt.hedge_time)) &&
+          member.link->accepts_frames(now)) {
+        std::tie(selected_member, selected_index, min_cost) = std::tuple(&member, index, cost);
+      }
+    }
+  }
+  if (selected_member == nullptr) {
+    return;
+  }
+  if (is_first) {
+    context_.pool.get_meter().record_own_canary();
+  } else {
+    budget_.consume_token();
+  }
+  frame.attempts[selected_index].canary_state = CanaryState::kPending;
+  frame.canary_time = now;
+  PendingFrame& canary = frames.add_frame();
+  prepare_canary(canary, frame, now);
+  canary.followed_attempt_id = frame.get_attempt_id(selected_index);
+  // With the same priority and a later deadline, it cannot overtake the frame in the worker's queue.
+  canary.is_burst = frame.is_burst;
+  send_attempt(canary, {selected_member}, true, now);
 }
 
 void AttemptSender::run_maintenance(Duration elapsed, std::size_t stream_count) {

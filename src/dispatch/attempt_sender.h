@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dispatch/frame_table.h"
 #include "dispatch/scheduler_context.h"
 #include "dispatch/worker_selection.h"
 
@@ -13,9 +14,12 @@ class AttemptSender {
   [[nodiscard]] bool try_start_attempt(PendingFrame& frame, TimePoint now);
   // Makes `canary` a known frame with the face and verifier of `frame`, and sends it to a worker of `frame`.
   void start_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now);
+  // Sends a canary after one of the attempts of `frame`, unless an earlier one may still release the frame.
+  void start_own_canary_if_due(FrameTable& frames, PendingFrame& frame, TimePoint now);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
 
  private:
+  void prepare_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now);
   [[nodiscard]] bool should_keep_previous_face(const PendingFrame& frame, TimePoint now) const;
   [[nodiscard]] WorkerChoice select_and_prepare(PendingFrame& frame, TimePoint now);
   void send_attempt(PendingFrame& frame, const WorkerChoice& selection, bool is_first_attempt, TimePoint now);

@@ -12,8 +12,8 @@ constexpr Duration kTickPeriod = 2ms;
 constexpr double kBurstThreshold = 2;
 // One canary serves every earlier held frame, so a relay needs few.
 constexpr Duration kMinCanaryInterval = 20ms;
-// A frame that needs a canary of its own waits this long for each.
-constexpr Duration kOwnCanaryInterval = 40ms;
+// A verified frame does not end the suspicion, because only some frames of an input may be wrong.
+constexpr Duration kInputSuspicionDuration = 10s;
 
 }  // namespace
 
@@ -30,6 +30,7 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   PendingFrame& frame = frames_.add_frame();
   frame.start(stream, sequence, std::move(input), deadline,
               kBurstThreshold + stream.frames_per_second * to_seconds(context_.timing.get_overdue_delay()));
+  context_.pool.get_meter().record_frame();
   has_new_burst_frames_ |= frame.is_burst;
   advance_frame(frame, now);
 }
@@ -50,6 +51,7 @@ void FrameScheduler::on_result(WorkerLink& link, const ResultHeader& header, con
   }
   std::optional<verify::VerifiedFrame> verified =
       result_handler_.handle_result(*frame, *attempt, link, header, body, arrival_time);
+  apply_own_canary(*frame, *attempt);
   const TimePoint now = context_.runtime.now();
   if (verified && now <= frame->deadline) {
     complete_frame(*frame, std::move(*verified));
@@ -110,7 +112,9 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
     return;
   }
   verify::Demand demand = frame.get_demand();
-  context_.pool.get_meter().record_quorum(demand.quorum_size);
+  if (!frame.followed_attempt_id) {
+    context_.pool.get_meter().record_quorum(demand.quorum_size);
+  }
   if (demand.result_count == 0) {
     advance_held_frame(frame, now);
     return;
@@ -134,7 +138,11 @@ void FrameScheduler::advance_frame(PendingFrame& frame, TimePoint now) {
     }
   }
   frame.next_check_time = frame.deadline - kTickPeriod;
-  if (demand.needs_canary) {
+  if (demand.needs_own_canary) {
+    // Without waiting for a tick, because the canary misses a fault that ends in between.
+    sender_.start_own_canary_if_due(frames_, frame, now);
+    frame.next_check_time = now;
+  } else if (demand.needs_canary) {
     frame.next_check_time = std::min(frame.next_check_time, last_canary_time_ + kMinCanaryInterval);
   }
   for (const SentAttempt& attempt : frame.attempts) {
@@ -166,21 +174,29 @@ void FrameScheduler::send_canary_if_needed(PendingFrame& frame, TimePoint now) {
     return;
   }
   const bool is_shared_due = now >= last_canary_time_ + kMinCanaryInterval;
-  const bool is_own_due =
-      now >= std::max(frame.canary_time, frame.attempts.back().send_time) + kOwnCanaryInterval;
-  if (!is_shared_due && !is_own_due) {
-    return;
-  }
-  // While the frame's results are outstanding, so is that of a canary that was sent after them.
   const verify::Demand demand = frame.get_demand();
-  if (demand.needs_own_canary
-          ? is_own_due && demand.result_count == 0
-          : demand.needs_canary && is_shared_due &&
-                (demand.result_count == 0 || frame.attempts.back().send_time >= last_canary_time_)) {
-    last_canary_time_ = frame.canary_time = now;
-    PendingFrame& canary = frames_.add_frame();
-    canary.start_canary(*frame.stream, now);
-    sender_.start_canary(canary, frame, now);
+  if (demand.needs_own_canary) {
+    sender_.start_own_canary_if_due(frames_, frame, now);
+  } else if (demand.needs_canary && is_shared_due &&
+             // While the frame's results are outstanding, so is that of a canary that was sent after them.
+             (demand.result_count == 0 || frame.attempts.back().send_time >= last_canary_time_)) {
+    last_canary_time_ = now;
+    sender_.start_canary(frames_.add_frame(), frame, now);
+  }
+}
+
+void FrameScheduler::apply_own_canary(PendingFrame& frame, SentAttempt& attempt) {
+  FrameTable::Entry followed{&frame, &attempt};
+  if (frame.followed_attempt_id) {
+    followed = frames_.find_attempt(*frame.followed_attempt_id);
+    if (followed.attempt == nullptr) {
+      return;
+    }
+    followed.attempt->canary_state =
+        attempt.has_vote() ? SentAttempt::CanaryState::kPassed : SentAttempt::CanaryState::kFailed;
+  }
+  if (followed.attempt->canary_state == SentAttempt::CanaryState::kPassed && followed.attempt->has_vote()) {
+    followed.frame->verification.record_own_canary(attempt.source.worker_incarnation);
   }
 }
 
@@ -196,7 +212,6 @@ void FrameScheduler::complete_frame(PendingFrame& frame, verify::VerifiedFrame v
     }
   }
   result_handler_.report_wrong_workers(frame);
-  stream.is_input_suspect = false;
   frame.finish();
   stream.sink.on_frame_verified(std::move(verified), worker_names);
 }
@@ -217,7 +232,10 @@ void FrameScheduler::fail_frame(PendingFrame& frame, TimePoint now) {
     const WorkerChoice choice = select_worker(frame, nullptr, context_.pool, now);
     reason = choice.member != nullptr || choice.has_full_burst_window ? reason : BlackReason::kNoWorker;
   }
-  stream.is_input_suspect |= wrong_count > PendingFrame::kMaxWrongCount;
+  if (wrong_count > PendingFrame::kMaxWrongCount ||
+      (wrong_count > 1 && frame.count_attempts(&SentAttempt::has_vote) == 0)) {
+    stream.suspicion_end_time = now + kInputSuspicionDuration;
+  }
   frame.finish();
   stream.sink.on_frame_failed(frame.sequence, reason);
 }

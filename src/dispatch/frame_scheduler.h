@@ -24,6 +24,9 @@ class FrameScheduler {
   void advance_frame(PendingFrame& frame, TimePoint now);
   void advance_held_frame(PendingFrame& frame, TimePoint now);
   void send_canary_if_needed(PendingFrame& frame, TimePoint now);
+  // Call it after each result. It tells the verifier once both an attempt and the canary that follows it are
+  // correct.
+  void apply_own_canary(PendingFrame& frame, SentAttempt& attempt);
   void complete_frame(PendingFrame& frame, verify::VerifiedFrame verified);
   void fail_frame(PendingFrame& frame, TimePoint now);
 

@@ -43,6 +43,10 @@ std::uint32_t PendingFrame::count_remaining_attempts() const {
   if (attempts.size() == kMaxAttemptCount || count_attempts(&SentAttempt::is_wrong) > kMaxWrongCount) {
     return 0;
   }
+  // No other worker's result can replace that of such a canary.
+  if (followed_attempt_id) {
+    return 0;
+  }
   const std::uint32_t max_count = get_demand().quorum_size + kMaxExtraAttemptCount;
   return max_count - std::min(max_count, count_attempts(&SentAttempt::is_executed));
 }
@@ -95,6 +99,7 @@ void PendingFrame::finish() {
 
 void PendingFrame::prepare_reuse() {
   attempts.clear();
+  followed_attempt_id.reset();
   // The top bit of an attempt ID marks a canary.
   generation = (generation + 1) & 0x7fff'ffffU;
 }

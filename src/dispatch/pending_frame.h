@@ -17,8 +17,10 @@ struct StreamContext {
   std::uint32_t unfinished_count = 0;
   std::uint32_t unfinished_excess_count = 0;
   std::uint32_t burst_length = 0;
-  // The last frame was wrong on several workers, so this stream's input, not a worker, may be at fault.
-  bool is_input_suspect = false;
+  // A recent frame was wrong on several workers, so this stream's input, not a worker, may be at fault.
+  TimePoint suspicion_end_time = TimePoint::min();
+
+  [[nodiscard]] bool is_input_suspect(TimePoint now) const { return now < suspicion_end_time; }
 };
 
 struct SentAttempt {
@@ -30,6 +32,9 @@ struct SentAttempt {
     kWrong,
     kRefused,  // Not executed, or lost with its connection.
   };
+
+  // Of the canary that follows this attempt on its worker.
+  enum class CanaryState : std::uint8_t { kNone, kPending, kPassed, kFailed };
 
   [[nodiscard]] bool is_held_by_link() const { return state == State::kPending || state == State::kOverdue; }
   [[nodiscard]] bool is_unanswered() const { return is_held_by_link() || state == State::kTimedOut; }
@@ -48,6 +53,7 @@ struct SentAttempt {
   TimePoint overdue_time;
   Duration allowed_wait;  // The queueing time that hedge_time allows for.
   State state = State::kPending;
+  CanaryState canary_state = CanaryState::kNone;
   bool is_cold = false;      // Sent before the face was loaded.
   bool is_obsolete = false;  // Its result is no longer needed, or belongs to an earlier Verification.
 };
@@ -98,13 +104,14 @@ struct PendingFrame {
   StreamContext* stream = nullptr;  // Null once the frame is finished.
   TimePoint deadline;
   TimePoint next_check_time;
-  TimePoint canary_time;   // When a canary last followed this frame, or an earlier one in this slot.
+  TimePoint canary_time;   // When a canary last followed one of its attempts.
   bool is_excess = false;  // Beyond the unfinished frames that the frame rate explains.
   bool is_burst = false;
   bool is_canary = false;
-  std::uint32_t burst_position = 0;  // From 1 in its stream's burst; 0 outside of a burst.
-  std::uint32_t index = 0;           // In the scheduler's table.
-  std::uint32_t generation = 0;      // Distinguishes successive frames at one index.
+  std::uint32_t burst_position = 0;                  // From 1 in its stream's burst; 0 outside of a burst.
+  std::uint32_t index = 0;                           // In the scheduler's table.
+  std::uint32_t generation = 0;                      // Distinguishes successive frames at one index.
+  std::optional<std::uint64_t> followed_attempt_id;  // Of a canary that tests the worker of that attempt.
   SequenceNumber sequence{};
   Buffer input;
   verify::Verifier* verifier = nullptr;  // Null until the first attempt.

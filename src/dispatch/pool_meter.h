@@ -24,6 +24,9 @@ struct PoolLoad {
 // Sums what one relay's results show of the workers' speed and load. PoolCapacity evaluates the sums.
 class PoolMeter {
  public:
+  // `needs_own_canaries` is Demand::needs_own_canary for the first frames of an idle relay.
+  explicit PoolMeter(bool needs_own_canaries = false) : needs_own_canaries_(needs_own_canaries) {}
+
   // Call it for each correct result, of a frame or a canary. `latency` is from the dispatch until the
   // result's Message::arrival_time, so that it excludes the time for which this relay did not read.
   void record_result(const ResultHeader& header, Duration latency, double slot_count, bool is_canary) {
@@ -49,6 +52,8 @@ class PoolMeter {
     sums_.quorum_size_sum += quorum_size;
     ++sums_.quorum_count;
   }
+  void record_frame() { ++sums_.frame_count; }
+  void record_own_canary() { ++sums_.own_canary_count; }
   [[nodiscard]] const PoolLoad& get_load() const { return load_; }
 
   // Sets the interval and the sums since the previous report. An early call leaves `report` unchanged: the
@@ -65,8 +70,7 @@ class PoolMeter {
     report.set_service_seconds(sums.service_seconds);
     report.set_squared_service_seconds(sums.squared_service_seconds);
     report.set_queue_wait_seconds(to_seconds(sums.queue_wait));
-    // The maximum would count a few frames with a larger quorum as all of them.
-    report.set_quorum_size(sums.quorum_count == 0 ? 0 : (sums.quorum_size_sum - 1) / sums.quorum_count + 1);
+    report.set_quorum_size(compute_dispatches_per_frame(sums));
     report.set_worker_share(sums.worker_share);
   }
 
@@ -78,6 +82,8 @@ class PoolMeter {
   static constexpr double kMaxMeanRatio = 3;
   static constexpr double kMinMeanSeconds = 0.001;
   static constexpr double kMeanGain = 1.0 / 16;
+  // A busy relay sends some own canaries after each stall. Admission's reserve covers those.
+  static constexpr double kMaxUncountedCanaryShare = 0.25;
 
   struct Sums {
     std::uint32_t result_count = 0;
@@ -85,12 +91,25 @@ class PoolMeter {
     std::uint32_t backlogged_count = 0;
     std::uint32_t quorum_size_sum = 0;
     std::uint32_t quorum_count = 0;
+    std::uint32_t frame_count = 0;
+    std::uint32_t own_canary_count = 0;
     double service_seconds = 0;
     double squared_service_seconds = 0;
     Duration queue_wait{};
     double worker_share = 0;
   };
 
+  [[nodiscard]] std::uint32_t compute_dispatches_per_frame(const Sums& sums) const {
+    // The maximum would count a few frames with a larger quorum as all of them.
+    const std::uint32_t quorum_size =
+        sums.quorum_count == 0 ? 0 : (sums.quorum_size_sum - 1) / sums.quorum_count + 1;
+    const bool has_own_canaries = sums.frame_count == 0
+                                      ? needs_own_canaries_
+                                      : sums.own_canary_count > kMaxUncountedCanaryShare * sums.frame_count;
+    return has_own_canaries ? std::max(quorum_size, 2U) + 1 : quorum_size;
+  }
+
+  bool needs_own_canaries_;
   Sums sums_;
   double mean_seconds_ = to_seconds(kFrameDeadline) / kMaxMeanRatio;
   PoolLoad load_;

@@ -54,6 +54,10 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
     link.record_service(arrival_time, service);
     link.get_health().record_correct_frame();
     context_.pool.get_meter().record_result(header, latency, link.get_slot_count(), frame.is_canary);
+    if (frame.followed_attempt_id) {
+      // It may take less time than a frame, so it must not shorten the hedge delay.
+      return std::nullopt;
+    }
     if (!attempt.is_cold && !frame.is_burst) {
       context_.pool_wait.record_wait(wait);
       context_.timing.record_latency(latency);
@@ -89,7 +93,7 @@ void ResultHandler::mark_wrong(PendingFrame& frame, std::uint64_t worker_incarna
     }
   }
   WorkerLink* link = context_.pool.find_link(worker_incarnation);
-  if (link != nullptr && !frame.stream->is_input_suspect) {
+  if (link != nullptr && !frame.stream->is_input_suspect(context_.runtime.now())) {
     link->suspend();
   }
 }

@@ -78,7 +78,7 @@ class WorkerPool {
   std::uint32_t usable_count_ = 0;
   PoolSize pool_size_;
   FaceLoadPacer face_load_pacer_;
-  PoolMeter meter_;
+  PoolMeter meter_{verifiers_.at(0)->get_demand({}).needs_own_canary};
   prometheus::Gauge& connection_gauge_;
   prometheus::Gauge& healthy_gauge_;
 };

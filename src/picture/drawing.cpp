@@ -45,14 +45,25 @@ void scale_picture(const PictureView& source, const MutablePictureView& destinat
   }
 }
 
+std::array<double, 2> Rotation::map_point(double x, double y) const {
+  const double offset_x = x - destination_size_.width / 2.0;
+  const double offset_y = y - destination_size_.height / 2.0;
+  return {source_size_.width / 2.0 + cosine_ * offset_x + sine_ * offset_y,
+          source_size_.height / 2.0 + cosine_ * offset_y - sine_ * offset_x};
+}
+
 std::array<int, 2> Rotation::map_to_source(int x, int y) const {
-  const double offset_x = x + 0.5 - destination_size_.width / 2.0;
-  const double offset_y = y + 0.5 - destination_size_.height / 2.0;
-  const auto to_index = [](double offset, int side) {
-    return std::clamp(static_cast<int>(offset + side / 2.0), 0, side - 1);
-  };
-  return {to_index(cosine_ * offset_x + sine_ * offset_y, source_size_.width),
-          to_index(cosine_ * offset_y - sine_ * offset_x, source_size_.height)};
+  const auto [source_x, source_y] = map_point(x + 0.5, y + 0.5);
+  return {std::clamp(static_cast<int>(source_x), 0, source_size_.width - 1),
+          std::clamp(static_cast<int>(source_y), 0, source_size_.height - 1)};
+}
+
+Box Rotation::map_box_to_source(const Box& box) const {
+  const auto [x, y] = map_point(box.left + box.width / 2.0, box.top + box.height / 2.0);
+  const double width = std::abs(cosine_) * box.width + std::abs(sine_) * box.height;
+  const double height = std::abs(sine_) * box.width + std::abs(cosine_) * box.height;
+  const auto round = [](double value) { return static_cast<int>(std::lround(value)); };
+  return {round(x - width / 2), round(y - height / 2), round(width), round(height)};
 }
 
 void rotate_picture(const PictureView& source, const Rotation& rotation,

@@ -34,8 +34,12 @@ class Rotation {
 
   // Returns the x and y of the source's pixel that is nearest to the destination's pixel (x, y).
   [[nodiscard]] std::array<int, 2> map_to_source(int x, int y) const;
+  // Returns the bounding box in the source of the destination's `box`. Both may extend beyond their pictures.
+  [[nodiscard]] Box map_box_to_source(const Box& box) const;
 
  private:
+  [[nodiscard]] std::array<double, 2> map_point(double x, double y) const;
+
   PictureSize source_size_;
   PictureSize destination_size_;
   double cosine_;

@@ -31,7 +31,7 @@ Message create_hello(Runtime& runtime, const RelayOptions& options) {
   wire::RelayHello hello;
   *hello.mutable_endpoint() = options.endpoint;
   hello.set_incarnation(runtime.generate_random());
-  hello.set_dispatches_per_frame(verify::get_dispatches_per_frame(options.verifier));
+  hello.set_dispatches_per_frame(verify::get_dispatches_per_frame(options.verifier, options.masking_policy));
   hello.set_max_frames_per_second(options.config.max_frames_per_second);
   hello.set_max_bytes_per_second(options.config.max_ingress_bytes_per_second);
   return {MessageType::kRelayHello, serialize_proto(hello)};

@@ -23,6 +23,7 @@ struct RelayOptions {
   std::string listen_address;
   std::vector<std::string> controller_addresses;
   VerifierKind verifier = VerifierKind::kChecker;
+  MaskingPolicy masking_policy = MaskingPolicy::kCreatorOnly;
   RelayConfig config;
   std::filesystem::path state_directory;  // For stream ends. Empty keeps them only in memory.
   std::string file_name;  // Unique among the relays that share state_directory, and the same after a restart.

@@ -13,8 +13,9 @@ namespace privacy_relay::verify {
 namespace {
 
 // Also returns the name of the transform's version.
-std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(VerifierKind kind, const std::string& name,
-                                                                  const VideoConfig& video) {
+std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(
+    VerifierKind kind, const std::string& name, const VideoConfig& video,
+    const std::shared_ptr<RegionHistory>& history) {
   if (kind == VerifierKind::kRegions) {
     Detector detector(Detector::load_plugin(name), video.model_directory);
     if (video.policy == MaskingPolicy::kStrangers && count_failed_canaries(detector, 1, true, "") > 0) {
@@ -24,7 +25,7 @@ std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(VerifierKind k
                       "profile faces; set transforms = [\"yunet\"] or video.policy = \"creator_only\"",
                       name));
     }
-    return {std::make_unique<RegionVerifier>(detector, video), detector.get_model().version_name};
+    return {std::make_unique<RegionVerifier>(detector, video, history), detector.get_model().version_name};
   }
   const Transform transform = Transform::load(name);
   if (kind == VerifierKind::kWitness) {
@@ -43,8 +44,9 @@ std::vector<std::unique_ptr<Verifier>> create_verifiers(VerifierKind kind,
                                                         const std::vector<std::string>& transform_names,
                                                         const VideoConfig& video) {
   std::vector<std::unique_ptr<Verifier>> verifiers;
+  const auto history = std::make_shared<RegionHistory>();
   for (const std::string& name : transform_names) {
-    auto [added, version_name] = create_verifier(kind, name, video);
+    auto [added, version_name] = create_verifier(kind, name, video, history);
     for (const auto& verifier : verifiers) {
       if (verifier->get_transform_version() == added->get_transform_version()) {
         throw std::runtime_error(fmt::format(

@@ -14,8 +14,11 @@ namespace privacy_relay::verify {
 [[nodiscard]] std::vector<std::unique_ptr<Verifier>> create_verifiers(
     VerifierKind kind, const std::vector<std::string>& transform_names, const VideoConfig& video = {});
 
-// The number of results that a frame needs without faults.
-[[nodiscard]] constexpr std::uint32_t get_dispatches_per_frame(VerifierKind kind) {
+// The least number of dispatches that a frame needs.
+[[nodiscard]] constexpr std::uint32_t get_dispatches_per_frame(VerifierKind kind, MaskingPolicy policy) {
+  if (kind == VerifierKind::kRegions && policy == MaskingPolicy::kStrangers) {
+    return 3;
+  }
   return kind == VerifierKind::kChecker ? 1 : 2;
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <deque>
+#include <utility>
 
 #include "base/types.h"
 
@@ -16,30 +16,29 @@ class OnsetGuard {
   OnsetGuard() { frame_start_times_.fill(TimePoint::min()); }
 
   void record_confirmed_frame(TimePoint start_time) {
+    last_frame_start_time_ = std::max(last_frame_start_time_, start_time);
+    if (++frame_count_ % (kRateWindowFactor * kLaterFrameCount) == 0) {
+      const TimePoint end_time = last_frame_start_time_ + kRateWindowFactor * kMaxHoldTime;
+      busy_end_time_ =
+          last_frame_start_time_ < std::exchange(window_end_time_, end_time) ? end_time : TimePoint::min();
+    }
     if (start_time > frame_start_times_.front()) {
       std::ranges::pop_heap(frame_start_times_, std::greater());
       frame_start_times_.back() = start_time;
       std::ranges::push_heap(frame_start_times_, std::greater());
     }
   }
-  void record_passed_canary(std::uint64_t worker_incarnation, TimePoint start_time) {
+  void record_passed_canary(TimePoint start_time) {
     canary_start_time_ = std::max(canary_start_time_, start_time);
-    canaries_.push_back({worker_incarnation, start_time});
-    while (canaries_.front().start_time + 2 * kFrameDeadline < start_time) {
-      canaries_.pop_front();
-    }
   }
 
   [[nodiscard]] bool has_canary_after(TimePoint start_time) const { return canary_start_time_ >= start_time; }
-  [[nodiscard]] bool has_canary_on_worker(std::uint64_t worker_incarnation, TimePoint start_time) const {
-    return std::ranges::any_of(canaries_, [&](const Canary& canary) {
-      return canary.worker_incarnation == worker_incarnation && canary.start_time >= start_time;
-    });
-  }
   // True if frames are confirmed at such a rate that later ones will soon release this one. It becomes false
-  // once a canary has passed that started long after them, as when the other streams have ended.
+  // once a canary or a frame has passed that started long after it, as when the other streams have ended.
+  // `start_time` is TimePoint::max() for a frame without a result.
   [[nodiscard]] bool is_release_imminent(TimePoint start_time) const {
-    return frame_start_times_.front() > std::max(start_time, canary_start_time_) - kMaxHoldTime;
+    const TimePoint latest_time = std::max(last_frame_start_time_, canary_start_time_);
+    return latest_time < busy_end_time_ && latest_time - kMaxImminentDelay < start_time;
   }
   [[nodiscard]] bool can_release(TimePoint start_time, bool has_canary, TimePoint now,
                                  bool is_near_deadline) const {
@@ -48,19 +47,22 @@ class OnsetGuard {
   }
 
  private:
-  struct Canary {
-    std::uint64_t worker_incarnation;
-    TimePoint start_time;
-  };
-
   // Their 64 results show a fault rate of 10% with a probability of 99.9%. Lower rates rarely coincide.
   static constexpr std::size_t kLaterFrameCount = 32;
   // A relay with too few frames collects results for this long. One canary exposes a fault of every attempt.
   static constexpr Duration kMaxHoldTime = 40ms;
+  static constexpr Duration kMaxImminentDelay = 60ms;
+  // The frame rate is measured over this many holds. Over one, a queue would look like a low rate, and the
+  // canaries would then lengthen that queue.
+  static constexpr int kRateWindowFactor = 4;
 
   std::array<TimePoint, kLaterFrameCount> frame_start_times_{};  // A min-heap of the latest ones.
   TimePoint canary_start_time_ = TimePoint::min();
-  std::deque<Canary> canaries_;  // The recently passed ones, in the order of arrival.
+  TimePoint last_frame_start_time_ = TimePoint::min();
+  std::uint64_t frame_count_ = 0;
+  TimePoint window_end_time_ =
+      TimePoint::min();  // The relay is busy if it fills the current window before this.
+  TimePoint busy_end_time_ = TimePoint::min();
 };
 
 }  // namespace privacy_relay::verify

@@ -11,6 +11,20 @@ constexpr std::uint32_t kQuorumSize = 2;
 // Outlines of one face differ only by rounding. With less overlap than this, they are of different faces.
 constexpr double kMinCreatorOverlap = 0.5;
 
+bool is_canary(const Verification& verification) {
+  return verification.input.empty() && !verification.payload.empty();
+}
+
+bool has_quorum(const Verification& verification) {
+  return std::ranges::any_of(verification.votes, [&](const Vote& vote) {
+    return vote.source.failure_domain_hash != verification.votes.front().source.failure_domain_hash;
+  });
+}
+
+bool has_own_canary(const Verification& verification) {
+  return std::ranges::any_of(verification.votes, &Vote::has_canary);
+}
+
 // Returns the creator's outline in each result, or no outline if one of them dissents.
 std::vector<Box> list_agreed_outlines(const std::vector<std::optional<FaceDescription>>& creators) {
   std::vector<Box> outlines;
@@ -38,12 +52,16 @@ ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
 
 }  // namespace
 
-RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config)
+RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config,
+                               std::shared_ptr<RegionHistory> history)
     : model_(detector.get_model()),
       version_(model_.get_version()),
       policy_(config.policy),
+      search_mode_(policy_ == MaskingPolicy::kStrangers ? SearchMode::kAllOrientations
+                                                        : SearchMode::kUpright),
       detection_height_(static_cast<int>(config.detection_height)),
-      canary_reference_(CanaryScene::enroll_creator(detector)) {}
+      canary_reference_(CanaryScene::enroll_creator(detector)),
+      history_(std::move(history)) {}
 
 Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) {
@@ -56,40 +74,85 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
   Verification verification =
       bind_payload(stream, sequence,
                    create_payload(get_canvas_size(picture.get_size(), detection_height_),
-                                  select_decoy_pattern(stream_secret, sequence), draw_scene),
+                                  select_decoy_pattern(stream_secret, sequence), search_mode_, draw_scene),
                    std::move(face));
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
   verification.secret_seed = stream_secret;
+  if (policy_ == MaskingPolicy::kStrangers) {
+    history_->expect_boxes(stream, sequence);
+  }
   return verification;
 }
 
 Demand RegionVerifier::get_demand(const Verification& verification) const {
-  return {.result_count = verification.votes.empty() ? kQuorumSize : 1, .quorum_size = kQuorumSize};
+  if (is_canary(verification)) {
+    return {.result_count = verification.votes.empty() ? 1U : 0U};
+  }
+  const std::uint32_t domain_count =
+      has_quorum(verification) ? kQuorumSize : std::min<std::size_t>(verification.votes.size(), 1);
+  return {.result_count = kQuorumSize - domain_count,
+          .quorum_size = kQuorumSize,
+          .needs_own_canary = policy_ == MaskingPolicy::kStrangers && !has_own_canary(verification)};
 }
 
 Verdict RegionVerifier::verify_result(Verification& verification, const AttemptResult& result) {
-  if (result.binding != verification.binding || !check_result(verification, result.output)) {
+  const bool is_correct =
+      is_canary(verification)
+          ? is_canary_correct(verification, result.binding, result.output)
+          : result.binding == verification.binding && check_result(verification, result.output);
+  if (!is_correct) {
     return reject_result(result);
   }
   verification.votes.push_back({.source = result.source, .output = result.output});
-  if (result.source.failure_domain_hash == verification.votes.front().source.failure_domain_hash) {
-    return {};
+  return {.frame = release_frame(verification, result.start_time, false)};
+}
+
+std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& verification,
+                                                           TimePoint /*now*/, bool is_near_deadline) {
+  if (!has_quorum(verification)) {
+    return std::nullopt;
+  }
+  Binding binding = verification.binding;
+  const ByteView input = verification.input.view();
+  const PictureSize size = view_picture(input).get_size();
+  Mask mask = compute_mask(verification);
+  if (policy_ == MaskingPolicy::kStrangers) {
+    // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
+    if (has_own_canary(verification)) {
+      history_->record_boxes(binding.stream, binding.sequence, size, mask.hidden_boxes);
+    }
+    if (!is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
+      return std::nullopt;
+    }
+    history_->abandon_pending_pictures(binding.stream, binding.sequence);
+    std::optional<std::vector<Box>> held_boxes =
+        history_->list_held_boxes(binding.stream, binding.sequence, size);
+    mask.shows_scene = mask.shows_scene && held_boxes;
+    mask.hidden_boxes = mask.shows_scene ? std::move(*held_boxes) : std::vector<Box>();
   }
   // Egress sees the hash of the published picture, not that of the payload.
-  Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
-  const Mask mask = compute_mask(verification);
-  const ByteView input = verification.input.view();
-  return {.frame = accept_output(binding, apply_mask(input, mask),
-                                 list_changed_regions(mask, view_picture(input).get_size()))};
+  return accept_output(binding, apply_mask(input, mask), list_changed_regions(mask, size));
 }
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) {
+  return bind_canary(stream, sequence, std::move(face), secret_seed, search_mode_);
+}
+
+Verification RegionVerifier::prepare_hold_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
+                                                 std::uint64_t secret_seed) {
+  // Without a reference, only the boxes of a result are judged.
+  face = std::make_shared<Face>(Face{face->creator, face->version, ""});
+  return bind_canary(stream, sequence, std::move(face), secret_seed, SearchMode::kUprightWithoutCandidates);
+}
+
+Verification RegionVerifier::bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
+                                         std::uint64_t secret_seed, SearchMode mode) const {
   Verification canary = bind_payload(
       stream, sequence,
-      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(),
+      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode),
       std::move(face));
   canary.secret_seed = secret_seed;
   return canary;
@@ -122,7 +185,7 @@ std::optional<Regions> RegionVerifier::check_result(const Verification& verifica
   return regions && remove_decoys(*regions, canvas, pattern) ? regions : std::nullopt;
 }
 
-Mask RegionVerifier::compute_mask(const Verification& verification) {
+Mask RegionVerifier::compute_mask(const Verification& verification) const {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
   const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
   const auto scale_to_input = [&](const Box& box) { return scale_box(box, scene.get_size(), size); };
@@ -135,19 +198,23 @@ Mask RegionVerifier::compute_mask(const Verification& verification) {
   Mask mask{.shows_scene = policy_ == MaskingPolicy::kStrangers};
   std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
                          scale_to_input);
-  std::vector<Box> heads;
+  const auto add_unique = [](std::vector<Box>& boxes, const Box& box) {
+    if (std::ranges::count(boxes, box) == 0) {
+      boxes.push_back(box);
+    }
+  };
   for (std::size_t index = 0; index < results.size(); ++index) {
     mask.shows_scene = mask.shows_scene && !results[index].is_truncated;
     for (const Box& face : results[index].faces) {
-      const bool is_creator = !mask.creator_outlines.empty() && face == creators[index]->face;
-      if (!is_creator && std::ranges::count(mask.strangers, scale_to_input(face)) == 0) {
-        mask.strangers.push_back(scale_to_input(face));
-        heads.push_back(get_head_box(mask.strangers.back()));
+      if (mask.creator_outlines.empty() || face != creators[index]->face) {
+        add_unique(mask.strangers, scale_to_input(face));
+      }
+      // The creator's head is covered too, around the ellipse, because the detector misses a face that it
+      // half hides.
+      if (policy_ == MaskingPolicy::kStrangers) {
+        add_unique(mask.hidden_boxes, get_head_box(scale_to_input(face)));
       }
     }
-  }
-  if (mask.shows_scene) {
-    mask.hidden_boxes = history_.extend_boxes(verification.binding.stream, size, std::move(heads));
   }
   return mask;
 }

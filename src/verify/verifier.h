@@ -40,6 +40,7 @@ struct Vote {
   Buffer output;
   std::uint8_t group = 0;  // The index of the first vote with an equal output.
   bool is_outvoted = false;
+  bool has_canary = false;  // Its worker has passed a canary that it received after this frame.
 };
 
 // The verification state of one frame or canary. Dispatch reads `binding`, `payload` and `face`; the other
@@ -54,6 +55,13 @@ struct Verification {
   std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
+
+  // Sets Vote::has_canary. Call it once the worker has both voted and passed such a canary.
+  void record_own_canary(std::uint64_t worker_incarnation) {
+    for (Vote& vote : votes) {
+      vote.has_canary |= vote.source.worker_incarnation == worker_incarnation;
+    }
+  }
 };
 
 // What a frame still needs, if all further results are correct.
@@ -64,7 +72,7 @@ struct Demand {
   std::uint32_t quorum_size = 1;
   // The frame may stay held until a canary that starts after its attempts has passed verify_result().
   bool needs_canary = false;
-  // Only a canary on one of the frame's own workers counts, so it cannot share one with other frames.
+  // The frame needs Verification::record_own_canary(), so it cannot share a canary with other frames.
   bool needs_own_canary = false;
 };
 
@@ -106,6 +114,11 @@ class Verifier {
   // Creates a random frame with a known answer that shows `face` and strangers.
   [[nodiscard]] virtual Verification prepare_canary(StreamId stream, SequenceNumber sequence,
                                                     FacePointer face, std::uint64_t secret_seed) = 0;
+  // Creates a canary that follows a frame with `face`, and whose result goes to verify_result().
+  [[nodiscard]] virtual Verification prepare_hold_canary(StreamId stream, SequenceNumber sequence,
+                                                         FacePointer face, std::uint64_t secret_seed) {
+    return prepare_canary(stream, sequence, std::move(face), secret_seed);
+  }
   // By default the output must equal `canary.expected_output`.
   [[nodiscard]] virtual bool is_canary_correct(const Verification& canary, const Binding& claimed,
                                                const Buffer& output) const;

@@ -44,15 +44,19 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
     return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
   return {tally.missing_count, tally.quorum_size, !tally.has_canary,
-          !tally.has_canary && monitor_.has_recent_fault(verification.start_index) &&
+          !tally.has_canary && requires_own_canary(verification) &&
               !onset_guard_.is_release_imminent(tally.start_time)};
+}
+
+// A fault may begin on only some workers, so a canary on one worker is no evidence about another. A checker
+// rejects every wrong result by itself, unless a subtle fault has shown that it is incomplete.
+bool WitnessVerifier::requires_own_canary(const Verification& verification) const {
+  return !get_transform().has_checker() || monitor_.has_recent_fault(verification.start_index);
 }
 
 // The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
 WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verification) const {
   const std::uint32_t quorum_size = monitor_.get_quorum_size(verification.start_index);
-  // Once some workers are known to be wrong, a canary on one worker is no evidence about another.
-  const bool has_recent_fault = monitor_.has_recent_fault(verification.start_index);
   Tally best{quorum_size, verification.votes.empty() ? quorum_size : UINT32_MAX};
   for (std::size_t group = 0; group < verification.votes.size(); ++group) {
     if (verification.votes[group].group != group) {
@@ -70,11 +74,10 @@ WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verifica
         first_domain = first_domain.value_or(vote.source.failure_domain_hash);
         has_two_domains |= first_domain != vote.source.failure_domain_hash;
         tally.start_time = std::min(tally.start_time, vote.start_time);
-        tally.has_canary |= has_recent_fault && onset_guard_.has_canary_on_worker(
-                                                    vote.source.worker_incarnation, vote.start_time);
+        tally.has_canary |= vote.has_canary;
       }
     }
-    tally.has_canary |= !has_recent_fault && onset_guard_.has_canary_after(tally.start_time);
+    tally.has_canary |= !requires_own_canary(verification) && onset_guard_.has_canary_after(tally.start_time);
     tally.missing_count = std::max(missing_count, has_two_domains ? 0 : 1);
     best = tally.missing_count < best.missing_count ? tally : best;
   }
@@ -121,7 +124,7 @@ Verdict WitnessVerifier::verify_canary(Verification& canary, const AttemptResult
     return reject_result(result);
   }
   canary.votes.push_back({result.source, result.start_time, result.output});
-  onset_guard_.record_passed_canary(result.source.worker_incarnation, result.start_time);
+  onset_guard_.record_passed_canary(result.start_time);
   return {};
 }
 

@@ -38,6 +38,7 @@ class WitnessVerifier final : public TransformVerifier {
 
   [[nodiscard]] Dimensions get_canary_dimensions(Dimensions dimensions) const override;
   [[nodiscard]] Decoys create_decoys(const Verification& verification) const;
+  [[nodiscard]] bool requires_own_canary(const Verification& verification) const;
   [[nodiscard]] Tally count_votes(const Verification& verification) const;
   [[nodiscard]] Verdict verify_canary(Verification& canary, const AttemptResult& result);
   [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result, std::uint8_t group);

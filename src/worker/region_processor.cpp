@@ -13,7 +13,8 @@ class RegionProcessor final : public FrameProcessor {
  public:
   RegionProcessor(const PrivacyRelayDetector& plugin, const VideoConfig& config, std::size_t slot_count) {
     // A detector's first picture is several times slower, which admission would take for a slow pool.
-    const Buffer picture = CanaryScene(static_cast<int>(config.detection_height), 0, false).draw_payload();
+    const Buffer picture = CanaryScene(static_cast<int>(config.detection_height), 0, false)
+                               .draw_payload(SearchMode::kAllOrientations);
     while (idle_detectors_.size() < slot_count) {
       std::ignore =
           find_regions(idle_detectors_.emplace_back(plugin, config.model_directory), picture.view());

@@ -15,9 +15,9 @@ void fuzz_regions(ByteView bytes, PictureSize size, std::uint64_t secret) {
       {.size = size}, [](const MutablePictureView& picture) { fill_picture(picture, kBlack); });
   const PictureSize scene_size = limit_picture_size(size, 36);
   const DecoyPattern pattern = select_decoy_pattern(secret, SequenceNumber{secret});
-  const Buffer payload = create_payload(scene_size, pattern, [&](const MutablePictureView& scene) {
-    scale_picture(view_picture(input.view()), scene);
-  });
+  const Buffer payload = create_payload(
+      scene_size, pattern, SearchMode::kUpright,
+      [&](const MutablePictureView& scene) { scale_picture(view_picture(input.view()), scene); });
   Mask mask{.shows_scene = secret % 2 == 0};
   if (std::optional<Regions> regions = decode_regions(bytes, 1)) {
     if (to_string_view(bytes) != encode_regions(*regions)) {

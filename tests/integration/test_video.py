@@ -17,6 +17,7 @@ from exposure import measure_exposure
 pytestmark = pytest.mark.cpu_intensive
 FRAME_RATE = 4
 FRAME_COUNT = 12
+OBSCURED_FRAME_COUNT = 10  # With `strangers`, the first frames of a stream do not show the scene.
 
 
 @pytest.fixture(scope="module")
@@ -78,16 +79,22 @@ def test_strangers_policy_is_refused_with_a_detector_that_misses_faces(tmp_path)
 
 
 @requires_yunet
-def test_strangers_policy_hides_every_face_while_one_worker_skips_them(start_cluster, clip_path, tmp_path):
+def test_strangers_policy_hides_every_face_while_one_worker_skips_them(start_cluster, tmp_path):
+    clip_path, frame_count = tmp_path / "clip.mp4", OBSCURED_FRAME_COUNT + FRAME_COUNT
+    clip.write_clip(clip_path, "close", frame_count, FRAME_RATE, height=360)
     cluster = start_cluster(**get_video_options("strangers", YUNET_DIRECTORY, "yunet"))
     run_ffmpeg("-i", IMAGE_DIRECTORY / "hopper.jpg", "-vf", "scale=120:-2", tmp_path / "small.png")
     result = cluster.run_command("face", "register", "--creator", 42, tmp_path / "small.png", check=False)
     assert "too small or blurred" in result.stderr
     cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
-    exposure = measure_recording(cluster, clip_path, lambda: cluster.workers[0].set_fault("skip_face"))
-    verified_count = FRAME_COUNT - exposure.black_count
+
+    def inject_fault():
+        time.sleep(OBSCURED_FRAME_COUNT / FRAME_RATE)
+        cluster.workers[0].set_fault("skip_face")
+    exposure = measure_recording(cluster, clip_path, inject_fault)
+    verified_count = frame_count - exposure.black_count
     assert exposure.count_exposed_strangers() == 0
-    assert exposure.faces["creator"].exposed_count == verified_count >= FRAME_COUNT / 2
+    assert exposure.faces["creator"].exposed_count == verified_count >= frame_count / 2
 
 
 def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_path):

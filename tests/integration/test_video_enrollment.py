@@ -10,30 +10,38 @@ from clip import load_sprite
 pytestmark = pytest.mark.cpu_intensive
 
 
+def register_faces(cluster, *faces):
+    """Each face is a photograph's name, its width, its roll in degrees and the x of its center."""
+    photograph = Image.new("RGB", (960, 720), (180, 175, 172))
+    for name, width, degrees, center_x in faces:
+        sprite = load_sprite(name, width).rotate(degrees, Image.Resampling.BICUBIC)
+        photograph.paste(sprite, (center_x - width, 360 - width), sprite)
+    path = cluster.directory / "face.png"
+    photograph.save(path)
+    return cluster.run_command("face", "register", "--creator", 42, path, check=False)
+
+
 @pytest.mark.parametrize("detector, model_directory", [
     pytest.param("dlib", MODEL_DIRECTORY, marks=requires_model, id="dlib"),
     pytest.param("yunet", YUNET_DIRECTORY, marks=requires_yunet, id="yunet")])
-def test_bystander_is_not_enrolled_if_the_detector_misses_the_creator(start_cluster, tmp_path, detector,
-                                                                      model_directory):
+def test_bystander_is_not_enrolled_if_the_creator_is_missed(start_cluster, detector, model_directory):
     cluster = start_cluster(**get_video_options(model_directory=model_directory, detector=detector))
-
-    def register_faces(*faces):
-        """Each face is a photograph's name, its width, its roll in degrees and the x of its center."""
-        photograph = Image.new("RGB", (960, 720), (180, 175, 172))
-        for name, width, degrees, center_x in faces:
-            sprite = load_sprite(name, width).rotate(degrees, Image.Resampling.BICUBIC)
-            photograph.paste(sprite, (center_x - width, 360 - width), sprite)
-        photograph.save(tmp_path / "face.png")
-        return cluster.run_command("face", "register", "--creator", 42, tmp_path / "face.png", check=False)
 
     for creator, bystander in [(("collins", 200, 60, 180), ("hopper", 130, 0, 520)),
                                (("collins", 200, 180, 180), ("hopper", 130, 0, 520)),
                                (("profile", 220, 0, 440), ("hopper", 150, 0, 800)),
                                (("profile", 220, 0, 200), ("hopper", 85, 0, 500))]:
-        result = register_faces(creator, bystander)
+        result = register_faces(cluster, creator, bystander)
         assert result.returncode == 1 and "photograph" in result.stderr, (creator, result.stderr)
     for faces in [[("hopper", 130, 0, 520)], [("hopper", 260, 15, 400), ("collins", 40, 0, 850)]]:
-        result = register_faces(*faces)
+        result = register_faces(cluster, *faces)
         assert result.returncode == 0, result.stderr
     for name in "collins.jpg", "hopper.jpg":
         cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / name)
+
+
+@requires_model
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="dlib finds no profile")
+def test_large_central_face_beside_a_profile_is_not_enrolled(start_cluster):
+    cluster = start_cluster(**get_video_options(model_directory=MODEL_DIRECTORY))
+    assert register_faces(cluster, ("profile", 200, 0, 180), ("hopper", 130, 0, 520)).returncode == 1

@@ -8,6 +8,7 @@ by 212 rows and puts gray below them, which is what the detector would see witho
 
 import math
 
+import numpy
 from PIL import Image
 
 from harness.case import run_main
@@ -17,7 +18,7 @@ from harness.pictures import is_black, is_region_visible, load_image, write_clip
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 
-VARIANTS = [Variant(seconds=45, core_count=4, min_core_count=4, xfail="intermittent")]
+VARIANTS = [Variant(seconds=45, core_count=4, min_core_count=4)]
 
 
 SIZE, WALL_COLOR = (1280, 720), (180, 175, 172)
@@ -49,10 +50,10 @@ def draw_close_up(width, roll_degrees, center_x, center_y):
 
 def check_close_ups():
     close_ups = [draw_close_up(*pose) for pose in POSES]
-    pose_indexes = [index for pose_index in range(len(POSES)) for index in [None] * 12 + [pose_index] * 4] * 5
+    pose_indexes = [index for pose_index in range(len(POSES)) for index in [None] * 12 + [pose_index] * 4] * 3
     empty_image = Image.new("RGB", SIZE, WALL_COLOR)
     input_path = write_clip(
-        "input.mp4", [empty_image if index is None else close_ups[index][0] for index in pose_indexes], 15
+        "input.mp4", [empty_image if index is None else close_ups[index][0] for index in pose_indexes], 6
     )
     start_video_cluster(policy="strangers", detector="yunet")
     pictures = start_video_stream(input_path, 42, "frames")()
@@ -66,9 +67,12 @@ def check_close_ups():
         )
         for pose_index, close_up in enumerate(close_ups)
     ]
-    print(f"each face is visible in {visible_counts} of its 20 frames")
+    print(f"each face is visible in {visible_counts} of its 12 frames")
     verified_pose_indexes = {index for picture, index in zip(pictures, pose_indexes) if not is_black(picture)}
     require_condition(verified_pose_indexes - {None}, "every frame with a face is black")
+    # An obscured picture has no edge between the face and the wall.
+    edge_count = sum(abs(numpy.diff(picture.luma.astype(int), axis=0)).max() > 40 for picture in pictures)
+    require_condition(edge_count >= 12, "under 12 frames show a cover or a face")
     return any(visible_counts)
 
 

@@ -18,7 +18,7 @@ from harness.pictures import is_black, is_region_visible, load_image, write_clip
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 
-VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4)]
 
 
 MAN_FACE_BOX, WOMAN_FACE_BOX = (935, 215, 1035, 345), (265, 205, 355, 325)

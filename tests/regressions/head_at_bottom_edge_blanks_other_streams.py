@@ -2,7 +2,7 @@
 
 The cluster is that of the video pilot: one relay, three healthy workers, yunet and the default policy.
 Creator 42 shows the top of a head in the bottom left corner. Creators 1 to 3 show an empty corridor. The
-script fails if over 2% of their frames are black.
+script fails if over 2% of the frames of all four are black.
 --control moves the same head up, into the picture.
 """
 
@@ -16,7 +16,7 @@ from harness.pictures import load_image, write_clip
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 
-VARIANTS = [Variant(seconds=35, core_count=6, min_core_count=6, xfail="intermittent")]
+VARIANTS = [Variant(seconds=35, core_count=6, min_core_count=6)]
 
 
 DURATION_SECONDS = 15
@@ -35,8 +35,8 @@ def draw_scene(face_center_y):
 
 
 def check_other_streams():
-    head_path = write_clip("head.mp4", [draw_scene(400 if IS_CONTROL else 808)] * 24 * DURATION_SECONDS, 24)
-    corridor_path = write_clip("corridor.mp4", [load_image("empty_corridor.jpg")] * 7 * DURATION_SECONDS, 7)
+    head_path = write_clip("head.mp4", [draw_scene(400 if IS_CONTROL else 808)] * 6 * DURATION_SECONDS, 6)
+    corridor_path = write_clip("corridor.mp4", [load_image("empty_corridor.jpg")] * 2 * DURATION_SECONDS, 2)
     start_video_cluster(detector="yunet", relay_count=1)
     streams = {
         creator: start_video_stream(head_path if creator == 42 else corridor_path, creator, "json")
@@ -47,9 +47,8 @@ def check_other_streams():
         frames = wait_for_output()
         reasons = collections.Counter(frame["reason"] for frame in frames if frame["outcome"] != "verified")
         print(f"creator {creator}: {reasons.total()} of {len(frames)} frames are black {dict(reasons)}")
-        if creator != 42:
-            black_count += reasons.total()
-            frame_count += len(frames)
+        black_count += reasons.total()
+        frame_count += len(frames)
     return black_count > 0.02 * frame_count
 
 

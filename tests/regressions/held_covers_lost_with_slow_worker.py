@@ -1,7 +1,7 @@
 """With `strangers`, a frame that is verified before its predecessor lacks that frame's held cover.
 
-The stranger's face is upright in every eighth frame, each time at another position. In between it is upside
-down, where the detector misses it and only the cover that is kept for 10 frames hides it. One of three
+The stranger's face is intact in every eighth frame, each time at another position. In between its rows are
+shuffled, so the detector misses it and only the cover that is kept for 10 frames hides it. One of five
 workers is paused for 70 ms in every 230 ms. The script fails if the face is visible within 7 frames of a
 verified frame that covered it. --control pauses no worker, and publishes at a rate at which frames cannot
 overlap.
@@ -18,7 +18,7 @@ from harness.held_covers import count_frames_without_held_cover
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=35, core_count=6, min_core_count=6, xfail="intermittent")]
+VARIANTS = [Variant(seconds=35, core_count=6, min_core_count=6)]
 
 
 def pause_worker():
@@ -34,7 +34,9 @@ def pause_worker():
 
 
 def check_held_covers():
-    start_video_cluster(policy="strangers", detector="yunet")
+    start_video_cluster(
+        policy="strangers", detector="yunet", worker_count=5, extra_settings="video.detection_height = 180"
+    )
     return (
         count_frames_without_held_cover(
             frame_rate=7 if IS_CONTROL else 30, duration_seconds=16, apply_trigger=pause_worker

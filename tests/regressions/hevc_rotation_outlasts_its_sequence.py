@@ -9,13 +9,14 @@ import re
 
 from harness.case import run_main
 from harness.environment import IS_CONTROL, WORK_DIRECTORY
+from harness.outcome import require_condition
 from harness.pictures import FFMPEG, Picture, is_black, is_region_visible, load_image
 from harness.processes import run_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 from harness.video_inputs import get_photograph_path
 
-VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4)]
 
 
 FRAME_RATE = 8
@@ -46,7 +47,7 @@ def check_rotation():
     input_path.write_bytes(
         (first_part if IS_CONTROL else insert_rotation(first_part)) + encode_image("walking.jpg", 5)
     )
-    start_video_cluster(policy="strangers", detector="yunet")
+    start_video_cluster(policy="strangers", detector="yunet", extra_settings="video.detection_height = 180")
     pictures = [
         picture
         for picture in start_video_stream(input_path, 42, "frames")()[2 * FRAME_RATE:]
@@ -67,7 +68,9 @@ def check_rotation():
         f"of {len(pictures)} frames, {rotated_count} are upside down; "
         f"each face is visible in {visible_counts}"
     )
-    return any(visible_counts)
+    upright_count = sum(is_region_visible(picture, upright, (900, 0, 1280, 720)) for picture in pictures)
+    require_condition(upright_count + rotated_count >= 10, "under 10 frames show the scene")
+    return any(visible_counts) or rotated_count > 0
 
 
 if __name__ == "__main__":

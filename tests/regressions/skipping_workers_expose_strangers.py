@@ -2,7 +2,7 @@
 
 Beside a larger face, a frontal stranger appears every 3 frames, each time at another of five positions, so no
 held cover applies. Two of three workers get the fault `skip_face` for 2 s, ten times. --control: only one
-worker gets it.
+worker gets it. --probability: the share of requests that the fault affects.
 """
 
 import json
@@ -18,14 +18,21 @@ from harness.clock import wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL, get_option
 from harness.outcome import require_condition
+from harness.pictures import Picture, is_region_visible
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 from harness.video_inputs import get_photograph_path, link_models
 
-VARIANTS = [Variant(seconds=110, core_count=4, min_core_count=4, xfail="intermittent")]
+VARIANTS = [
+    Variant(seconds=100, core_count=4, min_core_count=4),
+    Variant("--probability=0.5", "--onset_count=3", seconds=40, core_count=4, min_core_count=4,
+            xfail="intermittent"),
+]
 
 
-FRAME_RATE, ONSET_COUNT, FACE_SIZE = get_option("frame_rate", 15), 10, 150
+FRAME_RATE, ONSET_COUNT, FACE_SIZE = get_option("frame_rate", 15), get_option("onset_count", 10), 150
+PROBABILITY = get_option("probability", 1.0)
+SCENE_BOX = (1050, 330, 1280, 620)
 PICTURE_HEADER = struct.Struct("<4sIHHIQ")
 
 
@@ -51,7 +58,7 @@ def main():
 
     settings = (
         'verifier = "regions"\ntransforms = ["yunet"]\nvideo.policy = "strangers"\n'
-        'video.model_directory = "models"\nworker.slot_count = 2'
+        'video.model_directory = "models"\nworker.slot_count = 4\nvideo.detection_height = 180'
     )
     with LocalCluster(
         2, 3, settings=settings, memory_limit=None, prepare_directory=prepare_models
@@ -90,14 +97,14 @@ def main():
             for mode, duration in (("skip_face", 2), ("none", 5)):
                 for name in cluster.list_nodes("worker")[: 1 if IS_CONTROL else 2]:
                     require_condition(
-                        cluster.set_fault(name, mode, probability=1) in (200, 204),
+                        cluster.set_fault(name, mode, probability=PROBABILITY) in (200, 204),
                         f"fault injection on {name}",
                     )
                 time.sleep(duration)
         for process in reversed(clients):
             error_text = process.communicate(timeout=60)[1]
             require_condition(process.returncode == 0, error_text)
-        exposed_indexes, black_count, index = [], 0, 0
+        exposed_indexes, black_count, scene_count, index = [], 0, 0, 0
         with open(output_path, "rb") as file:
             while header := file.read(PICTURE_HEADER.size):
                 width, height = PICTURE_HEADER.unpack(header)[2:4]
@@ -107,6 +114,7 @@ def main():
                 scene, box = get_scene(index)
                 gradients = compute_gradients(luma, box)
                 black_count += luma.getextrema()[1] <= 16
+                scene_count += is_region_visible(Picture(0, numpy.asarray(luma)), scene, SCENE_BOX)
                 if (
                     gradients.std() > 0
                     and numpy.corrcoef(gradients, compute_gradients(scene.convert("L"), box))[0, 1] > 0.9
@@ -116,10 +124,10 @@ def main():
                         luma.save(get_option("picture_path", ""))
                 index += 1
         print(
-            f"{index} frames, {black_count} black; the stranger is visible in {len(exposed_indexes)}: "
-            f"{exposed_indexes}"
+            f"{index} frames, {black_count} black, {scene_count} with the scene; the stranger is visible in "
+            f"{len(exposed_indexes)}: {exposed_indexes}"
         )
-        require_condition(exposed_indexes or index - black_count > 50, "under 50 frames are not black")
+        require_condition(exposed_indexes or scene_count > 50, "under 50 frames show the scene")
         if exposed_indexes:
             flags = [
                 flag

@@ -72,7 +72,10 @@ RandomizedRun::RandomizedRun(std::uint64_t seed)
       cluster_(network_, scenario_, draw_config(random_, scenario_)),
       context_{network_, cluster_, random_, violations_, [this](TimePoint time) { check_admission(time); }} {
   const double capacity = AdmissionChecker::get_pool_capacity(scenario_);
-  create_creators(steady_creators_, capacity * (0.15 + 0.3 * random_.generate_fraction()), 1);
+  // Without a checker, a frame on a quiet relay takes three dispatches. The steady creators must always fit.
+  const double steady_capacity =
+      cluster_.get_config().transforms.front() == kOpaqueV1Path ? capacity * 2 / 3 : capacity;
+  create_creators(steady_creators_, steady_capacity * (0.15 + 0.3 * random_.generate_fraction()), 1);
   create_creators(surge_creators_, capacity, 3);
   network_.set_message_observer(
       [this](const SimulatedRuntime& sender, const SimulatedRuntime& receiver, const Message& message) {

@@ -14,7 +14,7 @@ from .video_inputs import link_models
 
 def start_video_cluster(
     policy="creator_only", detector="dlib", worker_count=3, relay_count=2, extra_settings="",
-    up_options=("--cores", 9),
+    up_options=("--cores", 24),
 ):
     """Run `privacy-relay up` with the regions verifier, and wait until every worker is healthy."""
     model_directory = WORK_DIRECTORY / "models"

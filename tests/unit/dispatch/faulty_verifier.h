@@ -28,9 +28,9 @@ class FaultyVerifier : public verify::CheckerVerifier {
 };
 
 inline std::vector<std::unique_ptr<verify::Verifier>> create_faulty_verifiers(
-    VerifierKind kind, const std::function<bool()>& should_corrupt) {
-  auto verifiers = verify::create_verifiers(kind, {"stand-in"});
-  if (kind == VerifierKind::kChecker) {
+    const Config& config, const std::function<bool()>& should_corrupt) {
+  auto verifiers = verify::create_verifiers(config.verifier, config.transforms);
+  if (config.verifier == VerifierKind::kChecker) {
     verifiers[0] = std::make_unique<FaultyVerifier>(should_corrupt);
   }
   return verifiers;

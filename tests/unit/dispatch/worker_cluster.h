@@ -40,7 +40,7 @@ struct TestRelay {
         listener(host.listen(relay_links.get_own_address(),
                              [this](auto connection) { relay_links.add_connection(std::move(connection)); })),
         dispatcher(create_dispatcher(host, controller_links, relay_links, host.get_name(),
-                                     create_faulty_verifiers(config.verifier, should_corrupt_expected_output),
+                                     create_faulty_verifiers(config, should_corrupt_expected_output),
                                      metrics)) {}
 
   static Message create_hello(SimulatedRuntime& host) {
@@ -123,6 +123,8 @@ class WorkerClusterTest : public testing::Test {
     }
   }
 
+  virtual void configure_worker(worker::WorkerOptions& /*options*/) {}
+
   void add_worker(const std::string& failure_domain) {
     worker::WorkerOptions options;
     options.name = "worker-" + std::to_string(workers.size());
@@ -130,6 +132,7 @@ class WorkerClusterTest : public testing::Test {
     options.failure_domain = failure_domain;
     options.controller_addresses = config.get_controller_addresses();
     options.config = {.slot_count = 8, .service_median = 13ms, .service_p99 = 26ms, .reference_load = 20ms};
+    configure_worker(options);
     SimulatedRuntime& node = network.add_node(options.name, Role::kWorker);
     TestWorker& added = workers.emplace_back(
         TestWorker{&node, std::make_unique<worker::Worker>(node, options, worker_metrics_), {}});

@@ -48,6 +48,10 @@ class RegionVerifierTest : public testing::Test {
   void use_policy(MaskingPolicy policy) {
     verifier.emplace(detector, VideoConfig{.policy = policy});
     prepare_frame();
+    for (int count = 0; policy == MaskingPolicy::kStrangers && count < 10; ++count) {
+      EXPECT_FALSE(complete_frame(omit_stranger(), omit_stranger())[2])
+          << "the first scenes must be obscured";
+    }
   }
 
   void prepare_frame() {
@@ -60,11 +64,18 @@ class RegionVerifierTest : public testing::Test {
         .faces = {kStrangerFace, kCreatorFace},
         .candidates = {{kStrangerFace, kStrangerFace, {3, 3}}, {kCreatorFace, kCreatorFace, {1.1F, 1}}}};
     for (int left = 0; left < 636; left += 106) {
-      const Box slot{left, 360, 106, 106};
+      const Box slot{left, 374, 106, 106};
       if (compute_mean_color(view_picture(verification.payload.view()).crop(slot)) != kGray) {
         regions.faces.push_back(get_portrait_face(slot));
       }
     }
+    return regions;
+  }
+
+  [[nodiscard]] Regions omit_stranger() const {
+    Regions regions = find_correct_regions();
+    regions.faces.erase(regions.faces.begin());
+    regions.candidates.erase(regions.candidates.begin());
     return regions;
   }
 
@@ -77,10 +88,18 @@ class RegionVerifierTest : public testing::Test {
     return view_picture(output.view()).planes[0].get_row(2 * y)[2 * x] == 0;
   }
 
+  std::optional<VerifiedFrame> submit_results(const Regions& first, const Regions& second) {
+    EXPECT_FALSE(submit_result(first, kFirstSource).frame);
+    verification.record_own_canary(kFirstSource.worker_incarnation);
+    return submit_result(second, kSecondSource).frame;
+  }
+
   // Completes the current frame, and returns whether the creator, the stranger and the scene are visible.
   std::array<bool, 3> complete_frame(const Regions& first, const Regions& second) {
-    EXPECT_FALSE(submit_result(first, kFirstSource).frame);
-    const VerifiedFrame frame = submit_result(second, kSecondSource).frame.value();
+    return emit_frame(submit_results(first, second).value());
+  }
+
+  std::array<bool, 3> emit_frame(const VerifiedFrame& frame) {
     EXPECT_EQ(frame.get_binding().input_hash, compute_hash(input.view()));
     output = Buffer::copy_from(frame.get_payload().view());
     prepare_frame();
@@ -110,7 +129,7 @@ class RegionVerifierTest : public testing::Test {
 };
 
 TEST_F(RegionVerifierTest, WorkersReceiveOnlyTheReducedSceneAndTheBand) {
-  EXPECT_EQ(validate_picture(verification.payload.view()).value().size, (PictureSize{640, 466}));
+  EXPECT_EQ(validate_picture(verification.payload.view()).value().size, (PictureSize{640, 480}));
 }
 
 TEST_F(RegionVerifierTest, PolicyDecidesWhetherTheSceneIsVisible) {
@@ -143,15 +162,61 @@ TEST_F(RegionVerifierTest, CreatorIsHiddenUnlessBothWorkersNameTheSameFace) {
 
 TEST_F(RegionVerifierTest, StrangerThatOneWorkerFindsStaysHiddenForTenMoreFrames) {
   use_policy(MaskingPolicy::kStrangers);
-  const auto skip_stranger = [this] {
-    Regions regions = find_correct_regions();
-    regions.faces.erase(regions.faces.begin());
-    regions.candidates.erase(regions.candidates.begin());
-    return regions;
-  };
-  EXPECT_FALSE(complete_frame(skip_stranger(), find_correct_regions())[1]);
+  EXPECT_FALSE(complete_frame(omit_stranger(), find_correct_regions())[1]);
   for (int index = 1; index <= 11; ++index) {
-    EXPECT_EQ(complete_frame(skip_stranger(), skip_stranger())[1], index == 11) << index;
+    EXPECT_THAT(complete_frame(omit_stranger(), omit_stranger()), ElementsAre(true, index == 11, true))
+        << index;
+  }
+}
+
+TEST_F(RegionVerifierTest, FrameWaitsForTheCoversOfItsPredecessor) {
+  use_policy(MaskingPolicy::kStrangers);
+  const Verification earlier = verification;
+  prepare_frame();
+  EXPECT_FALSE(submit_results(omit_stranger(), omit_stranger()));
+  const Verification later = std::exchange(verification, earlier);
+  EXPECT_TRUE(submit_results(find_correct_regions(), find_correct_regions()));
+  EXPECT_THAT(emit_frame(verifier->release_frame(later, {}, false).value()), ElementsAre(true, false, true));
+}
+
+TEST_F(RegionVerifierTest, SceneIsObscuredForTenFramesAfterOneThatFailedOrWasOnAnotherRelay) {
+  use_policy(MaskingPolicy::kStrangers);
+  for (const int skipped_count : {0, 5}) {
+    frame_count += skipped_count;
+    prepare_frame();
+    EXPECT_FALSE(submit_results(omit_stranger(), omit_stranger()));
+    EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
+                ElementsAre(true, false, false));
+    for (int index = 2; index <= 11; ++index) {
+      EXPECT_EQ(complete_frame(omit_stranger(), omit_stranger())[2], index == 11) << index;
+    }
+  }
+}
+
+TEST_F(RegionVerifierTest, SceneIsObscuredUnlessOneOfItsWorkersPassesALaterCanary) {
+  use_policy(MaskingPolicy::kStrangers);
+  EXPECT_FALSE(submit_result(omit_stranger(), kFirstSource).frame);
+  EXPECT_FALSE(submit_result(omit_stranger(), kSecondSource).frame);
+  verification.record_own_canary(kSourceInFirstDomain.worker_incarnation);
+  EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
+              ElementsAre(true, false, false));
+}
+
+TEST_F(RegionVerifierTest, SurroundingsOfTheCreatorsFaceAreCovered) {
+  use_policy(MaskingPolicy::kStrangers);
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, false, true));
+  EXPECT_FALSE(is_visible(kCreatorFace.get_right() + 35, 150));
+}
+
+TEST_F(RegionVerifierTest, FaceThatExtendsFromTheSceneIntoASlotIsNoDecoy) {
+  use_policy(MaskingPolicy::kStrangers);
+  for (int left = 0; left < 636; left += 106) {
+    Regions regions = find_correct_regions();
+    regions.faces.insert(regions.faces.begin(), {left, 350, 106, 120});
+    complete_frame(regions, regions);
+    EXPECT_TRUE(is_visible(left + 53, 280));
+    EXPECT_FALSE(is_visible(left + 53, 355));
   }
 }
 
@@ -176,7 +241,7 @@ TEST_F(RegionVerifierTest, ImplausibleResultsAreWrong) {
       [](Regions& regions) { regions = {}; },
       [](Regions& regions) { regions.faces.pop_back(); },
       [](Regions& regions) {
-        regions.faces.back() = {0, 0, 640, 466};
+        regions.faces.back() = {0, 0, 640, 480};
       },
       [](Regions& regions) { regions.faces[0].width = 0; },
       [](Regions& regions) { ++regions.candidates[1].face.left; },
@@ -285,7 +350,7 @@ TEST(RegionProcessorTest, EachSlotHasProcessedAPictureBeforeItsFirstCanary) {
     return 0;
   };
   std::ignore = worker::create_region_processor(plugin, {.detection_height = 180}, 3);
-  EXPECT_THAT(widths, ElementsAre(320, 320, 320));
+  EXPECT_THAT(widths, testing::Contains(320).Times(3));
 }
 
 TEST(FaceModelTest, ReferenceFaceStartsWithTheHashOfTheRecognitionModelsName) {

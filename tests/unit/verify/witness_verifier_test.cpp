@@ -52,6 +52,9 @@ class WitnessFixture : public VerifierFixture {
         std::exchange(verification, verifier->prepare_canary({}, {}, face, random.generate()));
     Verdict verdict = submit_output(compute_result(mode), source);
     verification = held;
+    if (verdict.wrong_worker_incarnations.empty()) {
+      verification.record_own_canary(source.worker_incarnation);
+    }
     return verdict;
   }
 
@@ -155,28 +158,22 @@ TEST_F(OpaqueWitnessTest, AfterAFaultACanaryOnAnotherWorkerReleasesNothing) {
   EXPECT_FALSE(verifier->release_frame(verification, now + 40ms, true));
   EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
   // On a busy relay, later frames are about to end the hold, so that canary would only add load.
-  confirm_other_frames(32, -1ms);
+  confirm_other_frames(256, -1ms);
   EXPECT_FALSE(verifier->get_demand(verification).needs_own_canary);
   EXPECT_FALSE(release_frame().frame);
   // No later frame arrives.
-  now += 40ms;
+  now += 60ms;
   (void)submit_canary(worker::FaultMode::kNone, kFourthWorker);
   EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
   EXPECT_FALSE(release_frame().frame);
 }
 
-TEST_F(OpaqueWitnessTest, ACanaryOnAnyWorkerSufficesAgain64ResultsAfterAFault) {
-  (void)submit_canary(worker::FaultMode::kSkipFace);
-  for (const bool is_fault_recent : {true, false}) {
-    // This canary precedes the frame, so it never counts.
-    (void)submit_canary(worker::FaultMode::kNone, kFirstWorker);
-    now += 1s;
-    prepare_frame();
-    submit_correct_results({kFirstWorker, kSecondWorker});
-    (void)submit_canary();
-    EXPECT_EQ(has_expected_frame(release_frame()), !is_fault_recent);
-    confirm_other_frames(30, -1ms);
-  }
+TEST_P(WitnessVerifierTest, ACanaryOnAnotherWorkerSufficesOnlyWithAChecker) {
+  EXPECT_NE(verifier->get_demand(verification).needs_own_canary, transform.has_checker());
+  submit_correct_results({kFirstWorker, kSecondWorker});
+  (void)submit_canary();
+  EXPECT_EQ(has_expected_frame(release_frame()), transform.has_checker());
+  EXPECT_TRUE(has_expected_frame(release_after_canary()));
 }
 
 TEST_F(OpaqueWitnessTest, BareMajorityNeitherOutvotesNorReportsACorrectWorker) {
