@@ -1,17 +1,36 @@
-# A damaged seed replaces two intact replicas
+# A damaged seed replaced two intact replicas
 
 Found by an independent model test of the operator's procedures, in 4 of 4 runs. One bit was flipped in one member's database, and the whole store
 restarted. No member then had the acknowledged value: a deleted face or a forced creator was visible in 30 of 30 frames, or a face was lost. No alarm
 fired.
 
-## Cause, by reading
+## Cause
 
-etcd's database has no page checksums. `select_seed` compares only the logs, and the joining members shred their replicas without comparing them with
+etcd's database has no page checksums. `select_seed` compares only the logs, and the joining members shredded their replicas without comparing them with
 the seed's.
 
-## Status
+## Fix
 
-Open; no fix has been tried. A fix could compare the members' `HashKV` at a common revision before seeding, or keep an authenticated digest of the
-records in the head.
+Before it joins, a member reads its own database file and pages through the leader's keys. Each key that the leader last wrote at a revision that the old
+replica had reached must be in that replica, with the same revision and value. Otherwise the member keeps its replica and waits. A damaged seed thus gets no second
+voter, and serves nothing.
 
-`tests/regressions/damaged_seed_replaces_intact_replicas.py` is an expected failure.
+| Option | Result |
+| --- | --- |
+| `HashKV` among running members | The joiners have copied the damage by then. |
+| A vote on digests of the three stopped databases | It could pick the damaged one by itself, but needs a revision that none has compacted, and does not cover a rolling restart. |
+| A checksum in each value | Controllers of the earlier release could not read it. |
+
+## Cost
+
+MEASURED A member whose own database is damaged in a live key now waits for an operator, because one comparison cannot say which
+side is wrong. The supervisor depends on a second file format of etcd 3.4.
+
+## What remains
+
+A leader whose file changes while it runs serves the damage until a member restarts. A member that joins with an empty or much older disk has nothing to compare.
+A periodic `HashKV` vote would shorten the first case; only an authenticated digest that controllers check would close both. Neither has been tried.
+
+## Tests
+
+`tests/regressions/damaged_seed_replaces_intact_replicas.py`. Its variant `--running` is the expected failure for what remains. `etcd_database_fuzzer` covers the reader.

@@ -101,6 +101,12 @@ std::int64_t MemberClient::execute_transactions(std::size_t index, const store::
   return revision;
 }
 
+std::vector<store::StoreEntry> MemberClient::read_range(std::size_t index, const store::StoreRange& range) {
+  const HttpCall call =
+      store::make_transaction_call(stores_[index].client_address, {.reads = {range}}, kTransactionTimeout);
+  return store::decode_transaction_result(send_calls(loop_, grpc_client_, {call})[0], 1).ranges.at(0);
+}
+
 void MemberClient::compact_history(std::size_t index, std::int64_t revision) {
   call_etcd(index, "kv/compaction", {{"revision", revision}, {"physical", true}}, kMaintenanceTimeout);
 }

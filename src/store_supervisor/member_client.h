@@ -44,6 +44,7 @@ class MemberClient {
   // Sends `count` copies of `transaction` at once, and returns the store's revision after one of them.
   std::int64_t execute_transactions(std::size_t index, const store::StoreTransaction& transaction,
                                     std::size_t count);
+  [[nodiscard]] std::vector<store::StoreEntry> read_range(std::size_t index, const store::StoreRange& range);
   // Both return once member `index` has finished.
   void compact_history(std::size_t index, std::int64_t revision);
   void defragment_database(std::size_t index);

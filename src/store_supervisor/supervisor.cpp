@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "store_supervisor/file_shredder.h"
+#include "store_supervisor/replica_checks.h"
 
 namespace privacy_relay::store_supervisor {
 namespace {
@@ -42,21 +43,6 @@ std::int64_t find_earliest_erasure_time(const std::vector<std::optional<MemberSt
     time = status && status->has_leader ? std::min(time, status->erasure_time) : time;
   }
   return time;
-}
-
-// Throws if `replica` may hold an acknowledged write that a log with `recoveries` and `current_term` lacks.
-void check_replica_is_contained(const MemberDirectory::Replica& replica, std::uint64_t cluster_id,
-                                const std::vector<Recovery>& recoveries, std::uint64_t current_term) {
-  if (replica.log.cluster_id != cluster_id) {
-    throw std::runtime_error(fmt::format("{} holds data of cluster {:x}, but the others form cluster {:x}",
-                                         replica.path.string(), replica.log.cluster_id, cluster_id));
-  }
-  const LogPosition position = replica.history.last_write_position;
-  if (position.term > current_term || is_excluded(position, recoveries)) {
-    throw std::runtime_error(fmt::format(
-        "{} has log entries that a recovery left out, up to term {}, index {}; it is left unchanged",
-        replica.path.string(), position.term, position.index));
-  }
 }
 
 // etcd compares the peer URLs with the cluster's, and uses the names only to find itself.
@@ -226,6 +212,9 @@ std::filesystem::path StoreSupervisor::join_cluster(std::size_t contact_index, c
   recoveries_ = statuses[contact_index]->history.recoveries;
   for (const Replica& replica : replicas) {
     check_replica_is_contained(replica, contact->cluster_id, recoveries_, contact->term);
+  }
+  if (!replicas.empty()) {
+    check_databases_match(replicas[0].path, client_, contact_index, [this] { sleep_while_running({}); });
   }
   wait_for_learner_slot(contact_index);
   const std::vector<EtcdMember> members = client_.add_learner(contact_index, options_.get_peer_url());

@@ -21,15 +21,12 @@ from harness.clock import wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.faces import create_identity, register_face
-from harness.operations import run_checked
+from harness.operations import erase_state, run_checked
+from harness.store import get_store_status
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [
-    Variant(seconds=60, xfail="intermittent"),
-    Variant("--case=override", seconds=60, xfail="intermittent"),
-    Variant("--case=value", seconds=70, xfail="intermittent"),
-]
+VARIANTS = [Variant(seconds=60), Variant("--case=override", seconds=60), Variant("--case=value", seconds=70)]
 
 
 CASE = next((argument.split("=")[1] for argument in sys.argv if argument.startswith("--case=")), "deletion")
@@ -96,16 +93,18 @@ def main():
 
         for name in stores + cluster.list_nodes("controller") + cluster.list_nodes("relay"):
             cluster.start_node(name)
-        try:
-            cluster.wait_until_ready(30)
-        except TimeoutError as error:
-            copy_count = sum(
-                any(value in path.read_bytes() for path in cluster.get_state_path(name).rglob("db"))
-                for name in stores
-                if name != damaged_member
-            )
-            print(f"{error}; {copy_count} of 2 intact replicas remain")
-            return copy_count < 2
+
+        def is_damage_reported():
+            details = [get_store_status(cluster, name).get("detail", "") for name in stores]
+            return any("one of the disks is faulty" in detail for detail in details)
+
+        wait_until(lambda: is_damage_reported() or all(map(cluster.is_ready, stores)), 60, "the recovery")
+        if not all(map(cluster.is_ready, stores)):
+            print("the damage is reported; following the runbook")
+            cluster.terminate_nodes([damaged_member])
+            erase_state(cluster, [damaged_member])
+            cluster.start_node(damaged_member)
+        cluster.wait_until_ready(60)
         time.sleep(6)
         print(
             "members with the acknowledged value:",
