@@ -23,12 +23,14 @@ voter, and serves nothing.
 
 ## Cost
 
-MEASURED A member whose own database is damaged in a live key now waits for an operator, because one comparison cannot say which
+With a million records of 512 bytes, on five busy cores, a rejoin took 17 and 23 s instead of 7, and a restart of all members 45 s instead of 30 (one run of
+`test_store_snapshot.py` for each build). A member whose own database is damaged in a live key now waits for an operator, because one comparison cannot say which
 side is wrong. The supervisor depends on a second file format of etcd 3.4.
 
 ## What remains
 
-A leader whose file changes while it runs serves the damage until a member restarts. A member that joins with an empty or much older disk has nothing to compare.
+I expected a leader whose file changes while it runs to serve the deleted face. It returns a record that cannot be decrypted, which clients see as a timeout. By reading,
+it serves the face after etcd has rebuilt its index, as at a change of CA. A member that joins with an empty or much older disk has nothing to compare.
 A periodic `HashKV` vote would shorten the first case; only an authenticated digest that controllers check would close both. Neither has been tried.
 
 ## Tests

@@ -6,11 +6,14 @@ or of the override list (--case=override), so etcd serves the previous revision;
 ciphertext (--case=value).
 
 --control: the same bit is flipped on a member that does not become the seed.
+--running: the bit is flipped in the running leader's database, and only the controllers restart. `face get`
+must then neither return the face nor blame a timeout.
 """
 
 import base64
 import http.client
 import json
+import os
 import re
 import ssl
 import sys
@@ -21,12 +24,17 @@ from harness.clock import wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.faces import create_identity, register_face
-from harness.operations import erase_state, run_checked
-from harness.store import get_store_status
+from harness.operations import erase_state, run_checked, start_nodes
+from harness.store import find_store_leader, get_store_status
 from harness.streams import publish_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60), Variant("--case=override", seconds=60), Variant("--case=value", seconds=70)]
+VARIANTS = [
+    Variant(seconds=60),
+    Variant("--case=override", seconds=60),
+    Variant("--case=value", seconds=70),
+    Variant("--running", seconds=40, xfail="intermittent"),
+]
 
 
 CASE = next((argument.split("=")[1] for argument in sys.argv if argument.startswith("--case=")), "deletion")
@@ -65,6 +73,15 @@ def find_seed(cluster, stores):
     return max(stores, key=positions.get)
 
 
+def flip_bit(cluster, name, value):
+    with next(cluster.get_state_path(name).glob("replica-*/member/snap/db")).open("r+b") as file:
+        content = file.read()
+        # One live copy; the others are in free pages.
+        for match in re.finditer(re.escape(value), content):
+            offset = match.end() - 1 if CASE == "value" else content.rindex(KEY, 0, match.start()) + 20
+            os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
+
+
 def main():
     with LocalCluster(2, 3) as cluster:
         stores, token = cluster.list_nodes("store"), cluster.create_token("face", 1)
@@ -78,17 +95,20 @@ def main():
         run_checked(cluster, "face", "delete", "--creator", 7)
         run_checked(cluster, "admin", "force-black", 8)
         value = read_value(cluster, stores[0])
+        if "--running" in sys.argv:
+            cluster.terminate_nodes(cluster.list_nodes("controller"))
+            time.sleep(1)  # etcd commits its database file in batches.
+            flip_bit(cluster, wait_until(lambda: find_store_leader(cluster), 20, "a store leader"), value)
+            start_nodes(cluster, cluster.list_nodes("controller"))
+            result = cluster.time_command("face", "get", "--creator", 7, "--timeout", 10)
+            print("face get of the deleted face:", result)
+            return result[0] == 0 or "the store did not respond" in result[2]
         for role in ("relay", "controller", "store"):
             cluster.terminate_nodes(cluster.list_nodes(role))
 
         seed = find_seed(cluster, stores)
         damaged_member = next(name for name in stores if (name != seed) == IS_CONTROL)
-        path = next(cluster.get_state_path(damaged_member).glob("replica-*/member/snap/db"))
-        content = bytearray(path.read_bytes())
-        # One live copy; the others are in free pages.
-        for match in re.finditer(re.escape(value), bytes(content)):
-            content[match.end() - 1 if CASE == "value" else content.rindex(KEY, 0, match.start()) + 20] ^= 1
-        path.write_bytes(content)
+        flip_bit(cluster, damaged_member, value)
         print(f"seed: {seed}; damaged: {damaged_member}")
 
         for name in stores + cluster.list_nodes("controller") + cluster.list_nodes("relay"):
