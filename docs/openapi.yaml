@@ -58,6 +58,23 @@ paths:
               schema: {type: object}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+  /v1/lost-relays:
+    delete:
+      operationId: forgetLostRelays
+      summary: Admit new relays although every earlier one is lost, with any force-black that only those hold
+      responses:
+        '200':
+          description: New relays join once the earlier leases have ended, unless this controller restarts first
+          content:
+            application/json:
+              schema: {type: object}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '409':
+          description: An admitted relay still answers, or the controller has not read the store
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Error'}
   /v1/workers:
     get:
       operationId: listWorkers

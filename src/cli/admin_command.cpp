@@ -154,6 +154,19 @@ void add_page_command(CLI::App& admin) {
   });
 }
 
+void add_forget_command(CLI::App& admin) {
+  const auto flags = std::make_shared<AdminFlags>();
+  CLI::App& command = *admin.add_subcommand(
+      "forget-relays",
+      "Admit new relays after the loss of all earlier ones; repeat recent force-blacks first");
+  add_admin_flags(command, *flags);
+  command.callback([flags] {
+    const std::string body = AdminClient(*flags).send_request("DELETE", "/v1/lost-relays");
+    fmt::print("{}",
+               flags->prints_json ? body : "new relays join once the leases of the lost ones have ended\n");
+  });
+}
+
 void add_admin_command(CLI::App& app) {
   CLI::App& admin = *app.add_subcommand("admin", "List streams and nodes, force black, quarantine or drain");
   admin.require_subcommand(1);
@@ -169,6 +182,7 @@ void add_admin_command(CLI::App& app) {
   for (const controller::OverrideResource& resource : controller::kOverrideResources) {
     add_override_command(admin, resource);
   }
+  add_forget_command(admin);
   add_page_command(admin);
 }
 

@@ -93,6 +93,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     request.set_controller_count(static_cast<std::uint32_t>(links_.size()));
     *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
+    request.set_lacks_leases(!leases_.has_any_grant(runtime_.now()));
     return request;
   }
 

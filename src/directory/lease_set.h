@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "directory/group_lease.h"
@@ -30,6 +31,10 @@ class LeaseSet {
   // True if the controller itself has granted a lease in the current session, and that lease counts.
   [[nodiscard]] bool has_counted_lease(std::size_t link_index, TimePoint now) const {
     return now < sessions_[link_index].lease_expiry && covers_all_faces(link_index);
+  }
+  [[nodiscard]] bool has_any_grant(TimePoint now) const {
+    return std::ranges::any_of(sessions_,
+                               [now](const Session& session) { return now < session.lease_expiry; });
   }
   // The time until which a majority of leases count.
   [[nodiscard]] TimePoint get_expiry() const { return expiry_; }

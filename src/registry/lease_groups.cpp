@@ -103,6 +103,9 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
   if (is_admitted(connection)) {
     last_grant_serial_ = serial_;
     relays_.find_relay(connection)->last_grant_serial = serial_;
+    lost_relay_guard_.record_grant(runtime_.now());
+  } else if (!request.lacks_leases() && is_delegating_ && have_delegations_expired()) {
+    lost_relay_guard_.allow_replacement();
   }
   return true;
 }
@@ -157,7 +160,20 @@ void LeaseGroups::remove_relay(const std::string& identity) {
   store_groups();
 }
 
+bool LeaseGroups::forget_lost_relays() {
+  if (!is_delegating_ || !list_member_candidates().empty()) {
+    return false;
+  }
+  spdlog::warn("an administrator has given up {} relays, and any direct override that only they hold",
+               roster_.get_stored_roster().admitted_relays_size());
+  lost_relay_guard_.allow_replacement();
+  return true;
+}
+
 void LeaseGroups::remove_connection(const Connection& connection) {
+  if (is_admitted(connection) && relays_.is_responsive(*relays_.find_relay(connection), serial_)) {
+    lost_relay_guard_.record_disconnection(runtime_.now());
+  }
   relays_.remove_connection(connection);
   std::erase(leaving_connections_, &connection);
 }
@@ -199,9 +215,10 @@ void LeaseGroups::update(const Conditions& conditions) {
 }
 
 void LeaseGroups::plan_roster(bool has_earlier_grants) {
-  Roster::Observation observation{.has_earlier_leases = has_earlier_grants || !is_restart_complete(),
-                                  .has_responsive_relay = !list_member_candidates().empty(),
-                                  .have_delegations_expired = have_delegations_expired()};
+  Roster::Observation observation{
+      .has_earlier_leases = has_earlier_grants || !is_restart_complete(),
+      .has_responsive_relay = !list_member_candidates().empty(),
+      .have_delegations_expired = have_delegations_expired() && lost_relay_guard_.may_replace_roster()};
   for (const auto& [identity, relay] : relays_.get_relays()) {
     if (!has_lease_ended(relay)) {
       observation.active_relays.insert(identity);
@@ -255,7 +272,17 @@ std::vector<std::string> LeaseGroups::describe_waits() const {
     return relays_.is_responsive(entry.second, serial_) && !roster_.is_admitted(entry.first);
   });
   const auto& admitted_relays = roster_.get_stored_roster().admitted_relays();
-  if (joining_count > 0 && !admitted_relays.empty() && list_member_candidates().empty()) {
+  const bool is_join_blocked =
+      joining_count > 0 && !admitted_relays.empty() && list_member_candidates().empty();
+  if (is_join_blocked && !lost_relay_guard_.may_replace_roster()) {
+    waits.push_back(
+        fmt::format("{} new relays wait, because none of the {} earlier ones answers, such as the one that "
+                    "was at {}, and they may "
+                    "hold a force-black that no controller has. Start one of them, or repeat every recent "
+                    "force-black and "
+                    "run `admin forget-relays`",
+                    joining_count, admitted_relays.size(), get_relay_address(admitted_relays[0])));
+  } else if (is_join_blocked) {
     waits.push_back(
         fmt::format("{} new relays wait for up to {} s, because none of the {} earlier ones answers, such as "
                     "the one that was at {}",

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "protocol/direct_overrides.h"
 #include "registry/group_history.h"
+#include "registry/lost_relay_guard.h"
 #include "registry/registry.h"
 #include "registry/relay_list.h"
 #include "registry/roster.h"
@@ -52,6 +53,8 @@ class LeaseGroups {
   // Revokes the delegations up to `serial`. It does nothing while a responsive relay may still hold that
   // serial, so the caller repeats it until is_fenced().
   void request_fence(std::uint64_t serial);
+  // See Registry.
+  [[nodiscard]] bool forget_lost_relays();
   // Must be called periodically.
   void update(const Conditions& conditions);
 
@@ -106,6 +109,7 @@ class LeaseGroups {
   std::uint64_t min_serial_ = 0;
 
   Roster roster_;
+  LostRelayGuard lost_relay_guard_{options_.lease};
   wire::StoredRoster planned_roster_;  // It becomes roster_ once it is in the store.
   bool is_roster_plan_due_ = true;
   std::uint64_t last_grant_serial_ = 0;  // No grant has a higher one.

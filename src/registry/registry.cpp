@@ -111,6 +111,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   }
 
   [[nodiscard]] RequestQueue& get_requests() { return requests_; }
+  [[nodiscard]] bool forget_lost_relays() { return groups_.forget_lost_relays(); }
 
   [[nodiscard]] RegistryStatus get_status() const {
     return {.is_ready = log_.is_ready() && restart_guard_.can_grant(),
@@ -522,6 +523,10 @@ void Registry::write_overrides(const wire::OverrideList& list, FaceVersion expec
                                               {kOverridesRecordId, list.SerializeAsString(), expected_version,
                                                std::to_string(implementation_->runtime_.generate_random())},
                                               std::move(on_result));
+}
+
+bool Registry::forget_lost_relays() {
+  return implementation_->forget_lost_relays();
 }
 
 RegistryStatus Registry::get_status() const {

@@ -70,6 +70,10 @@ class Registry {
   void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
                        FaceResultCallback on_result);
 
+  // Lets new relays join although no earlier one answers, once the earlier leases have ended. Returns false,
+  // and does nothing, if an admitted relay answers or the roster has not been read.
+  [[nodiscard]] bool forget_lost_relays();
+
   [[nodiscard]] RegistryStatus get_status() const;
 
  private:

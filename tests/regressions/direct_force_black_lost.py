@@ -2,7 +2,8 @@
 
 Options: [--outage=store|controller] [--max_outage_ms=15000] The store (or every controller) is down, and
 force-black succeeds on the relays. The relays are killed and replaced by relays with empty state directories,
-and the failed nodes return. The creator must be black on the new relays.
+and the failed nodes return. The creator must be black on the new relays. If those wait for an administrator,
+the documented steps must start them.
 --control: the failed nodes return 10 s before the relays are replaced.
 """
 
@@ -20,10 +21,17 @@ from harness.outcome import require_condition
 from harness.streams import sample_stream
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="strict"), Variant("--control", seconds=55)]
+VARIANTS = [Variant(seconds=90), Variant("--control", seconds=55)]
 
 
 MAX_OUTAGE_MS, OUTAGE_ROLE = get_option("max_outage_ms", 15000), get_option("outage", "controller")
+
+
+def wait_for_new_relay(cluster, relays):
+    try:
+        return wait_until(lambda: any(map(cluster.is_ready, relays)), MAX_OUTAGE_MS / 1000 + 40, "a relay")
+    except TimeoutError:
+        return False
 
 
 def main():
@@ -52,12 +60,15 @@ def main():
         for name in relays:
             shutil.rmtree(cluster.get_state_path(name))
             cluster.start_node(name)
-        try:
-            cluster.wait_until_ready(MAX_OUTAGE_MS / 1000 + 40)
-        except TimeoutError:
-            require_condition(not IS_CONTROL, "the new relays did not become ready")
-            print("the new relays do not serve")
-            return False
+        if not IS_CONTROL and not wait_for_new_relay(cluster, relays):
+            status = cluster.run_command("status").stdout
+            require_condition("admin forget-relays" in status, f"status does not explain the wait: {status}")
+            print("the new relays wait for an administrator")
+            cluster.run_command("admin", "force-black", 1).check_returncode()
+            cluster.run_command("admin", "forget-relays").check_returncode()
+        cluster.wait_until_ready(MAX_OUTAGE_MS / 1000 + 40)
+        refusal = cluster.run_command("admin", "forget-relays")
+        require_condition("still answers" in refusal.stderr, "forget-relays was accepted with running relays")
         print(f"new relays ready after {get_time() - start_time:.0f} s")
         require_condition(sample_stream(cluster, 2)[1]["blurred"], "another creator has no verified frame")
         outcomes = sample_stream(cluster, 1, 4)[1]

@@ -4,6 +4,7 @@
 
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
+#include "registry/registry.h"
 #include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
 #include "support/recording_peer.h"
@@ -258,9 +259,14 @@ void RandomizedRun::check_recovery() {
   context_.is_steady = true;
   fault_end_time_ = network_.now();
   if (count_mandatory_waits(cluster_).join_count > kControllerMinorityCount) {
-    // A direct override that only the lost relays hold lasts for max_outage from their last lease.
-    cluster_.get_driver().post_task(cluster_.get_config().registry.max_outage - kFaultPhaseDuration - 1s,
-                                    [this] { partitioned_administrator_.undo_override(); });
+    // An administrator gives up the lost relays, and with them any direct override that only they hold.
+    cluster_.get_driver().post_task(
+        cluster_.get_config().registry.max_outage - kFaultPhaseDuration - 1s, [this] {
+          partitioned_administrator_.undo_override();
+          for (const SimulatedNode& node : cluster_.get_nodes(NodeKind::kController)) {
+            std::ignore = node.controller->get_registry().forget_lost_relays();
+          }
+        });
   }
   context_.is_join_blocked = true;
   wait_for_lost_relays(&MandatoryWaits::join_count, kControllerMinorityCount);

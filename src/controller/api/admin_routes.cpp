@@ -243,6 +243,14 @@ void add_admin_routes(HttpServer& server, Controller& controller, const Authoriz
   add_view("/v1/relays", describe_relays);
   add_view("/v1/streams", describe_streams);
   add_view("/v1/overrides", describe_overrides);
+  server.add_route("DELETE", "/v1/lost-relays", [&controller, &authorizer](const HttpRequest& request) {
+    if (const std::optional<HttpResponse> denial = find_admin_denial(authorizer, request)) {
+      return *denial;
+    }
+    return controller.get_registry().forget_lost_relays()
+               ? HttpResponse{.body = "{}\n"}
+               : make_error_response(409, "an admitted relay still answers, or the store has not been read");
+  });
 
   for (const OverrideResource& resource : kOverrideResources) {
     for (const char* method : {"PUT", "DELETE"}) {
