@@ -97,6 +97,7 @@ class Controller::Implementation {
       ++status.relay_count;
       status.ready_relay_count += relay.can_take_streams() ? 1 : 0;
     }
+    status.are_relays_silent = health_.is_isolated();
     status.capacity = capacity_.get_total();
     status.admission_limit = get_admission_limit(capacity_);
     if (leader_) {
@@ -180,8 +181,9 @@ std::uint64_t Controller::get_membership_version() const {
 std::vector<RelaySummary> Controller::list_relays() const {
   std::vector<RelaySummary> statuses;
   for (const auto& [address, relay] : implementation_->health_.get_membership().relays) {
-    statuses.push_back(
-        {relay.hello.endpoint(), relay.load, relay.can_take_streams(), relay.is_drain_requested});
+    statuses.push_back({relay.hello.endpoint(), relay.load,
+                        relay.can_take_streams() && implementation_->health_.has_contact(),
+                        relay.is_drain_requested});
     if (implementation_->leader_) {
       implementation_->leader_->fill_status(statuses.back());
     }

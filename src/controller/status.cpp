@@ -14,7 +14,8 @@ void export_status_gauges(const ControllerStatus& status, const Metrics& metrics
   set_gauge("pool_healthy_workers", "Workers that receive traffic.", status.healthy_worker_count);
   set_gauge("pool_quarantined_workers", "Workers in quarantine.", status.quarantined_worker_count);
   set_gauge("pool_relays", "Connected relay event loops.", status.relay_count);
-  set_gauge("pool_ready_relays", "Relay event loops that can take streams.", status.ready_relay_count);
+  set_gauge("pool_ready_relays", "Relay event loops that can take streams.",
+            status.count_reporting_ready_relays());
   set_gauge("pool_capacity", "Dispatches per second that the healthy workers can serve.", status.capacity);
   set_gauge("admitted_load", "Admitted dispatches per second; 0 on a follower.", status.admitted_load);
   set_gauge("remaining_capacity", "Dispatches per second that can still be admitted; 0 on a follower.",

@@ -21,6 +21,7 @@ struct ControllerStatus {
   std::size_t worker_count = 0;
   std::size_t ready_relay_count = 0;
   std::size_t relay_count = 0;
+  bool are_relays_silent = false;  // Some are connected, and none has reported recently.
   std::size_t stream_count = 0;
   std::size_t shed_stream_count = 0;
   double capacity = 0;
@@ -30,6 +31,11 @@ struct ControllerStatus {
   // "relay_frames", "relay_bytes", "relay_count" or "election".
   std::size_t room_stream_count = 0;
   std::string binding_limit;
+
+  // For the views. ready_relay_count outlasts a silence of all relays, because the controller may be paused.
+  [[nodiscard]] std::size_t count_reporting_ready_relays() const {
+    return are_relays_silent ? 0 : ready_relay_count;
+  }
 };
 
 struct WorkerSummary {

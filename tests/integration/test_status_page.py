@@ -72,6 +72,19 @@ def convert_to_pixels(frame):
             for row in range(16 * len(tiles) // column_count) for column in range(16 * column_count)]
 
 
+def test_verdict_is_failing_while_every_relay_hangs(cluster, browser):
+    open_page(cluster, browser, cluster.find_leader())
+    for relay in cluster.relays:
+        relay.pause()
+    wait_until(lambda: get_text(browser, "verdict") == "Failing")
+    assert "No relay reports" in browser.find_element(By.TAG_NAME, "body").text
+    status = cluster.run_command("status").stdout
+    assert "failing" in status and " 0 ready" in status
+    for relay in cluster.relays:
+        relay.resume()
+    wait_until(lambda: get_text(browser, "verdict") == "Healthy")
+
+
 def register_relay(cluster, controller, name):
     """Return a connection that has sent a RelayHello. `relay --name` would refuse a name with markup."""
     def encode_field(number, content):

@@ -136,7 +136,10 @@ void Leader::fill_status(ControllerStatus& status) const {
   status.shed_stream_count =
       std::max(status.shed_stream_count, static_cast<std::size_t>(table_.get_shed_load().stream_count));
   status.admitted_load = get_admitted_frames_per_second() * get_mean_quorum_size();
-  const StreamRoom room = rebuilt_at_ ? estimate_room() : StreamRoom{0, "election"};
+  StreamRoom room{0, "election"};
+  if (rebuilt_at_) {
+    room = health_.has_contact() ? estimate_room() : StreamRoom{0, "relay_count"};
+  }
   status.room_stream_count = static_cast<std::size_t>(room.stream_count);
   status.binding_limit = room.binding_limit;
   status.is_admitting = status.room_stream_count > 0;

@@ -34,7 +34,7 @@ HttpResponse describe_status(Controller& controller, const HttpRequest& /*reques
                              {"healthy_worker_count", status.healthy_worker_count},
                              {"quarantined_worker_count", status.quarantined_worker_count},
                              {"worker_count", status.worker_count},
-                             {"ready_relay_count", status.ready_relay_count},
+                             {"ready_relay_count", status.count_reporting_ready_relays()},
                              {"relay_count", status.relay_count},
                              {"stream_count", status.stream_count},
                              {"shed_stream_count", status.shed_stream_count},

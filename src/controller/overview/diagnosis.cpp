@@ -82,7 +82,11 @@ void diagnose_pool(const ClusterView& view, Findings& findings) {
   if (status.healthy_worker_count == 0) {
     findings.push_back({Severity::kFailing, "No worker is healthy."});
   }
-  if (status.ready_relay_count == 0) {
+  if (status.are_relays_silent) {
+    findings.push_back(
+        {Severity::kFailing,
+         "No relay reports to this controller, so its figures for workers and streams are out of date."});
+  } else if (status.count_reporting_ready_relays() == 0) {
     findings.push_back({Severity::kFailing, "No relay is ready."});
   }
   for (const std::string role : {"relay", "worker"}) {
