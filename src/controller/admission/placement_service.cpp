@@ -194,6 +194,7 @@ void PlacementService::resume_stream(const wire::TicketContent& ticket, const wi
   reported_end.set_stream_id(ticket.stream_id());
   reported_end.set_creator_id(ticket.creator_id());
   reported_end.set_end_sequence(request.end_sequence());
+  reported_end.set_may_be_unopened(true);
   ends_.add_end(reported_end, [reply, is_report = request.has_end_sequence()](const wire::StreamEnd& end) {
     if (is_report) {
       wire::Assignment assignment;

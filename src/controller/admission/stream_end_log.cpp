@@ -55,7 +55,7 @@ const StreamEndLog::Entry* StreamEndLog::find_end(StreamId stream, CreatorId cre
 
 bool StreamEndLog::has_end_from(StreamId stream, CreatorId creator) const {
   const auto entry = ends_by_creator_.lower_bound({creator, stream});
-  return entry != ends_by_creator_.end() && entry->first == creator;
+  return find_end(stream, creator) != nullptr || (entry != ends_by_creator_.end() && entry->first == creator);
 }
 
 void StreamEndLog::add_replacement(StreamId stream, CreatorId creator) {
@@ -93,7 +93,9 @@ bool StreamEndLog::insert_entry(const wire::StreamEnd& end) {
     return false;
   }
   order_.push_back(stream);
-  ends_by_creator_.emplace(entry.creator, stream);
+  if (!end.may_be_unopened()) {
+    ends_by_creator_.emplace(entry.creator, stream);
+  }
   if (order_.size() > kMaxEndCount) {
     ends_by_creator_.erase({entries_.at(order_.front()).creator, order_.front()});
     entries_.erase(order_.front());
@@ -110,6 +112,7 @@ wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
   end.set_stream_id(to_integer(stream));
   end.set_creator_id(to_integer(entry.creator));
   end.set_end_sequence(to_integer(entry.end_sequence));
+  end.set_may_be_unopened(!ends_by_creator_.contains({entry.creator, stream}));
   return end;
 }
 

@@ -57,7 +57,7 @@ class StreamEndLog {
   // Returns null if the end is unknown, or the stream belongs to another creator.
   [[nodiscard]] const Entry* find_end(StreamId stream, CreatorId creator) const;
   [[nodiscard]] bool contains(StreamId stream) const { return entries_.contains(stream); }
-  // True if `stream` or a newer stream of `creator` has ended.
+  // True if `stream` has ended, or a newer stream of `creator` has ended on a relay.
   [[nodiscard]] bool has_end_from(StreamId stream, CreatorId creator) const;
 
   // Records that `stream` has been opened, which is final for the creator's older streams.
@@ -91,7 +91,7 @@ class StreamEndLog {
   absl::btree_map<StreamId, Entry> entries_;
   std::deque<StreamId> order_;  // Of entries_, oldest first.
   std::map<StreamId, std::vector<EndCallback>> unstored_ends_;
-  absl::btree_set<std::pair<CreatorId, StreamId>> ends_by_creator_;  // Of entries_.
+  absl::btree_set<std::pair<CreatorId, StreamId>> ends_by_creator_;  // Of the opened streams.
   absl::btree_map<CreatorId, StreamId> replacements_;
   std::deque<std::pair<CreatorId, StreamId>> replacement_order_;  // Oldest first.
   absl::btree_set<std::pair<CreatorId, StreamId>> unstored_replacements_;

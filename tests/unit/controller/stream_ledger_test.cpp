@@ -86,6 +86,18 @@ TEST_F(StreamLedgerTest, NextLeaderDoesNotAdoptAReplacedStream) {
   EXPECT_EQ(primary.releases[placement.stream_id()], wire::RELEASE_REPLACED);
 }
 
+TEST_F(StreamLedgerTest, GrantThatIsEndedWithoutBeingOpenedEndsNoOlderStream) {
+  abandon_stream(placement);
+  wire::ResumeRequest report;
+  report.set_ticket(plane.send_admit_request(plane.create_admit_request(creator_id)).ticket());
+  report.set_end_sequence(0);
+  ASSERT_TRUE(plane.send_requests(plane.wait_for_leader(), MessageType::kResumeRequest, std::vector{report})
+                  .at(0)
+                  .has_placement());
+  restart_leader();
+  EXPECT_EQ(plane.send_resume_request(grant).placement().stream_id(), placement.stream_id());
+}
+
 TEST_F(StreamLedgerTest, ExpiredStreamStaysExpiredForTheNextLeader) {
   abandon_stream(placement);
   plane.network.run_for(62s);
