@@ -16,10 +16,10 @@ import time
 
 from harness.case import run_main
 from harness.client_processes import Viewer, start_stream
+from harness.clock import wait_until
 from harness.cluster import create_cluster
 from harness.environment import IS_CONTROL
 from harness.operations import wait_for_admission
-from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
@@ -34,6 +34,11 @@ def main():
             creator: start_stream(cluster, name, creator, 330) for creator, name in client_names.items()
         }
         viewers = {creator: Viewer(cluster, name, creator) for creator, name in client_names.items()}
+        wait_until(
+            lambda: all("verified" in viewer.count_outcomes() for viewer in viewers.values()),
+            8,
+            "a verified frame for each viewer",
+        )
         time.sleep(2)
         resume_time = time.monotonic() + 35
         for publisher in publishers.values():
@@ -63,10 +68,6 @@ def main():
                 f"exit code {exit_code}, "
                 f"{messages.splitlines()[-1]!r}"
             )
-        require_condition(
-            all("verified" in viewer.count_outcomes() for viewer in viewers.values()),
-            "a first stream had no verified frame",
-        )
         return any("verified" in result.stdout for result in results.values())
 
 
