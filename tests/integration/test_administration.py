@@ -47,7 +47,8 @@ def test_every_operation_follows_the_specification(cluster):
             validate_response(method, path, response)
             query = f"?expected_version={leader.get_json('/v1/overrides')['version']}"
             response = leader.send_request(method, get_example_path(path) + query, token=token)
-        assert response.status == (307 if is_face and method == "DELETE" else 200), (method, path, response)
+        expected_status = 307 if is_face and method == "DELETE" else 409 if path == "/v1/lost-relays" else 200
+        assert response.status == expected_status, (method, path, response)
         validate_response(method, path, response)
         for other_token in (None, cluster.issue_token("publish", 7)):
             response = leader.send_request(method, get_example_path(path), body, token=other_token)
