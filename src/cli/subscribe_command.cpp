@@ -94,7 +94,8 @@ class SubscribeJob : private SubscriptionHandler {
 
   void on_finished(const std::optional<wire::Error>& error) override {
     if (error && (error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE) &&
-        !is_subscribed_ && client_.loop.now() < wait_deadline_) {
+        (!is_subscribed_ || (frame_count_ == 0 && flags_.grace_seconds == 0)) &&
+        client_.loop.now() < wait_deadline_) {
       if (error->code() == wire::UNKNOWN_STREAM) {
         options_.first_sequence = options_.first_sequence.value_or(SequenceNumber{});
       } else {

@@ -140,7 +140,7 @@ void StreamCursor::request_location() {
   request.set_token(get_token_(creator_));
   request.set_stream_token(stream_token_);
   request.set_creator_id(to_integer(creator_));
-  request.set_stream_id(is_locating_creator_ ? 0 : placement_.stream_id());
+  request.set_stream_id(placement_.stream_id());
   request_ = controllers_.send_request(MessageType::kLocateRequest, request, kLocateTimeout,
                                        [this](const auto& response) { handle_location(response); });
 }
@@ -157,15 +157,8 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     return;
   }
   schedule_update();
-  const bool may_switch = !is_first && may_switch_stream_ && !end_sequence_ && !is_replaced_;
-  if (std::exchange(is_locating_creator_, false)) {
-    if (may_switch && response.has_placement() && response.placement().stream_id() < placement_.stream_id()) {
-      switch_stream(response.placement());
-      return;
-    }
-  } else if (may_switch && response.error().code() == wire::UNKNOWN_STREAM) {
-    is_locating_creator_ = true;
-    request_location();
+  if (!is_first && is_unopened() && response.error().code() == wire::UNKNOWN_STREAM) {
+    restart_subscription();
     return;
   }
   if (!is_first && response.placement().generation() <= placement_.generation()) {
@@ -192,15 +185,18 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
   }
 }
 
-void StreamCursor::switch_stream(const wire::Placement& placement) {
-  placement_ = placement;
+void StreamCursor::restart_subscription() {
+  placement_.Clear();
   current_ = nullptr;
   sources_.clear();
   stream_token_.clear();
   next_sequence_ = first_sequence_;
   is_subscribed_ = false;
+  is_replaced_ = false;
   stall_time_.reset();
   refusal_time_.reset();
+  timer_->cancel();
+  request_location();
 }
 
 void StreamCursor::schedule_update() {
@@ -208,6 +204,10 @@ void StreamCursor::schedule_update() {
 }
 
 void StreamCursor::update_state() {
+  if (!error_ && is_replaced_ && is_unopened()) {
+    restart_subscription();
+    return;
+  }
   const TimePoint now = runtime_.now();
   wake_time_ = now + kUpdatePeriod;
   if (!error_ && !has_reached_end()) {

@@ -28,7 +28,8 @@ class StreamCursor : public Subscription {
   void handle_output(Source& source, const OutputFrameHeader& header, const Message& message);
   void handle_failure(Source& source, const std::optional<wire::Error>& error);
   void handle_location(const wire::PlacementResponse& response);
-  void switch_stream(const wire::Placement& placement);
+  [[nodiscard]] bool is_unopened() const { return may_switch_stream_ && !end_sequence_; }
+  void restart_subscription();
 
   void schedule_update();
   void update_state();
@@ -58,9 +59,8 @@ class StreamCursor : public Subscription {
   Source* current_ = nullptr;                               // The source that sends frames.
   bool awaits_handover_ = false;                            // Another source has a higher epoch.
 
-  // The located stream may be a grant that no publisher opens, while an older stream of the creator is live.
+  // The located stream may be a grant that no publisher opens, while another stream of the creator is live.
   bool may_switch_stream_ = false;
-  bool is_locating_creator_ = false;  // The pending request asks for that stream.
 
   std::optional<SequenceNumber> first_sequence_;
   std::optional<SequenceNumber> next_sequence_;

@@ -43,7 +43,7 @@ class SubscriptionHandler {
   // UNAVAILABLE after 60 s in total.
   virtual void on_locate_retry(const wire::Error& /*cause*/) {}
   // A relay has accepted the subscription. The first frame will have `first_sequence`. It is repeated, before
-  // any frame, if that stream is never opened and an older stream of the creator is live.
+  // any frame, if that stream is never opened and another stream of the creator is live.
   virtual void on_subscribed(StreamId /*stream*/, SequenceNumber /*first_sequence*/) {}
   // Sequence numbers are contiguous, also across relay failures.
   virtual void on_frame(const OutputFrame& frame) = 0;

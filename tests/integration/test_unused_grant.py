@@ -30,3 +30,16 @@ def test_subscriber_of_an_unused_grant_gets_the_older_stream(cluster):
                 pass
             assert subscriber.stream_id == int(stream["stream_id"])
     run_test(receive_older_stream())
+
+
+def test_subscriber_of_an_unused_grant_gets_the_newer_stream(cluster):
+    async def receive_newer_stream():
+        subscriber = create_client(client.Subscriber, cluster, 1)
+        with contextlib.closing(Connection(cluster, cluster.find_leader().address)) as controller:
+            unused_grant = controller.request_placement(cluster.issue_token("publish", 1), 1)
+        async with subscriber:
+            await asyncio.to_thread(start_admitted_publisher, cluster, 1)
+            while (await anext(subscriber)).is_black:
+                pass
+            assert subscriber.stream_id > unused_grant.stream_id
+    run_test(receive_newer_stream())

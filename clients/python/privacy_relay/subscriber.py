@@ -100,7 +100,24 @@ class Subscriber:
             self._queued_bytes -= _QUEUE_ENTRY_BYTES + len(frame.content or b"")
         return frame
 
+    def _is_unopened(self) -> bool:
+        return self._epoch == 0 and self._end_sequence is None
+
     async def _run_subscription(self) -> None:
+        while True:
+            try:
+                return await self._follow_stream()
+            except RelayError as error:
+                is_gone = error.code in (ErrorCode.UNKNOWN_STREAM, ErrorCode.STREAM_REPLACED)
+                if not is_gone or not self._is_unopened():
+                    raise
+            # No publisher has opened the located grant, and another stream of the creator may be live.
+            self._links.clear()
+            self._cursor, self._stream_token, self._stall_time = self._first_sequence, b"", math.inf
+            self._is_accepted = self._is_replaced = False
+            self._placement = await self._locate_stream(0)
+
+    async def _follow_stream(self) -> None:
         if not messages.get_addresses(self._placement):
             raise RelayError(ErrorCode.UNKNOWN_STREAM, f"the stream of creator {self._creator_id} has ended")
         self._current = self._add_link(messages.get_addresses(self._placement)[0])
@@ -236,31 +253,6 @@ class Subscriber:
         self._placement = placement
         return True
 
-    def _is_unopened(self) -> bool:
-        return self._epoch == 0 and self._end_sequence is None and not self._is_replaced
-
-    def _switch_stream(self, placement: messages.Placement) -> None:
-        while self._links:
-            self._links.popitem()[1].close()
-        self._placement, self._cursor, self._stream_token = placement, self._first_sequence, b""
-        self._is_accepted, self._stall_time = False, math.inf
-        self._current = self._add_link(messages.get_addresses(placement)[0])
-
-    async def _locate_followed_stream(self) -> messages.Placement:
-        try:
-            return await self._locate_stream(self.stream_id)
-        except RelayError as error:
-            if error.code != ErrorCode.UNKNOWN_STREAM or not self._is_unopened():
-                raise
-            # No publisher has opened the located grant, and an older stream of the creator may be live.
-            try:
-                placement = await self._locate_stream(0)
-            except RelayError as creator_error:
-                raise creator_error if creator_error.code == ErrorCode.UNAVAILABLE else error
-            if placement.stream_id < self.stream_id and self._is_unopened():
-                self._switch_stream(placement)
-            return placement
-
     async def _locate_stream(self, stream_id: int) -> messages.Placement:
         request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, stream_id,
                                          self._stream_token)
@@ -285,7 +277,7 @@ class Subscriber:
                 backoff = backoff or Backoff(0.03 if have_all_failed else 0.2, 1)
                 await asyncio.sleep(backoff.draw_delay())
             try:
-                placement = await self._locate_followed_stream()
+                placement = await self._locate_stream(self.stream_id)
                 unknown_time = math.inf
                 # A smaller stream ID is the answer of a deposed leader.
                 self._is_replaced |= placement.stream_id > self.stream_id and self._end_sequence is None
@@ -297,6 +289,6 @@ class Subscriber:
                 if error.code == ErrorCode.UNKNOWN_STREAM:
                     if not self._frame_time <= unknown_time <= clock.now:
                         unknown_time = clock.now
-                    if clock.now - unknown_time >= _UNKNOWN_STREAM_TIMEOUT:
+                    if clock.now - unknown_time >= _UNKNOWN_STREAM_TIMEOUT or self._is_unopened():
                         raise
             locate_time = clock.now
