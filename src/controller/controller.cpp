@@ -103,6 +103,11 @@ class Controller::Implementation {
     if (leader_) {
       leader_->fill_status(status);
     }
+    if (status.is_admitting && !election_.is_sole_leader()) {
+      status.is_admitting = false;
+      status.room_stream_count = 0;
+      status.binding_limit = "store";
+    }
     return status;
   }
 
@@ -202,6 +207,10 @@ registry::Registry& Controller::get_registry() {
 
 Overrides& Controller::get_overrides() {
   return implementation_->overrides_;
+}
+
+void Controller::observe_term(std::uint64_t term) {
+  implementation_->election_.observe_term(term);
 }
 
 void Controller::resign_leadership(std::function<void()> on_done) {

@@ -54,6 +54,8 @@ class Controller {
   [[nodiscard]] registry::Registry& get_registry();
   [[nodiscard]] Overrides& get_overrides();
 
+  // Reports a term that another controller has seen. A leader with a lower one steps down.
+  void observe_term(std::uint64_t term);
   // Stops admitting and lets another controller take over without waiting for a timeout.
   void resign_leadership(std::function<void()> on_done);
 

@@ -44,6 +44,10 @@ bool Election::may_be_replaced() const {
   return is_leader_ && controller_count_ > 1 && confirmation_time_ < runtime_.now() - kTakeoverTimeout;
 }
 
+bool Election::is_sole_leader() const {
+  return is_leader_ && (controller_count_ == 1 || renewal_time_ >= runtime_.now() - kTakeoverTimeout);
+}
+
 void Election::resign(std::function<void()> on_done) {
   has_resigned_ = true;
   if (!is_leader_) {
@@ -65,11 +69,12 @@ void Election::run_round() {
     transaction = create_swap(is_leader_ ? last_own_term_ : highest_term_ + 1);
   }
   const bool is_write = !transaction.puts.empty();
-  store_.execute(std::move(transaction), [this, is_write](const store::StoreResult& result) {
+  store_.execute(std::move(transaction), [this, is_write,
+                                          request_time = runtime_.now()](const store::StoreResult& result) {
     if (has_resigned_) {
       return;
     }
-    handle_result(result, is_write);
+    handle_result(result, is_write, request_time);
     const bool is_urgent = !is_write && !is_leader_ && should_take_over() && callbacks_.can_lead();
     round_timer_->arm_at(runtime_.now() + (is_urgent ? 0ms : is_leader_ ? kRenewalPeriod : kPollPeriod));
   });
@@ -99,7 +104,7 @@ store::StoreTransaction Election::create_swap(std::uint64_t term) const {
           .is_urgent = true};
 }
 
-void Election::handle_result(const store::StoreResult& result, bool is_write) {
+void Election::handle_result(const store::StoreResult& result, bool is_write, TimePoint request_time) {
   if (!result.error.empty()) {
     last_read_at_.reset();
     return;
@@ -116,6 +121,9 @@ void Election::handle_result(const store::StoreResult& result, bool is_write) {
   }
   unchanged_duration_ = {};
   confirmation_time_ = now;
+  if (is_write && result.conditions_held) {
+    renewal_time_ = request_time;
+  }
   record_revision_ = revision;
   if (range.empty() || !record_.ParseFromString(range.front().value)) {
     record_.Clear();

@@ -42,6 +42,9 @@ class Election {
   void observe_follower() { confirmation_time_ = runtime_.now(); }
   // True if neither the store nor a follower has confirmed this leader for as long as a takeover needs.
   [[nodiscard]] bool may_be_replaced() const;
+  // True if the last renewal is too recent for a takeover. A follower's request does not prove that: the
+  // follower may be cut off from the store too, or be about to take over.
+  [[nodiscard]] bool is_sole_leader() const;
 
   // The highest term known.
   [[nodiscard]] std::uint64_t get_term() const { return highest_term_; }
@@ -55,7 +58,7 @@ class Election {
   void run_round();
   [[nodiscard]] bool should_take_over() const;
   [[nodiscard]] store::StoreTransaction create_swap(std::uint64_t term) const;
-  void handle_result(const store::StoreResult& result, bool is_write);
+  void handle_result(const store::StoreResult& result, bool is_write, TimePoint request_time);
   void step_down();
 
   Runtime& runtime_;
@@ -72,6 +75,7 @@ class Election {
   Duration unchanged_duration_{};
   std::optional<TimePoint> last_read_at_;  // Empty until a read succeeds, and again after an error.
   TimePoint confirmation_time_ = TimePoint::min();
+  TimePoint renewal_time_ = TimePoint::min();  // Not later than the commit of the last renewal.
   std::uint64_t highest_term_ = 0;
   std::uint64_t last_own_term_ = 0;
   bool is_leader_ = false;

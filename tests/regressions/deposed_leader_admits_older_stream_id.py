@@ -21,7 +21,7 @@ from harness.store import find_store_leader
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=55, xfail="intermittent")]
+VARIANTS = [Variant(seconds=55)]
 
 
 def main():

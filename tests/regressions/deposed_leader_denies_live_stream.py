@@ -16,7 +16,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=25, core_count=2)]
 
 
 async def subscribe_through(cluster, name):

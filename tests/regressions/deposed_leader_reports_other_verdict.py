@@ -17,7 +17,7 @@ from harness.load import Load
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=110, xfail="intermittent")]
+VARIANTS = [Variant(seconds=110)]
 
 
 ATTEMPT_COUNT = 4  # The deposed leader steps down if it happens to send an announcement to a relay.

@@ -13,7 +13,7 @@ from harness.outcome import require_condition
 from harness.overview import get_overview
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 def main():

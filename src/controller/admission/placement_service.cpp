@@ -48,6 +48,10 @@ wire::Error make_replaced_leader_error() {
   return make_unavailable_error("the leader reaches neither the store nor a follower");
 }
 
+wire::Error make_unrenewed_leader_error() {
+  return make_unavailable_error("the leader cannot renew its term in the store, and may have been replaced");
+}
+
 std::optional<wire::Error> find_request_error(const wire::AdmitRequest& request, FrameFormat format) {
   if (request.format() != static_cast<wire::FrameFormat>(format)) {
     return make_error(wire::MALFORMED,
@@ -151,8 +155,8 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
-  if (!error && election_.may_be_replaced()) {
-    error = make_replaced_leader_error();  // No subscriber could locate the stream.
+  if (!error && !election_.is_sole_leader()) {
+    error = make_unrenewed_leader_error();  // A successor's earlier streams would have higher IDs.
   }
   if (!error) {
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.
@@ -169,6 +173,10 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
   ++pending_face_count_;
   registry_.load_face(CreatorId{request.creator_id()}, [this, request, reply](bool is_loaded) {
     --pending_face_count_;
+    if (leader_ && !election_.is_sole_leader()) {
+      send_refusal(reply, make_unrenewed_leader_error());
+      return;
+    }
     if (leader_ && is_loaded) {
       leader_->admit_stream(request, reply);
       return;
@@ -222,7 +230,15 @@ void PlacementService::locate_stream(CreatorId creator, StreamId stream, Leader:
     // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
     send_refusal(reply, make_replaced_leader_error());
   } else if (leader_) {
-    leader_->locate_stream(creator, stream, credential, reply);
+    leader_->locate_stream(
+        creator, stream, credential,
+        [this, reply](const wire::Assignment* assignment, const wire::Error* error) {
+          if (error != nullptr && error->code() == wire::UNKNOWN_STREAM && !election_.is_sole_leader()) {
+            send_refusal(reply, make_unrenewed_leader_error());
+          } else {
+            reply(assignment, error);
+          }
+        });
   } else {
     send_refusal(reply, make_not_leader_error());
   }

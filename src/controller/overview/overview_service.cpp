@@ -81,6 +81,9 @@ void OverviewService::add_leader_route(const std::string& method, const std::str
 }
 
 void OverviewService::sample_nodes() {
+  for (const ControllerHealth& peer : controller_monitor_.get_controllers()) {
+    controller_.observe_term(peer.term);
+  }
   const std::vector<RelaySummary> relays = controller_.list_relays();
   frame_rate_meter_.add_sample(relays, loop_.now());
   const std::uint64_t version = controller_.get_membership_version();

@@ -66,6 +66,25 @@ TEST(Election, LeaderThatAnswersIsReplacedOnlyAfterItsRenewalsStopForLong) {
   EXPECT_NE(plane.wait_for_leader(), leader);
 }
 
+TEST(Election, LeaderWithoutARecentRenewalAdmitsAndDeniesNothingButStillLocates) {
+  ControlPlane plane;
+  const std::uint64_t creator_id = plane.admit_streams(1).at(0).placement().creator_id();
+  const std::size_t leader = plane.wait_for_leader();
+  plane.controller_without_store = leader;
+  plane.network.run_for(1500ms);
+  const auto send_request = [&](MessageType type, const auto& request) {
+    return plane.send_requests(leader, type, std::vector{request}).at(0);
+  };
+  EXPECT_EQ(send_request(MessageType::kAdmitRequest, plane.create_admit_request(creator_id)).error().code(),
+            wire::UNAVAILABLE);
+  wire::LocateRequest request;
+  request.set_creator_id(creator_id);
+  EXPECT_TRUE(send_request(MessageType::kLocateRequest, request).has_placement());
+  request.set_creator_id(creator_id + 1);
+  EXPECT_EQ(send_request(MessageType::kLocateRequest, request).error().code(), wire::UNAVAILABLE);
+  EXPECT_EQ(plane.controllers[leader]->get_status().room_stream_count, 0);
+}
+
 TEST(Election, RelaysFenceAResumedLeaderThatCannotReachTheStore) {
   ControlPlane plane;
   const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
