@@ -4,6 +4,7 @@
 
 #include "audit/evidence.h"
 #include "audit/http_messages.h"
+#include "base/write_file.h"
 
 namespace privacy_relay::audit {
 namespace {
@@ -36,7 +37,10 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
           config.relay.audit_max_bytes),
       coverage_time_(read_unix_nanoseconds()),
       copy_sender_(loop_, metrics),
-      controller_client_(loop_, Role::kController) {
+      controller_client_(loop_, Role::kController),
+      stall_timer_(server_loop, kStalledWriteDuration / 3, [this] {
+        archive_.set_stalled(read_boot_clock() > progress_time_.load() + kStalledWriteDuration);
+      }) {
   relay_.set_start_unix_nanoseconds(coverage_time_);
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
     BlockHeader identity;
@@ -151,6 +155,7 @@ void Recorder::start_sync() {
     }
     archive_.try_operation([this](const Archive&) { sync_result_.get(); });
   }
+  progress_time_ = read_boot_clock();
   if (!has_unsynced_writes_) {
     return;
   }

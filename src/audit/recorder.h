@@ -62,6 +62,8 @@ class Recorder {
   // Used on the server's thread.
   std::map<std::uint64_t, HttpReply> pending_replies_;
   std::uint64_t last_query_id_ = 0;
+  std::atomic<TimePoint> progress_time_ = read_boot_clock();  // When no write or sync was last pending.
+  PeriodicTimer stall_timer_;
   std::thread thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/write_file.h"
 #include "protocol/direct_overrides.h"
 #include "registry/store_format.h"
 
@@ -10,8 +11,6 @@ namespace privacy_relay::backup {
 namespace {
 
 constexpr std::size_t kMaxQueuedWrites = 200'000;
-// A face write fails after about this long.
-constexpr Duration kStalledWriteDuration = 3s;
 
 }  // namespace
 
@@ -52,12 +51,16 @@ void ChangeRecorder::read_initial_state() {
   }
 }
 
+bool ChangeRecorder::is_write_stalled() const {
+  const std::scoped_lock lock(mutex_);
+  return write_start_time_ && read_boot_clock() > *write_start_time_ + kStalledWriteDuration;
+}
+
 std::string ChangeRecorder::describe_failure() const {
   if (is_marker_failing_) {
     return "it confirms no write, because it cannot write the revision marker in its state_directory";
   }
-  const std::scoped_lock lock(mutex_);
-  if (write_start_time_ && read_boot_clock() > *write_start_time_ + kStalledWriteDuration) {
+  if (is_write_stalled()) {
     return "it confirms no write, because the disk of its state_directory does not respond";
   }
   return is_record_failing_ ? "it cannot write the change record in its state_directory" : "";
@@ -111,6 +114,7 @@ void ChangeRecorder::record_direct_overrides(const wire::DirectOverrideList& lis
 }
 
 void ChangeRecorder::record_progress(RecordedProgress progress) {
+  record_.set_stalled(is_write_stalled());
   const std::scoped_lock lock(mutex_);
   queued_progress_ = progress;
   request_write();

@@ -51,6 +51,7 @@ class ChangeRecorder : public registry::LocalRecord {
   void request_write();
   void request_state_write();
 
+  [[nodiscard]] bool is_write_stalled() const;
   void run_writer(const std::stop_token& stop_token);
   // These return false after an I/O error.
   [[nodiscard]] bool write_marker(const wire::LogPosition& position);

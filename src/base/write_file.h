@@ -3,7 +3,12 @@
 #include <filesystem>
 #include <string>
 
+#include "base/types.h"
+
 namespace privacy_relay {
+
+// A disk counts as failing while a write takes longer. A face write fails after about this long.
+inline constexpr Duration kStalledWriteDuration = 3s;
 
 // Replaces the file, or the target of a symbolic link, atomically and durably, with mode 0600. Throws
 // std::system_error.

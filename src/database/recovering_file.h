@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+
 #include "base/metrics.h"
 #include "database/database.h"
 
@@ -12,7 +14,7 @@ namespace privacy_relay {
 template <typename File>
 class RecoveringFile {
  public:
-  // `failure_gauge` is 1 while operations fail, and after a damaged file has been renamed.
+  // `failure_gauge` is 1 while operations fail or are stalled, and after a damaged file has been renamed.
   RecoveringFile(std::filesystem::path path, prometheus::Gauge& failure_gauge, auto... file_arguments)
       : path_(std::move(path)),
         failure_gauge_(failure_gauge),
@@ -36,11 +38,19 @@ class RecoveringFile {
       }
     }
     is_failing_ = !has_succeeded;
-    failure_gauge_.Set(is_failing_ || has_renamed_file_ ? 1 : 0);
+    update_gauge();
     return has_succeeded;
   }
 
+  // A stalled operation blocks its own thread, so another one calls this periodically.
+  void set_stalled(bool is_stalled) {
+    is_stalled_ = is_stalled;
+    update_gauge();
+  }
+
  private:
+  void update_gauge() { failure_gauge_.Set(is_failing_ || has_renamed_file_ || is_stalled_ ? 1 : 0); }
+
   void run_operation(const auto& operation) {
     try {
       if (!file_) {
@@ -59,8 +69,9 @@ class RecoveringFile {
   prometheus::Gauge& failure_gauge_;
   std::function<std::unique_ptr<File>()> create_file_;
   std::unique_ptr<File> file_;
-  bool is_failing_ = false;
-  bool has_renamed_file_ = false;
+  std::atomic<bool> is_failing_ = false;
+  std::atomic<bool> has_renamed_file_ = false;
+  std::atomic<bool> is_stalled_ = false;
 };
 
 }  // namespace privacy_relay

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/write_file.h"
 #include "directory/face_cache.h"
 #include "directory/known_rosters.h"
 #include "directory/lease_group_peer.h"
@@ -111,8 +112,12 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
     }
     group_peer_.request_leases();
-    storage_gauge_.Set(
-        relay_overrides_.store_direct_overrides() == wire::DirectOverrideStatus::STORAGE_FAILED ? 1 : 0);
+    const wire::DirectOverrideStatus::Storage storage = relay_overrides_.store_direct_overrides();
+    if (storage != wire::DirectOverrideStatus::STORAGE_PENDING) {
+      storage_progress_time_ = now;
+    }
+    const bool is_stalled = now > storage_progress_time_ + kStalledWriteDuration;
+    storage_gauge_.Set(storage == wire::DirectOverrideStatus::STORAGE_FAILED || is_stalled ? 1 : 0);
     quorum_gauge_.Set(has_lease ? 1 : 0);
     group_gauge_.Set(now < leases_.get_group_expiry() ? 1 : 0);
   }
@@ -223,6 +228,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   prometheus::Gauge& quorum_gauge_;
   prometheus::Gauge& group_gauge_;
   prometheus::Gauge& storage_gauge_;
+  TimePoint storage_progress_time_ = runtime_.now();  // When no write of the state file was last pending.
   prometheus::Counter& malformed_counter_;
   LeaseSet leases_;
   FaceCache faces_;
