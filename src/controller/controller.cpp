@@ -131,6 +131,9 @@ class Controller::Implementation {
       session->run_housekeeping();
     }
     capacity_.update(runtime_.now(), health_.get_membership());
+    if (leader_ && !election_.is_sole_leader()) {
+      leader_->announce_to_all();
+    }
     export_status_gauges(get_status(), metrics_);
   }
 

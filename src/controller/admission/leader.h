@@ -39,6 +39,8 @@ class Leader {
   // Fails the pending replies.
   ~Leader();
 
+  // A relay that knows a higher term answers with it.
+  void announce_to_all();
   void add_relay(const RelayMember& node);
   void remove_relay(const RelayMember& node);
   void handle_load(const RelayMember& node);
@@ -92,7 +94,6 @@ class Leader {
     return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
   [[nodiscard]] StreamRoom estimate_room() const;
-  void announce_to_all();
   void announce_to(const RelayMember& node);
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
   void reply_when_installed(StreamRecord& stream, const Reply& reply);

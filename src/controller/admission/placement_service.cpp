@@ -156,7 +156,8 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
   if (!error && !election_.is_sole_leader()) {
-    error = make_unrenewed_leader_error();  // A successor's earlier streams would have higher IDs.
+    // A successor's earlier streams would have higher IDs.
+    error = election_.may_be_replaced() ? make_replaced_leader_error() : make_unrenewed_leader_error();
   }
   if (!error) {
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.
