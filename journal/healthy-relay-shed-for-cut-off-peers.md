@@ -8,7 +8,8 @@
 - **Fix.** The median slot count leaves out the relays without a usable worker, and the peer delay those without a canary sample in 1.5 s, unless
   that is all of them. The existing rule then ejects them. The healthy relay's streams lose no frame, and the others are visible again after about 2 s.
 - **Tried.** Leaving a relay out of the peer delay as soon as it has no usable worker recovered in 0.28 s. But when all workers were cut off, the last relay
-  to notice became the median, and 47 of 100 streams moved in 1 of 5 seeds.
+  to notice became the median, and 47 of 100 streams moved in 1 of 5 seeds. Likewise the first relay to reconnect after such an outage moved
+  21 or 22 streams in 5 of 5 seeds, so all relays count for 2 s more.
 - **Rejected, on paper.** Restoring the rule of 0.3.0: when all workers fail, it makes every relay unready, and streams gather on the first to recover.
 - **Cost.** The remaining relays get all streams, as in 0.3.0, and shed the newest if those do not fit. Relays that reach only some of
   the workers still lower the median.

@@ -5,6 +5,12 @@
 #include "protocol/gray_relay.h"
 
 namespace privacy_relay::controller {
+namespace {
+
+// After an outage of all workers, the relays reconnect within this time of each other.
+constexpr Duration kReconnectionDuration = 2s;
+
+}  // namespace
 
 OutlierDetector::OutlierDetector(RelayAllocations& allocations,
                                  std::function<void(const RelayMember&)> on_change, const Metrics& metrics)
@@ -32,7 +38,10 @@ void OutlierDetector::run_round(TimePoint now) {
   // Relays that are cut off from the workers are no peers, even if they are the majority.
   const auto first_cut_off = std::partition(relays.begin(), relays.end(),
                                             [&](auto* relay) { return !is_cut_off(get_delay(relay)); });
-  const auto peers_end = first_cut_off == relays.begin() ? relays.end() : first_cut_off;
+  if (first_cut_off == relays.begin()) {
+    reconnection_end_time_ = now + kReconnectionDuration;
+  }
+  const auto peers_end = now < reconnection_end_time_ ? relays.end() : first_cut_off;
   const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
   std::ranges::nth_element(relays.begin(), median, peers_end, {},
                            [&](auto* relay) { return get_higher_delay(get_delay(relay)); });

@@ -29,6 +29,7 @@ class OutlierDetector {
   RelayAllocations& allocations_;
   std::function<void(const RelayMember&)> on_change_;
   Duration peer_delay_{};
+  TimePoint reconnection_end_time_ = TimePoint::min();
   prometheus::Counter& ejection_counter_;
 };
 
