@@ -14,3 +14,4 @@ need no operator.
 **Cost.** Moving a controller needs the flag once.
 
 **Test.** `RegistryTest.ControllerAtAnotherAddressMustNameTheOneThatItReplaces`, and the case `replaced_controller_acknowledges_early`.
+Its variant `--same-address` is an expected failure.

@@ -4,10 +4,12 @@ visible.
 Two controllers, one relay and one worker are cut off from the other nodes; clients still reach that relay.
 controller-0 is then started on another host. The script fails if frames that were published after either
 acknowledgment show the face.
+--same-address: the replacement's own configuration keeps the address, as behind a moved host name.
 --control: the cut-off controller-0 is killed before its replacement starts with --replaces.
 """
 
 import collections
+import sys
 import time
 
 from harness.case import run_main
@@ -19,7 +21,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=75)]
+VARIANTS = [Variant(seconds=75), Variant("--same-address", seconds=40, xfail="strict")]
 
 
 def main():
@@ -30,6 +32,7 @@ def main():
         subscriber = RecordedSubscriber(cluster, 1).wait_until_open()
         replacement = cluster.define_node("controller", 3)
         cluster.commands[replacement] = cluster.commands["controller-0"]
+        replacement_host = cluster.hosts[replacement]
         cut_nodes = ["controller-0", "controller-1", cluster.find_relays(1)[0], "worker-0"]
         cluster.set_blocked_pairs(
             create_pairs(cut_nodes, [name for name in cluster.commands if name not in cut_nodes])
@@ -42,10 +45,16 @@ def main():
             cluster.commands[replacement] = cluster.commands[replacement] + flags
         # The reachable nodes restart with the replacement's address.
         text = cluster.config_path.read_text()
+        if "--same-address" in sys.argv:
+            unchanged_path = cluster.directory / "unchanged.toml"
+            unchanged_path.write_text(text)
+            cluster.commands[replacement] = [*cluster.commands[replacement], "--bind", replacement_host]
+            cluster.commands[replacement][3] = str(unchanged_path)
         for ports in (cluster.ports, cluster.http_ports):
+            ports[replacement] = ports["controller-0"]
             text = text.replace(
                 f"{cluster.hosts['controller-0']}:{ports['controller-0']}",
-                f"{cluster.hosts[replacement]}:{ports[replacement]}",
+                f"{replacement_host}:{ports[replacement]}",
             )
         cluster.config_path.write_text(text)
         cluster.start_node(replacement)
