@@ -8,6 +8,6 @@ frames.
 **Fix.** Both are in the change record, and `restore` carries them over. The overrides alone would miss one that was set while the
 controllers were down too. The shared rule is in [store-histories.md](store-histories.md).
 
-**Cost.** After a restore, relays with new disks wait up to `max_outage_ms` for an earlier relay, as after any outage.
+**Cost.** After a restore, relays with new disks wait for an earlier relay or for `admin forget-relays`, as after any outage.
 
 **Test.** `test_restore_keeps_a_direct_override_that_only_the_controllers_have`, and the case `restore_drops_direct_force_black`.

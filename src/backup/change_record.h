@@ -37,13 +37,14 @@ struct RecordSummary {
   RecordedProgress progress;
   std::map<std::uint64_t, std::uint64_t> revision_ranges;  // First to last revision of the recorded writes.
   registry::RevisionsByHistory last_revisions;             // Of the recorded writes.
+  std::uint64_t writes_checksum = 0;                       // The XOR of the writes' checksums.
   wire::RecordedState state;
 };
 
 // The name starts with a fingerprint of `face_key`, so that no restore applies another cluster's record.
 [[nodiscard]] std::string get_change_record_name(std::string_view face_key, std::size_t controller_index);
 
-// Methods throw std::runtime_error after an I/O error.
+// Methods throw std::runtime_error after an I/O error; a further write then needs a new object.
 class ChangeRecord {
  public:
   // kReadWrite creates the file and its directory if they are missing.
@@ -63,8 +64,12 @@ class ChangeRecord {
   void read_writes(const std::function<void(RecordedWrite)>& on_write);
 
  private:
-  // Also upgrades the tables of earlier releases. Reading needs no upgrade, so it works on a full disk.
-  void create_tables();
+  // Loads summary_, and creates the tables or upgrades those of earlier releases. Reading needs no upgrade,
+  // so it works on a full disk.
+  void prepare_write();
+  void write_state_row(const wire::RecordedState& state);
+  void replace_write(const RecordedWrite& write);
+  void write_checksums();
   [[nodiscard]] bool has_table(std::string_view name);
   // A missing table has no rows. Three columns with the value 0 follow those of the table.
   void read_table(std::string_view name, const std::function<void(const Database::Row&)>& on_row);
@@ -72,6 +77,8 @@ class ChangeRecord {
 
   std::filesystem::path path_;
   Database database_;
+  bool is_prepared_ = false;
+  RecordSummary summary_;  // As written, except for the state.
 };
 
 }  // namespace privacy_relay::backup

@@ -293,6 +293,19 @@ TEST_F(RestoreTest, DamagedRecordIsIgnoredAndDoesNotCount) {
   EXPECT_EQ(read_face(kOverridesId).reference(), make_override_list("8"));
 }
 
+TEST_F(RestoreTest, DamageToAnyTableOfARecordIsDetected) {
+  int index = 0;
+  for (const char* damage :
+       {"DELETE FROM writes WHERE version = 2", "UPDATE progress SET term = 9", "DELETE FROM state",
+        "DELETE FROM checksums", "UPDATE revision_ranges SET first = 0", "UPDATE histories SET last = 9"}) {
+    const std::filesystem::path path = get_path("damaged").concat(std::to_string(++index));
+    ChangeRecord(path).append_writes({{1, 1, false, "", history_id_}, {2, 2, true, "", history_id_}}, {});
+    EXPECT_EQ(read_recorded_changes({{path}}, {}, true).incompleteness, "");
+    Database(path).execute(damage);
+    EXPECT_THAT(read_recorded_changes({{path}}, {}, true).incompleteness, HasSubstr("is damaged")) << damage;
+  }
+}
+
 TEST_F(RestoreTest, WriteThatIsRecordedAgainReplacesNothingNewer) {
   write_backup(execute_, cipher_, options_.backup_path);
   write_face(1, "face", {0});
