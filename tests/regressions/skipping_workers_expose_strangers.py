@@ -25,7 +25,7 @@ from harness.video_inputs import get_photograph_path, link_models
 
 VARIANTS = [
     Variant(seconds=100, core_count=4, min_core_count=4),
-    Variant("--probability=0.5", "--onset_count=3", seconds=40, core_count=4, min_core_count=4,
+    Variant("--probability=0.5 --onset_count=3", seconds=40, core_count=4, min_core_count=4,
             xfail="intermittent"),
 ]
 
