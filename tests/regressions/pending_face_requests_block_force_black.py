@@ -14,6 +14,7 @@ from harness.clock import get_time, wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.load import Load
+from harness.outcome import require_condition
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=20, core_count=2, xfail="intermittent")]
@@ -25,7 +26,8 @@ CREATORS = range(1, 6)
 def main():
     with LocalCluster(2, 3) as cluster:
         time.sleep(2)
-        load = Load(cluster, CREATORS, frames_per_second=5, timeout=5)
+        # The recorder does not see the deletions.
+        load = Load(cluster, CREATORS, frames_per_second=5, timeout=5, is_checked=False)
         requests = []
         for index in range(60):
             for creator in CREATORS:
@@ -68,7 +70,9 @@ def main():
             "status 200 from /healthz",
         )
         print(f"/healthz is 200 at {get_time() - start_time:.1f} s")
-        load.stop_streams()
+        require_condition(
+            all(record.admission_time for record in load.stop_streams()), "a stream was refused"
+        )
     return any(status != 200 for status, _ in responses.values())
 
 

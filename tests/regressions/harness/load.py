@@ -48,12 +48,9 @@ class Load:
             self.stalls += stalls
             process.join()
         if self.is_checked:
-            # "P4" is no evidence here: the recorder does not see a deletion by another client.
-            violations = [
-                text for record in records for text in record.violations if not text.startswith("P4")
-            ]
             require_condition(
-                all(record.admission_time for record in records) and not violations, list_errors(records)
+                all(record.admission_time and not record.violations for record in records),
+                list_errors(records),
             )
             require_condition(
                 any("ok" in record.outcomes for record in records),
