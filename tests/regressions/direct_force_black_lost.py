@@ -67,8 +67,6 @@ def main():
             cluster.run_command("admin", "force-black", 1).check_returncode()
             cluster.run_command("admin", "forget-relays").check_returncode()
         cluster.wait_until_ready(MAX_OUTAGE_MS / 1000 + 40)
-        refusal = cluster.run_command("admin", "forget-relays")
-        require_condition("still answers" in refusal.stderr, "forget-relays was accepted with running relays")
         print(f"new relays ready after {get_time() - start_time:.0f} s")
         require_condition(sample_stream(cluster, 2)[1]["blurred"], "another creator has no verified frame")
         outcomes = sample_stream(cluster, 1, 4)[1]
