@@ -10,6 +10,9 @@ that it would replace. A restore supersedes older positions, so it also refuses 
 otherwise a repair of the empty store would have had the same effect. Refusing every empty store was rejected, because a new cluster has
 one. The shared rule is in [store-histories.md](store-histories.md).
 
+The first version compared the file with the copy, so the slower of two overlapping backups reported a rollback (2 of 80 in a further model
+test). It now compares the file with the store, keeps a newer file and succeeds (`SlowerOfTwoBackupsSucceedsAndKeepsTheNewerFile`).
+
 **Cost.** One request to each controller, up to 2 s for one that does not answer. An output file of another cluster must be moved away
 first.
 

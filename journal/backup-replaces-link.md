@@ -4,7 +4,8 @@
 
 **Cause.** The rename did not resolve the path.
 
-**Fix.** It does, and refuses anything but a regular file. That includes a dangling link, whose volume may not be mounted.
+**Fix.** It does, and refuses anything but a regular file. The first version also refused a dangling link, which a
+further model test found to break the rotation of backups.
 
 **Cost.** Nothing.
 

@@ -12,10 +12,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kMaxLinkCount = 40;  // As in Linux.
+
 // It locks a byte that SQLite does not. On NFS, flock() would conflict with SQLite's own locks.
 int lock_first_byte(const FileDescriptor& file) {
   struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1};
   return fcntl(file.get(), F_OFD_SETLK, &lock);
+}
+
+// weakly_canonical() alone keeps a link whose target does not exist yet. It throws for a cycle.
+fs::path resolve_links(const fs::path& path) {
+  fs::path resolved = fs::weakly_canonical(fs::absolute(path));
+  for (int count = 0; count < kMaxLinkCount && fs::is_symlink(resolved); ++count) {
+    resolved = fs::weakly_canonical(resolved.parent_path() / fs::read_symlink(resolved));
+  }
+  return resolved;
 }
 
 void remove_abandoned_files(const fs::path& target) {
@@ -33,7 +44,7 @@ void remove_abandoned_files(const fs::path& target) {
 }  // namespace
 
 PartialFile::PartialFile(const fs::path& target)
-    : target_(fs::weakly_canonical(fs::absolute(target))),
+    : target_(resolve_links(target)),
       path_(fmt::format("{}.{}.partial", target_.string(), std::random_device()())) {
   if (const fs::file_status status = fs::symlink_status(target_);
       fs::exists(status) && !fs::is_regular_file(status)) {

@@ -75,11 +75,18 @@ wire::LogPosition read_backup_head(registry::RecordCipher& cipher, const std::fi
   return history.head;
 }
 
-void check_replacement(registry::RecordCipher& cipher, const std::filesystem::path& path,
-                       const registry::StoreHistory& history) {
+// Throws if the store lacks the content of `path`. Returns the revision of that backup.
+std::uint64_t check_existing_backup(const TransactionExecutor& execute, registry::RecordCipher& cipher,
+                                    const std::filesystem::path& path) {
   std::string error;
+  wire::LogPosition head;
   try {
-    const wire::LogPosition head = read_backup_head(cipher, path);
+    head = read_backup_head(cipher, path);
+  } catch (const std::runtime_error& exception) {
+    error = exception.what();
+  }
+  if (error.empty()) {
+    const registry::StoreHistory history = read_store_history(execute, cipher);
     error = history.describe_missing_position(head);
     for (const wire::RestoreList::Restore& restore : history.restores.restores()) {
       if (restore.restored_revision() < head.revision() && head.revision() < restore.new_revision()) {
@@ -87,14 +94,13 @@ void check_replacement(registry::RecordCipher& cipher, const std::filesystem::pa
                             head.revision(), restore.restored_revision());
       }
     }
-  } catch (const std::runtime_error& exception) {
-    error = exception.what();
   }
   if (!error.empty()) {
     throw std::runtime_error(fmt::format(
         "{} is kept, because it may have faces that the store lacks: {}; restore it, or move it away",
         path.string(), error));
   }
+  return head.revision();
 }
 
 void require_position(const registry::StoreHistory& history, const wire::LogPosition& position) {
@@ -159,7 +165,9 @@ BackupSummary write_backup(const TransactionExecutor& execute, registry::RecordC
   }
   // The store may have been replaced during the copy.
   require_position(read_store_history(execute, cipher), summary.history.head);
-  check_replacement(cipher, path, summary.history);
+  if (check_existing_backup(execute, cipher, path) > summary.history.head.revision()) {
+    return verify_backup(cipher, path);  // A backup that started later has finished first.
+  }
   file.replace_target();
   return summary;
 }

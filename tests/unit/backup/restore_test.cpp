@@ -318,11 +318,24 @@ TEST_F(RestoreTest, WriteThatIsRecordedAgainReplacesNothingNewer) {
 
 TEST_F(RestoreTest, BackupReplacesTheTargetOfASymbolicLink) {
   std::filesystem::create_symlink(get_path("backup"), get_path("link"));
-  EXPECT_THROW(write_backup(execute_, cipher_, get_path("link")), std::runtime_error);
-  write_backup(execute_, cipher_, get_path("backup"));
+  write_backup(execute_, cipher_, get_path("link"));
+  EXPECT_THROW(write_backup(execute_, cipher_, directory_.get_path()), std::runtime_error);
   write_face(1, "face");
   write_backup(execute_, cipher_, get_path("link"));
   EXPECT_EQ(verify_backup(cipher_, get_path("backup")).record_count, 1);
+}
+
+TEST_F(RestoreTest, SlowerOfTwoBackupsSucceedsAndKeepsTheNewerFile) {
+  const auto execute_and_overtake = [&](const store::StoreTransaction& transaction) {
+    store::StoreResult result = execute_(transaction);
+    if (revision_ == 0) {
+      write_face(1, "face");
+      write_backup(execute_, cipher_, options_.backup_path);
+    }
+    return result;
+  };
+  write_backup(execute_and_overtake, cipher_, options_.backup_path);
+  EXPECT_EQ(verify_backup(cipher_, options_.backup_path).history.head.revision(), 1);
 }
 
 TEST_F(RestoreTest, NoDelayedRequestRevivesADeletedFace) {
