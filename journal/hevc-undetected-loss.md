@@ -26,7 +26,9 @@ packet. The codec program, on 100 losses of 16 packets in each clip of 640 x 360
 parses live input; it receives no packet that is known to be damaged.
 
 **Open.** Damaged bytes can end a slice at the right block by chance, as in 1 of the 240. Only a checksum from the sender could
-exclude that. The last row is new: libav accepts an H.264 slice that has bytes left at the last macroblock.
+exclude that. The last row is new: libav accepts an H.264 slice that has bytes left at the last macroblock. A second
+decoder could receive each frame without its last 16 bytes, and must then fail. It did so for all 8,632 intact frames of x264, but
+this is not built: its false alarms with phones' encoders are unknown, and each would obscure a healthy stream until a key frame.
 
 **Test.** `test_loss_that_the_continuity_counter_does_not_show` in `tests/integration/test_video_damage.py`; its H.264 case is an
 expected failure. `test_intact_h265_passes_the_check_of_its_slices` covers eight encoder settings.

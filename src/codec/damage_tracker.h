@@ -1,10 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
 namespace privacy_relay {
 
@@ -13,13 +13,21 @@ namespace privacy_relay {
 // reordered. Any other gap is either reported by libav or the variable rate of a camera.
 class FrameGapDetector {
  public:
-  // Returns true if frames may be lost before this packet. `time` has any unit.
+  explicit FrameGapDetector(double nominal_step) : nominal_step_(nominal_step) {}
+
+  // Returns true if frames may be lost before this packet. `time` has the unit of `nominal_step`.
   [[nodiscard]] bool add_packet(double time, bool is_key, bool is_reordered) {
     const double step = std::max(0.0, time - std::exchange(previous_time_, time).value_or(time));
     const bool is_key_due = time > key_time_.value_or(time) + key_interval_;
     const bool has_gap =
-        mean_step_ > 0 && step > mean_step_ * (is_reordered || is_key_due ? kShortGap : kLongGap);
-    mean_step_ = mean_step_ > 0 ? std::lerp(mean_step_, step, 0.125) : step;
+        step > (recent_steps_.empty()
+                    ? nominal_step_ * kLongGap
+                    : get_median_step() * (is_reordered || is_key_due ? kShortGap : kLongGap));
+    // A media server puts its first decoding times 1 ms apart.
+    if (step > nominal_step_ / kLongGap) {
+      recent_steps_.insert(recent_steps_.begin(), step);
+      recent_steps_.resize(std::min(recent_steps_.size(), kMaxStepCount));
+    }
     if (is_key) {
       key_interval_ = time - std::exchange(key_time_, time).value_or(time);
     }
@@ -27,13 +35,21 @@ class FrameGapDetector {
   }
 
  private:
-  // In mean steps.
+  [[nodiscard]] double get_median_step() const {
+    std::vector<double> steps = recent_steps_;
+    std::ranges::sort(steps);
+    return steps[(steps.size() - 1) / 2];
+  }
+
+  static constexpr std::size_t kMaxStepCount = 9;
+  // In median steps.
   static constexpr double kShortGap = 1.75;
   static constexpr double kLongGap = 8;
 
+  double nominal_step_;
   std::optional<double> previous_time_;
   std::optional<double> key_time_;
-  double mean_step_ = 0;
+  std::vector<double> recent_steps_;  // Newest first.
   double key_interval_ = 0;
 };
 

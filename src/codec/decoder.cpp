@@ -48,6 +48,7 @@ class StreamDecoder {
         converter_(converter),
         duration_(duration),
         is_file_input_(is_file_input),
+        has_decoding_times_(demuxer.has_decoding_times()),
         timeline_(duration),
         decoder_(open_decoder(stream_)),
         orientation_(stream_, first_packet) {
@@ -62,10 +63,8 @@ class StreamDecoder {
       damage_.record_demuxer_loss();
     }
     const bool is_key = (packet.flags & AV_PKT_FLAG_KEY) != 0;
-    // An edited file has gaps without any loss.
-    if (!is_file_input_ && packet.dts != AV_NOPTS_VALUE &&
-        gaps_.add_packet(static_cast<double>(packet.dts), is_key, decoder_->has_b_frames > 0)) {
-      damage_.record_damage();
+    if (are_packet_times_ordered()) {
+      check_time_step(has_decoding_times_ ? packet.dts : packet.pts, is_key);
     }
     const std::int64_t packet_index = damage_.add_packet(is_key);
     // libav would hide a key frame that an edit list trims from damage_, so a negative index marks it
@@ -99,6 +98,19 @@ class StreamDecoder {
   }
 
  private:
+  [[nodiscard]] bool are_packet_times_ordered() const {
+    return has_decoding_times_ || decoder_->has_b_frames == 0;
+  }
+
+  void check_time_step(std::int64_t time, bool is_key) {
+    // An edited file has gaps without any loss.
+    if (!is_file_input_ && time != AV_NOPTS_VALUE &&
+        gaps_.add_packet(static_cast<double>(time) * av_q2d(stream_.time_base), is_key,
+                         decoder_->has_b_frames > 0)) {
+      damage_.record_damage();
+    }
+  }
+
   void check_slices(const AVPacket& packet) {
     if (!slice_checker_ || packet.size == 0) {
       return;
@@ -116,6 +128,9 @@ class StreamDecoder {
       damage_.record_damage();
     }
     if (status >= 0) {
+      if (!are_packet_times_ordered()) {
+        check_time_step(frame_->pts, frame_->key_frame != 0);
+      }
       damage_.add_frame(std::abs(frame_->reordered_opaque), frame_->key_frame != 0);
     }
     return status >= 0;
@@ -125,12 +140,13 @@ class StreamDecoder {
   FrameConverter& converter_;
   InputTimeline::Time duration_;
   bool is_file_input_;
+  bool has_decoding_times_;
   InputTimeline timeline_;
   std::optional<HevcSliceChecker> slice_checker_;
   CodecContext decoder_;
   OrientationTracker orientation_;
   LibavFrame frame_{av_frame_alloc()};
-  FrameGapDetector gaps_;
+  FrameGapDetector gaps_{to_seconds(duration_)};
   DamageTracker damage_;
   bool was_intact_ = true;
 };

@@ -22,6 +22,11 @@ class Demuxer {
   [[nodiscard]] bool is_transport_stream() const {
     return std::string_view(input_->iformat->name) == "mpegts";
   }
+  // False for RTP and Matroska, for which libav guesses them. Requires read_header().
+  [[nodiscard]] bool has_decoding_times() const {
+    const std::string_view name = input_->iformat->name;
+    return name != "rtsp" && name != "rtp" && !name.starts_with("matroska");
+  }
 
   // Returns false at the end of the input.
   [[nodiscard]] bool read_packet(AVPacket& packet);

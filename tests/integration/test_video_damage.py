@@ -136,28 +136,52 @@ def test_srt_over_a_link_whose_retransmissions_are_too_late(request, tmp_path):
     assert set(classes) == {"i", "o"}, classes
 
 
-def decode_without_frames(path, first_index, last_index):
+def decode_without_frames(path, *index_ranges, container="mpegts"):
     """A media server drops an incomplete frame, and its own container then shows no loss."""
-    content = run_ffmpeg("-i", path, "-c", "copy", "-bsf:v",
-                         f"noise=drop=between(n\\,{first_index}\\,{last_index})", "-f", "mpegts", "-")
+    expression = "+".join(f"between(n\\,{first}\\,{last})" for first, last in index_ranges) or "0"
+    content = run_ffmpeg("-i", path, "-c", "copy", "-bsf:v", f"noise=amount=0:drop={expression}",
+                         "-f", container, "-")
     return parse_pictures(run_codec(*DECODE_PIPE, input=content))
 
 
 @pytest.mark.parametrize("encoder", ENCODERS)
-def test_lost_frames(tmp_path, encoder):
+@pytest.mark.parametrize("container", ["mpegts", "matroska"])
+def test_lost_frames(request, tmp_path, encoder, container):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, encoder)
     intact_pictures = decode_pictures(path)
+    pictures = decode_without_frames(path, container=container)
+    assert classify_pictures(pictures, intact_pictures) == "i" * FRAME_COUNT
+    if (encoder, container) == ("h264_reordered", "matroska"):
+        request.applymarker(pytest.mark.xfail(reason="a B-frame precedes the gap of its reference"))
     for indexes in (5, 5), (9, 9), (7, 10), (12, 12), (5, 16), (3, 18):
-        classes = classify_pictures(decode_without_frames(path, *indexes), intact_pictures)
+        pictures = decode_without_frames(path, indexes, container=container)
+        classes = classify_pictures(pictures, intact_pictures)
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
 
 
 def test_lost_key_frame_that_leaves_no_gap_in_the_frame_numbers(tmp_path):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, "h264", key_frame_interval=18)
-    classes = classify_pictures(decode_without_frames(path, 36, 36), decode_pictures(path))
+    classes = classify_pictures(decode_without_frames(path, (36, 36)), decode_pictures(path))
     assert classes == "i" * 36 + "o" * 17 + "i" * 6
+
+
+@pytest.mark.parametrize("index_ranges", [[(1, 16)], [(10, 39), (42, 57)]])
+def test_loss_directly_after_the_first_frame_or_after_an_outage(tmp_path, index_ranges):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, "h264", frame_count=90, key_frame_interval=40)
+    classes = classify_pictures(decode_without_frames(path, *index_ranges), decode_pictures(path))
+    assert "!" not in classes and classes.endswith("i" * 10), classes
+
+
+def test_first_decoding_times_that_are_1_ms_apart_are_no_loss(tmp_path):
+    path = tmp_path / "clip.ts"
+    write_detailed_clip(path, "h264_reordered")
+    content = run_ffmpeg("-i", path, "-c", "copy", "-bsf:v", "setts=pts=PTS:dts=DTS+max(2-N\\,0)*2910",
+                         "-f", "mpegts", "-")
+    pictures = parse_pictures(run_codec(*DECODE_PIPE, input=content))
+    assert classify_pictures(pictures, decode_pictures(path)) == "i" * FRAME_COUNT
 
 
 def test_frames_that_the_camera_skips_are_no_loss(tmp_path):

@@ -58,7 +58,7 @@ def write_input():
 
 def check_rotation():
     input_path = write_input()
-    start_video_cluster(policy="strangers", detector="yunet")
+    start_video_cluster(policy="strangers", detector="yunet", extra_settings="video.detection_height = 180")
     pictures = start_video_stream(input_path, 42, "frames", ["--fps", FRAME_RATE])()
     pictures = [picture for picture in pictures[FIRST_FACE_INDEX:] if not is_black(picture)]
     if len(pictures) < 10:

@@ -19,7 +19,7 @@ from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 from harness.video_inputs import get_mediamtx_path, get_photograph_path
 
-VARIANTS = [Variant(seconds=35, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=35, core_count=4, min_core_count=4)]
 
 
 FRAME_RATE = 15

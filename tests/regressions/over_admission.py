@@ -25,7 +25,7 @@ def main():
         list_path = WORK_DIRECTORY / "segments.txt"
         list_path.write_text("file empty_corridor.mp4\n" * (16 - 3 * creator) + "file two_people.mp4\n" * 10)
         run_program(*FFMPEG, "-f", "concat", "-i", list_path, "-c", "copy", WORK_DIRECTORY / f"{creator}.mp4")
-    start_video_cluster("strangers", "yunet", extra_settings="worker.slot_count = 4")
+    start_video_cluster("strangers", "yunet", up_options=("--cores", 9))
     for creator in creators:
         run_program(BINARY, "face", "register", "--creator", creator, get_photograph_path("creator.jpg"))
     subscribers = []

@@ -19,13 +19,21 @@ from harness.video_cluster import start_video_cluster
 from harness.video_inputs import get_photograph_path
 
 VARIANTS = [
-    Variant(seconds=20, core_count=3, min_core_count=3, xfail="strict"),
-    Variant("--case=first_frame", seconds=20, core_count=3, min_core_count=3, xfail="strict"),
+    Variant(seconds=20, core_count=3, min_core_count=3),
+    Variant("--case=first_frame", seconds=20, core_count=3, min_core_count=3),
 ]
 
 
 FRAME_RATE = 6
 DAMAGED_FRAME_COUNT = 22
+COVER_LUMA_VALUES = (84, 215)
+
+
+def has_scene_edge(picture):
+    """An obscured picture is interpolated from 8 x 5 cells, so adjacent samples differ by at most 3."""
+    luma = picture.luma[320:].astype(int)
+    is_cover = numpy.isin(luma, COVER_LUMA_VALUES)
+    return (numpy.abs(numpy.diff(luma)) * ~(is_cover[:, 1:] | is_cover[:, :-1])).max() > 12
 
 
 def check_gap():
@@ -39,7 +47,7 @@ def check_gap():
         "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", 40, "-sc_threshold", 0,
         "-bsf:v", f"noise=drop={expression}", "-f", "flv", "-",
     )
-    start_video_cluster(policy="strangers", detector="yunet")
+    start_video_cluster(policy="strangers", detector="yunet", extra_settings="video.detection_height = 180")
     output_path = WORK_DIRECTORY / "output.frames"
     subscriber = start_program(BINARY, "subscribe", "--creator", 42, "--from", 0, "--output", output_path)
     subprocess.run(
@@ -54,11 +62,7 @@ def check_gap():
     ]
     if len(pictures) < DAMAGED_FRAME_COUNT / 2:
         raise RuntimeError(f"only {len(pictures)} of the last {DAMAGED_FRAME_COUNT} frames are not black")
-    # An obscured picture is interpolated from 8 x 5 cells, so adjacent samples differ by at most 3. No cover
-    # reaches row 320.
-    visible_count = sum(
-        numpy.abs(numpy.diff(picture.luma[320:].astype(int))).max() > 12 for picture in pictures
-    )
+    visible_count = sum(map(has_scene_edge, pictures))
     print(f"{visible_count} of {len(pictures)} verified frames after the loss are not obscured")
     return visible_count > 0
 
