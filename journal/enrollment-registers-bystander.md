@@ -15,8 +15,8 @@ bystander, who was enrolled and then visible in 30 of 30 frames.
 
 Printing the chosen box was rejected as the fix: scripts register faces, and nobody reads their output.
 
-**Cost.** Full-length and off-center portraits must be cropped. A registration runs the detector 14 times instead of twice. The
-refusal rate on LFW was not measured again. Stored faces are unchanged, so a bystander who was enrolled earlier stays enrolled.
+**Cost.** Full-length and off-center portraits must be cropped. A registration runs the detector 14 times instead of twice. Of 120
+generated portraits of three people, `yunet` now refuses 1 and `dlib` none; LFW was not available. Stored faces are unchanged, so a bystander who was enrolled earlier stays enrolled.
 
 A large, central, frontal face beside a profile that `dlib` misses is still enrolled. Nothing in such a photograph says that
 the profile is its subject.

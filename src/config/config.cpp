@@ -14,6 +14,8 @@ constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
 // Six streams of 720p at 30 frames/s, which take about two thirds of a core. See journal/media.md.
 constexpr double kPictureIngressBytesPerSecond = 250e6;
+// What an event loop's recognition threads can process, whatever the size of the pictures.
+constexpr double kPictureFramesPerSecond = 200;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.
@@ -110,6 +112,9 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   }
   if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_ingress_bytes_per_second")) {
     config.relay.max_ingress_bytes_per_second = kPictureIngressBytesPerSecond;
+  }
+  if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_frames_per_second")) {
+    config.relay.max_frames_per_second = kPictureFramesPerSecond;
   }
   for (std::string& transform : config.transforms) {
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {

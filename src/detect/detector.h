@@ -28,6 +28,7 @@ class Detector {
   // Throws std::runtime_error if the plugin is invalid or cannot load its models.
   Detector(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory);
 
+  [[nodiscard]] const PrivacyRelayDetector& get_plugin() const { return *plugin_; }
   [[nodiscard]] const FaceModel& get_model() const { return model_; }
 
   // Returns at most kMaxFaceCount boxes, the largest first, or nullopt if the plugin fails.

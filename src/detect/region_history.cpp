@@ -34,8 +34,8 @@ void RegionHistory::expect_boxes(StreamId stream, SequenceNumber sequence) {
 }
 
 void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
-                                 std::vector<Box> boxes) {
-  get_pictures(stream)[sequence] = {false, size, std::move(boxes)};
+                                 std::vector<Box> boxes, std::vector<Box> strangers) {
+  get_pictures(stream)[sequence] = {false, size, std::move(boxes), std::move(strangers)};
 }
 
 bool RegionHistory::has_pending_picture(StreamId stream, SequenceNumber sequence) {
@@ -54,13 +54,24 @@ std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, 
   if (std::distance(begin, end) != kHeldPictureCount + 1 || has_pending_picture(stream, sequence)) {
     return std::nullopt;
   }
+  return collect_boxes(stream, sequence, size, &PictureBoxes::boxes);
+}
+
+std::vector<Box> RegionHistory::collect_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                              std::vector<Box> PictureBoxes::*member) {
+  const auto [begin, end] = find_held_pictures(stream, sequence);
   std::vector<Box> held_boxes;
   for (auto entry = begin; entry != end; ++entry) {
-    for (const Box& box : entry->second.boxes) {
+    for (const Box& box : entry->second.*member) {
       held_boxes.push_back(scale_box(box, entry->second.size, size));
     }
   }
   return held_boxes;
+}
+
+std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNumber sequence,
+                                                    PictureSize size) {
+  return collect_boxes(stream, sequence, size, &PictureBoxes::strangers);
 }
 
 }  // namespace privacy_relay

@@ -19,9 +19,11 @@ class RegionHistory {
 
   // Marks the picture as pending.
   void expect_boxes(StreamId stream, SequenceNumber sequence);
-  void record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> boxes);
+  // `strangers` are the faces in front of the creator's.
+  void record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> boxes,
+                    std::vector<Box> strangers);
 
-  // The next three refer to the picture `sequence` and the kHeldPictureCount pictures before it.
+  // The next four refer to the picture `sequence` and the kHeldPictureCount pictures before it.
 
   [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
   // Afterwards none is pending, so that no later picture waits for them.
@@ -30,12 +32,16 @@ class RegionHistory {
   // relay or an earlier stream had it.
   [[nodiscard]] std::optional<std::vector<Box>> list_held_boxes(StreamId stream, SequenceNumber sequence,
                                                                 PictureSize size);
+  // Returns the strangers of those that are known, at `size`.
+  [[nodiscard]] std::vector<Box> list_held_strangers(StreamId stream, SequenceNumber sequence,
+                                                     PictureSize size);
 
  private:
   struct PictureBoxes {
     bool is_pending = true;
     PictureSize size;
     std::vector<Box> boxes;
+    std::vector<Box> strangers;
   };
   using Pictures = std::map<SequenceNumber, PictureBoxes>;
   using Streams = absl::flat_hash_map<StreamId, Pictures>;
@@ -43,6 +49,8 @@ class RegionHistory {
   [[nodiscard]] Pictures& get_pictures(StreamId stream);
   [[nodiscard]] std::pair<Pictures::iterator, Pictures::iterator> find_held_pictures(StreamId stream,
                                                                                      SequenceNumber sequence);
+  [[nodiscard]] std::vector<Box> collect_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                               std::vector<Box> PictureBoxes::*member);
 
   // A stream that has no picture during a whole generation is dropped.
   Streams current_generation_;

@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint32_t kQuorumSize = 2;
 // Outlines of one face differ only by rounding. With less overlap than this, they are of different faces.
 constexpr double kMinCreatorOverlap = 0.5;
+// For the 200 pictures a second that an event loop admits, at 15 ms each.
+constexpr std::size_t kRecognitionThreadCount = 4;
 
 bool is_canary(const Verification& verification) {
   return verification.input.empty() && !verification.payload.empty();
@@ -37,6 +39,16 @@ std::vector<Box> list_agreed_outlines(const std::vector<std::optional<FaceDescri
   return outlines;
 }
 
+// Holding any other stranger would hide a creator who moves to where that stranger was.
+std::vector<Box> list_strangers_in_front(const Mask& mask) {
+  std::vector<Box> strangers;
+  std::ranges::copy_if(mask.strangers, std::back_inserter(strangers), [&](const Box& face) {
+    return !mask.creator_outlines.empty() &&
+           2 * intersect_boxes(face, mask.creator_outlines.front()).get_area() > face.get_area();
+  });
+  return strangers;
+}
+
 ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
   const Box picture{0, 0, size.width, size.height};
   ChangedRegions regions;
@@ -61,7 +73,9 @@ RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config,
                                                         : SearchMode::kUpright),
       detection_height_(static_cast<int>(config.detection_height)),
       canary_reference_(CanaryScene::enroll_creator(detector)),
-      history_(std::move(history)) {}
+      history_(std::move(history)),
+      recognition_pool_(detector.get_plugin(), config.model_directory,
+                        model_.embedding_length > 0 ? kRecognitionThreadCount : 0) {}
 
 Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) {
@@ -79,9 +93,7 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
   verification.secret_seed = stream_secret;
-  if (policy_ == MaskingPolicy::kStrangers) {
-    history_->expect_boxes(stream, sequence);
-  }
+  history_->expect_boxes(stream, sequence);
   return verification;
 }
 
@@ -105,23 +117,31 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
     return reject_result(result);
   }
   verification.votes.push_back({.source = result.source, .output = result.output});
+  if (verification.votes.size() == 1 && !is_canary(verification)) {
+    if (const auto creator = find_creator(verification, check_result(verification, result.output).value())) {
+      verification.recognition = recognition_pool_.start_job(verification.payload.view(), creator->face);
+    }
+  }
   return {.frame = release_frame(verification, result.start_time, false)};
 }
 
 std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& verification,
                                                            TimePoint /*now*/, bool is_near_deadline) {
-  if (!has_quorum(verification)) {
+  if (!has_quorum(verification) || (verification.recognition && !verification.recognition->is_done)) {
     return std::nullopt;
   }
   Binding binding = verification.binding;
   const ByteView input = verification.input.view();
   const PictureSize size = view_picture(input).get_size();
   Mask mask = compute_mask(verification);
+  // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
+  if (policy_ == MaskingPolicy::kCreatorOnly || has_own_canary(verification)) {
+    history_->record_boxes(binding.stream, binding.sequence, size, mask.hidden_boxes,
+                           list_strangers_in_front(mask));
+  }
+  std::ranges::copy(history_->list_held_strangers(binding.stream, binding.sequence, size),
+                    std::back_inserter(mask.strangers));
   if (policy_ == MaskingPolicy::kStrangers) {
-    // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
-    if (has_own_canary(verification)) {
-      history_->record_boxes(binding.stream, binding.sequence, size, mask.hidden_boxes);
-    }
     if (!is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
       return std::nullopt;
     }
@@ -185,6 +205,13 @@ std::optional<Regions> RegionVerifier::check_result(const Verification& verifica
   return regions && remove_decoys(*regions, canvas, pattern) ? regions : std::nullopt;
 }
 
+std::optional<FaceDescription> RegionVerifier::find_creator(const Verification& verification,
+                                                            const Regions& regions) const {
+  const Box scene_box = get_scene_box(view_picture(verification.input.view()).get_size());
+  return identify_creator(model_, regions, verification.face->reference,
+                          view_picture(verification.payload.view()).crop(scene_box));
+}
+
 Mask RegionVerifier::compute_mask(const Verification& verification) const {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
   const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
@@ -193,8 +220,15 @@ Mask RegionVerifier::compute_mask(const Verification& verification) const {
   std::vector<std::optional<FaceDescription>> creators;
   for (const Vote& vote : verification.votes) {
     results.push_back(check_result(verification, vote.output).value());
-    creators.push_back(identify_creator(model_, results.back(), verification.face->reference, scene));
+    creators.push_back(find_creator(verification, results.back()));
   }
+  // Cooperating workers can return the creator's embedding for any box, so the relay's own result must agree
+  // too.
+  Regions own_regions;
+  if (verification.recognition && verification.recognition->result) {
+    own_regions.candidates.push_back(*verification.recognition->result);
+  }
+  creators.push_back(find_creator(verification, own_regions));
   Mask mask{.shows_scene = policy_ == MaskingPolicy::kStrangers};
   std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
                          scale_to_input);

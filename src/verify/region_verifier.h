@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "detect/decoy_band.h"
+#include "detect/recognition_pool.h"
 #include "detect/region_history.h"
 #include "detect/regions.h"
 #include "picture/mask.h"
@@ -49,6 +50,8 @@ class RegionVerifier final : public Verifier {
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;
+  [[nodiscard]] std::optional<FaceDescription> find_creator(const Verification& verification,
+                                                            const Regions& regions) const;
   // The result has the covers of only this picture.
   [[nodiscard]] Mask compute_mask(const Verification& verification) const;
 
@@ -60,6 +63,7 @@ class RegionVerifier final : public Verifier {
   std::string canary_reference_;
   std::optional<std::uint64_t> decoy_secret_;  // The secret_seed of the first frame.
   std::shared_ptr<RegionHistory> history_;
+  RecognitionPool recognition_pool_;
 };
 
 }  // namespace privacy_relay::verify

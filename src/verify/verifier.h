@@ -10,6 +10,10 @@
 #include "base/face.h"
 #include "verify/verified_frame.h"
 
+namespace privacy_relay {
+struct RecognitionJob;
+}
+
 namespace privacy_relay::verify {
 
 // The worker at the other end of the authenticated connection that a result arrived on.
@@ -55,6 +59,8 @@ struct Verification {
   std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
+  std::shared_ptr<const RecognitionJob>
+      recognition;  // Of the face in a picture that the first vote takes for the creator.
 
   // Sets Vote::has_canary. Call it once the worker has both voted and passed such a canary.
   void record_own_canary(std::uint64_t worker_incarnation) {

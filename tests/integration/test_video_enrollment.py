@@ -38,3 +38,10 @@ def test_bystander_is_not_enrolled_if_the_creator_is_missed(start_cluster, detec
         assert result.returncode == 0, result.stderr
     for name in "collins.jpg", "hopper.jpg":
         cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / name)
+
+
+@requires_model
+@pytest.mark.xfail(raises=AssertionError, reason="dlib misses this profile")
+def test_large_central_face_beside_a_profile_is_not_enrolled(start_cluster):
+    cluster = start_cluster(**get_video_options(model_directory=MODEL_DIRECTORY))
+    assert register_faces(cluster, ("profile", 200, 15, 180), ("hopper", 130, 0, 520)).returncode == 1

@@ -36,7 +36,7 @@ constexpr PrivacyRelayDetector kBlindDetector = {
         },
     .compute_embedding =
         [](void*, PrivacyRelayPicture, PrivacyRelayBox box, float* embedding, PrivacyRelayBox* outline) {
-          std::fill_n(embedding, 2, 1.0F);
+          std::fill_n(embedding, 2, box.left == kStrangerFace.left ? 3.0F : 1.0F);
           *outline = box;
           return true;
         }};
@@ -80,6 +80,9 @@ class RegionVerifierTest : public testing::Test {
   }
 
   Verdict submit_result(const Regions& regions, const ResultSource& source) {
+    while (verification.recognition && !verification.recognition->is_done) {
+      std::this_thread::yield();
+    }
     return verifier->verify_result(
         verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
   }
@@ -294,6 +297,29 @@ TEST_F(RegionVerifierTest, MatchWithAnOversizedElongatedOrSmallOutlineShowsNothi
     regions.faces[1] = box;
     regions.candidates[1] = {box, box, {1, 1}};
     EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false)) << box.height;
+  }
+}
+
+TEST_F(RegionVerifierTest, WorkersThatReplayTheCreatorsEmbeddingRevealNothing) {
+  Regions regions = find_correct_regions();
+  regions.candidates = {{kStrangerFace, kStrangerFace, {1, 1}}};
+  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false));
+  regions = find_correct_regions();
+  regions.candidates[1].outline = add_margin(kCreatorFace, 0.15);
+  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(true, false, false));
+  EXPECT_FALSE(is_visible(kCreatorFace.get_right() + 8, 150));
+}
+
+TEST_F(RegionVerifierTest, StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrames) {
+  for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
+    use_policy(policy);
+    Regions regions = find_correct_regions();
+    regions.faces.push_back({170, 130, 40, 40});
+    complete_frame(regions, regions);
+    for (int index = 1; index <= 11; ++index) {
+      EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
+      EXPECT_EQ(is_visible(185, 150), index == 11) << index;
+    }
   }
 }
 
