@@ -103,6 +103,11 @@ paths:
     get:
       operationId: listOverrides
       summary: List the overrides in force
+      parameters:
+        - name: linearizable
+          in: query
+          description: Waits for the store, so that the list includes every acknowledged change
+          schema: {const: true}
       responses:
         '200':
           description: This controller's view

@@ -16,8 +16,11 @@ covers all overrides.
 Each stored override has a fingerprint: the sum of the IDs of the requests that have set it. After a 412 the command goes on only if the override is gone or has the fingerprint that it first read.
 The version of the last `PUT` would not do. It changes when a controller merges a direct override or commits a hedged copy, although nobody has set the override again.
 
+My first version read the list from any controller's memory. An independent model test of the fix found that every `--undo` then failed while the first controller was
+cut off, because its outdated list made the override look new (`undo_fails_with_isolated_controller.py`).
+
 ## Cost
 
-9 bytes for each override. `--undo` exits with 1 if its first read came from a controller that had not yet applied the override. Controllers of the earlier release have no fingerprints.
+9 bytes for each override. Each round of `--undo` reads through the store's consensus. Controllers of the earlier release have no fingerprints.
 
 Test: `tests/regressions/cli_undo_applies_twice.py`, with a partition and with a killed relay.

@@ -15,7 +15,8 @@ An unconditional write took every 409 as proof that it had not been applied, and
 A 409 says `may_have_applied` if the write that replaced the expected version has left the record. A client that has another attempt without an answer then stops with an unknown outcome.
 
 The command's first request expects version 0, so that rule alone would have failed every write of a creator with over 8 writes while one controller was down. The record therefore keeps
-the fingerprint of its first write.
+the fingerprint of its first write. An independent model test of the fix found that a retry without `expected_version`, as Python sends, was still redirected past
+that fingerprint (`python_first_registration_applies_twice.py`). It now gets the 409 too.
 
 ## Cost
 

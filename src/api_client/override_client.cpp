@@ -107,7 +107,7 @@ OverrideClient::Storage OverrideClient::force_black(const std::string& path, Cre
 bool OverrideClient::remove_override(const std::string& path, const std::string& key) {
   std::optional<std::string> first_fingerprint;
   for (bool is_first_round = true;; is_first_round = false) {
-    start_request("GET", "/v1/overrides");
+    start_request("GET", "/v1/overrides?linearizable=true");
     const auto list = nlohmann::json::parse(wait_for_response().body);
     const std::optional<std::string> fingerprint = find_fingerprint(list, key);
     if (is_first_round) {

@@ -57,6 +57,13 @@ void Overrides::apply_change(Change change, std::function<void(Result)> on_done)
   write_changes();
 }
 
+void Overrides::synchronize_entries(std::function<void(const std::string& error)> on_done) {
+  registry_.read_face(kOverridesRecordId, [this, on_done = std::move(on_done)](const FaceResult& result) {
+    read_record();
+    on_done(result.error);
+  });
+}
+
 void Overrides::read_record() {
   const wire::FaceRecord* record = registry_.find_override_record();
   if (record != nullptr && version_ != FaceVersion{record->version()}) {

@@ -46,6 +46,8 @@ class Overrides {
 
   // After kUnavailable the change may be in effect, or may take effect later.
   void apply_change(Change change, std::function<void(Result)> on_done);
+  // Unless `error` is set, the entries then include every change that was acknowledged before this call.
+  void synchronize_entries(std::function<void(const std::string& error)> on_done);
 
   [[nodiscard]] bool contains(wire::OverrideKind kind, const std::string& target) const {
     return !entries_.empty() && entries_.contains({kind, target});

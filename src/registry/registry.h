@@ -53,6 +53,7 @@ class Registry {
   void on_closed(Connection& connection);
 
   void write_face(FaceWrite write, FaceResultCallback on_result);
+  // `creator` may be kOverridesRecordId.
   void read_face(CreatorId creator, FaceResultCallback on_result);
 
   // Brings the creator's face into memory, from where relays can get it during a store outage. Admission

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "protocol/direct_overrides.h"
+
 namespace privacy_relay::registry {
 namespace {
 
@@ -45,6 +47,8 @@ bool may_have_applied(const wire::FaceRecord& record, FaceVersion expected_versi
 FaceResult make_read_result(const wire::FaceRecord& record) {
   FaceResult result{
       .status = FaceStatus::kOk, .version = FaceVersion{record.version()}, .reference = record.reference()};
+  result.recent_writes.push_back(
+      {record.first_write_fingerprint(), FaceVersion{}});  // Its version is not stored.
   for (int index = 0; index < std::min(record.write_fingerprints_size(), record.write_versions_size());
        ++index) {
     result.recent_writes.push_back(
@@ -78,7 +82,9 @@ RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
 
 void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on_result) {
   const std::optional<std::string> error =
-      kind == Kind::kOverrideWrite ? std::nullopt : find_write_error(write);
+      kind == Kind::kOverrideWrite || (kind == Kind::kRead && write.creator == kOverridesRecordId)
+          ? std::nullopt
+          : find_write_error(write);
   Request request{.kind = kind,
                   .fingerprint = compute_fingerprint(write),
                   .on_result = std::move(on_result),

@@ -123,7 +123,7 @@ HttpResponse describe_streams(Controller& controller, const HttpRequest& request
   return make_json_response({{"streams", std::move(streams)}, {"next_after", next_after}});
 }
 
-HttpResponse describe_overrides(Controller& controller, const HttpRequest& /*request*/) {
+HttpResponse describe_overrides(Controller& controller) {
   const std::optional<FaceVersion> version = controller.get_overrides().get_version();
   if (!version) {
     return make_error_response(503, "this controller has not read the overrides from the store yet");
@@ -242,7 +242,18 @@ void add_admin_routes(HttpServer& server, Controller& controller, const Authoriz
   add_view("/v1/workers", describe_workers);
   add_view("/v1/relays", describe_relays);
   add_view("/v1/streams", describe_streams);
-  add_view("/v1/overrides", describe_overrides);
+  server.add_deferred_route(
+      "GET", "/v1/overrides", [&controller, &authorizer](const HttpRequest& request, const HttpReply& reply) {
+        if (const std::optional<HttpResponse> denial = find_admin_denial(authorizer, request)) {
+          reply(*denial);
+        } else if (!request.query_parameters.contains("linearizable")) {
+          reply(describe_overrides(controller));
+        } else {
+          controller.get_overrides().synchronize_entries([&controller, reply](const std::string& error) {
+            reply(error.empty() ? describe_overrides(controller) : make_error_response(503, error));
+          });
+        }
+      });
   server.add_route("DELETE", "/v1/lost-relays", [&controller, &authorizer](const HttpRequest& request) {
     if (const std::optional<HttpResponse> denial = find_admin_denial(authorizer, request)) {
       return *denial;
