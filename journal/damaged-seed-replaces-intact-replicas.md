@@ -13,7 +13,8 @@ the seed's.
 
 Before it joins, a member reads its own database file and pages through the leader's keys. Each key that the leader last wrote at a revision that the old
 replica had reached must be in that replica, with the same revision and value. Otherwise the member keeps its replica and waits. A damaged seed thus gets no second
-voter, and serves nothing.
+voter, and serves nothing. An independent model test of the fix hid a whole key instead (`seed_without_key_replaces_intact_replicas.py`), so the leader must also have
+every face record of the replica.
 
 | Option | Result |
 | --- | --- |
@@ -29,7 +30,7 @@ side is wrong. The supervisor depends on a second file format of etcd 3.4.
 
 ## What remains
 
-I expected a leader whose file changes while it runs to serve the deleted face. It returns a record that cannot be decrypted, which clients see as a timeout. By reading,
+I expected a leader whose file changes while it runs to serve the deleted face. It returns a record that cannot be decrypted, which `status` names. By reading,
 it serves the face after etcd has rebuilt its index, as at a change of CA. A member that joins with an empty or much older disk has nothing to compare.
 A periodic `HashKV` vote would shorten the first case; only an authenticated digest that controllers check would close both. Neither has been tried.
 

@@ -21,6 +21,9 @@ number below 2^32, which separates recoveries from copies of the same disks.
 My first design fixed each member's proposal for its session. That is wrong: a seed can use the term, crash and return with an empty disk while the
 others stay in their sessions, and the same term is then selected again.
 
+I also counted a member of the earlier release as having stored the term. An independent model test of the fix lost writes that way, with correct clocks: the stride put a
+failed seed 50 days ahead of the next, earlier-release seed (`mixed_release_recovery_loses_writes.py`). While any member is of that release, the term is still the Unix time.
+
 ## Cost
 
 Two more polls of 40 ms and a directory sync in each recovery of the whole store.

@@ -1,5 +1,6 @@
 #include "store_supervisor/replica_checks.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -12,6 +13,8 @@ namespace privacy_relay::store_supervisor {
 namespace {
 
 constexpr std::int64_t kEntriesPerRead = 500;
+// The registry never deletes these keys: a deleted face keeps its record.
+constexpr std::string_view kPermanentKeyPrefix = "registry/0/face/";
 
 }  // namespace
 
@@ -38,6 +41,17 @@ void check_databases_match(const std::filesystem::path& replica_path, MemberClie
     spdlog::warn("{} is unreadable, and is replaced without a comparison", path.string());
     return;
   }
+  const auto make_mismatch_error = [&](std::string_view key) {
+    return std::runtime_error(fmt::format(
+        "the databases of member {} and of {} differ in the key {:?}, so one of the disks is faulty", index,
+        replica_path.string(), key));
+  };
+  absl::flat_hash_set<std::string_view> missing_keys;
+  for (const auto& [key, entry] : summary->entries) {
+    if (key.starts_with(kPermanentKeyPrefix) && entry.modification_revision != 0) {
+      missing_keys.insert(key);
+    }
+  }
   for (store::StoreRange range{.begin_key = std::string(1, '\0'), .limit = kEntriesPerRead};; on_progress()) {
     // etcd visits the whole range, whatever the limit. An end_key of one zero byte is unbounded.
     const auto end = std::ranges::next(summary->entries.upper_bound(range.begin_key), kEntriesPerRead - 2,
@@ -45,10 +59,9 @@ void check_databases_match(const std::filesystem::path& replica_path, MemberClie
     range.end_key = end == summary->entries.end() ? std::string(1, '\0') : end->first;
     const std::vector<store::StoreEntry> entries = client.read_range(index, range);
     for (const store::StoreEntry& entry : entries) {
+      missing_keys.erase(entry.key);
       if (summary->contradicts_entry(entry)) {
-        throw std::runtime_error(fmt::format(
-            "the databases of member {} and of {} differ in the key {:?}, so one of the disks is faulty",
-            index, replica_path.string(), entry.key));
+        throw make_mismatch_error(entry.key);
       }
     }
     if (std::ssize(entries) == kEntriesPerRead) {
@@ -56,8 +69,11 @@ void check_databases_match(const std::filesystem::path& replica_path, MemberClie
     } else if (end != summary->entries.end()) {
       range.begin_key = range.end_key;
     } else {
-      return;
+      break;
     }
+  }
+  if (!missing_keys.empty()) {
+    throw make_mismatch_error(*missing_keys.begin());
   }
 }
 

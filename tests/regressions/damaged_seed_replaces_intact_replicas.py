@@ -7,7 +7,7 @@ ciphertext (--case=value).
 
 --control: the same bit is flipped on a member that does not become the seed.
 --running: the bit is flipped in the running leader's database, and only the controllers restart. `face get`
-must then neither return the face nor blame a timeout.
+should still report the deletion, which two intact members have.
 """
 
 import base64
@@ -25,6 +25,7 @@ from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.faces import create_identity, register_face
 from harness.operations import erase_state, run_checked, start_nodes
+from harness.outcome import require_condition
 from harness.store import find_store_leader, get_store_status
 from harness.streams import publish_frames
 from harness.variant import Variant
@@ -102,7 +103,8 @@ def main():
             start_nodes(cluster, cluster.list_nodes("controller"))
             result = cluster.time_command("face", "get", "--creator", 7, "--timeout", 10)
             print("face get of the deleted face:", result)
-            return result[0] == 0 or "the store did not respond" in result[2]
+            require_condition(result[0] != 0, "the deleted face was returned")
+            return result[0] != 3
         for role in ("relay", "controller", "store"):
             cluster.terminate_nodes(cluster.list_nodes(role))
 

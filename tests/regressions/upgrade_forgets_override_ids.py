@@ -1,0 +1,44 @@
+"""After an upgrade of the controllers, a repeated PUT with the same override_id sets a removed override.
+
+--previous=PATH is the binary of the previous release, which stores the ID only in merged_ids.
+--control: the controllers are upgraded before the first PUT, and only restart afterwards.
+"""
+
+from harness.case import run_main
+from harness.clock import wait_until
+from harness.cluster import LocalCluster
+from harness.environment import BINARY, IS_CONTROL, get_option
+from harness.operations import list_forced_creators, run_checked, start_nodes
+from harness.outcome import MissingPrerequisiteError
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=25, xfail="strict")]
+
+
+def main():
+    if not (previous_binary := get_option("previous", "")):
+        raise MissingPrerequisiteError("--previous is not given")
+
+    def select_previous_release(cluster):
+        for name in cluster.list_nodes("controller"):
+            cluster.commands[name][0] = BINARY if IS_CONTROL else previous_binary
+
+    with LocalCluster(2, 2, prepare_directory=select_previous_release) as cluster:
+        def set_override():
+            path = "/v1/creators/42/black?override_id=1"
+            return cluster.request_http("controller-0", "PUT", path, timeout=10)[0] == 200
+
+        wait_until(set_override, 30, "the first PUT")
+        run_checked(cluster, "admin", "force-black", 42, "--undo")
+        for name in cluster.list_nodes("controller"):
+            cluster.terminate_nodes([name])
+            cluster.commands[name][0] = BINARY
+            start_nodes(cluster, [name])
+        wait_until(set_override, 30, "the repeated PUT")
+        creators = list_forced_creators(cluster)
+        print("forced creators:", creators)
+    return bool(creators)
+
+
+if __name__ == "__main__":
+    run_main(main)
