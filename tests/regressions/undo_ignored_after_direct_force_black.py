@@ -1,6 +1,7 @@
 """`admin force-black --undo` exits with 0 and prints "was not set", while the creator stays black.
 
 The controllers are down, a direct force-black succeeds, and `--undo` runs as the controllers restart.
+It is a fault too if `--undo` fails with "set again", because nobody sets the override while it runs.
 With --control, `--undo` starts 6 s after the restart.
 """
 
@@ -31,7 +32,7 @@ def main():
 
         def undo_override(creator):
             code, _, output = cluster.time_command("admin", "force-black", creator, "--undo", "--timeout", 40)
-            if code != 0:
+            if code != 0 and "the override was set again" not in output:
                 raise RuntimeError(f"--undo exited with {code}: {output}")
             return creator, output
 
@@ -51,7 +52,7 @@ def main():
             time.sleep(5)
             results += [(creator, output, start_time, get_time() - 0.5) for creator, output in outputs]
             if overrides := json.loads(cluster.run_command("admin", "overrides", "--json").stdout):
-                print("overrides 5 s after every --undo exited with 0:", overrides)
+                print("overrides 5 s after every --undo exited:", overrides)
                 break
         records = load.stop_streams()
     has_fault = False
@@ -60,9 +61,9 @@ def main():
             [record for record in records if record.creator == creator], start_time, end_time
         )
         forced_count = sum(outcome == "forced" for _, outcome, _ in frames)
-        print(f"{output!r}, exit code 0: {forced_count} of {len(frames)} later frames are forced")
+        print(f"{output!r}: {forced_count} of {len(frames)} later frames are forced")
         require_condition(frames, f"creator {creator} published no frame after the undo")
-        has_fault |= forced_count > 0
+        has_fault |= forced_count > 0 or "set again" in output
     return has_fault
 
 
