@@ -15,3 +15,5 @@
   the workers still lower the median.
 - **Tests.** `GrayRelayTest.MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream`, and the regression case
   `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` checks the opposite direction.
+- **Expected failures.** `MajorityThatReachesNoWorkerIsBlackForUnderASecond` has the limit that only the first attempt met. `RestartOfEveryWorkerMovesNothing` also failed before
+  this fix, in 5 of 5 seeds: a relay that reconnects much later than the others is ejected.

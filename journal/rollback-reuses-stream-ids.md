@@ -7,5 +7,6 @@
   once instead of within 1 s.
 - **Rejected, on paper.** An alarm: nothing is lost, so an operator would have nothing to repair. Terms from the wall clock: one wrong clock would use up the 24 bits.
 - **Cost.** One more sync of the change record for each election, in the background.
-- **What remains.** A controller that has also lost its change record can win the very term that the rollback removed.
+- **What remains.** A controller that has lost its change record, or was down during the removed term, can win that very term if it starts first. An
+  independent model test found the second; `lagging_controller_reuses_stream_ids` is an expected failure. A fix, not built, needs the terms of a majority before the first grant.
 - **Test.** The regression case `rollback_reuses_stream_ids_without_alarm`.

@@ -65,6 +65,17 @@ class GrayRelayTest : public testing::Test {
     });
   }
 
+  void run_with_cut_off_majority() {
+    run_scenario([&](Duration time) {
+      SimulatedCluster& cluster = run->get_cluster();
+      for (const SimulatedNode& worker : cluster.get_nodes(NodeKind::kWorker)) {
+        for (std::uint32_t index = 0; index < 3 && time / 100ms == 60; ++index) {
+          run->get_network().partition(*cluster.get_node({NodeKind::kRelay, index}).runtime, *worker.runtime);
+        }
+      }
+    });
+  }
+
   void add_pauses(std::uint32_t relay_count) {
     pauses.count = relay_count;
     scenario.events.push_back(pauses);
@@ -205,17 +216,35 @@ TEST_F(GrayRelayTest, RelayThatReachesNoWorkerIsEjectedAlthoughThatUsesUpTheRese
 }
 
 TEST_F(GrayRelayTest, MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream) {
-  run_scenario([&](Duration time) {
-    SimulatedCluster& cluster = run->get_cluster();
-    for (const SimulatedNode& worker : cluster.get_nodes(NodeKind::kWorker)) {
-      for (std::uint32_t index = 0; index < 3 && time / 100ms == 60; ++index) {
-        run->get_network().partition(*cluster.get_node({NodeKind::kRelay, index}).runtime, *worker.runtime);
-      }
-    }
-  });
+  run_with_cut_off_majority();
   EXPECT_EQ(count_empty_relays(), 3);
   EXPECT_EQ(get_field("shed_streams"), 0);
   EXPECT_LT(get_blank_seconds(), 3 * 2.5);
+}
+
+// An expected failure: it is skipped while the bug shows, and fails once the bug is gone.
+TEST_F(GrayRelayTest, MajorityThatReachesNoWorkerIsBlackForUnderASecond) {
+  run_with_cut_off_majority();
+  ASSERT_GE(get_blank_seconds(), 3) << "make this an ordinary test, and remove its known issue";
+  GTEST_SKIP() << "known issue: " << get_blank_seconds() << " s of one relay's output are black, not under 3";
+}
+
+// An expected failure too.
+TEST_F(GrayRelayTest, RestartOfEveryWorkerMovesNothing) {
+  bench::Event& event = scenario.events.emplace_back();
+  event.start = 4s;
+  event.end = 8s;
+  event.target = NodeKind::kWorker;
+  event.action = bench::EventAction::kKill;
+  event.count = scenario.worker_count;
+  double moved_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    run_scenario();
+    ASSERT_GT(get_blank_seconds(), 10);
+    moved_count += get_field("moved_streams");
+  }
+  ASSERT_GT(moved_count, 0) << "make this an ordinary test, and remove its known issue";
+  GTEST_SKIP() << "known issue: " << moved_count << " streams moved in 5 runs";
 }
 
 TEST_F(GrayRelayTest, OutageOfEveryWorkerMovesNothing) {
