@@ -17,3 +17,4 @@
   `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` checks the opposite direction.
 - **Expected failures.** `MajorityThatReachesNoWorkerIsBlackForUnderASecond` has the limit that only the first attempt met. `RestartOfEveryWorkerMovesNothing` also failed before
   this fix, in 5 of 5 seeds: a relay that reconnects much later than the others is ejected.
+- **Not diagnosed.** Over seeds 1 to 96, an outage of every worker still moves streams in 4, against 2 before this fix. The test runs seeds 1 to 5.
