@@ -21,7 +21,7 @@ gained an overlapping box. Copies of full size would take 50 ms more, which leav
 
 **Cost.** With AVX2, an attempt takes 58 ms instead of 40. Admission's reserve grows with that time: together with the canary of
 [skipping-workers-expose-strangers.md](skipping-workers-expose-strangers.md), six slots of a busy host admitted 5 frames/s instead
-of 9. More scenery is covered, and so is the creator's hair. A worker of the previous release ignores the request.
+of 9, and in an independent measurement 5 or 6 instead of 9 to 34. More scenery is covered, and so is the creator's hair. A worker of the previous release ignores the request.
 
 **Open.** Small rotated faces and partly covered ones. A policy that shows whatever a model misses cannot exclude them;
 `creator_only` does.

@@ -19,7 +19,8 @@ dispatches for each frame while the relay sends such canaries, or is idle. The s
 
 **Cost.** A third dispatch for each frame below 800 frames/s on an event loop, so the pool admits a third fewer streams there. With 20
 streams, utilization rose from 7.8 to 10.7% and the delay did not change. `witness.toml` is unchanged in three seeds: 2.002 dispatches, 2.0%
-canaries, no blank. A transform with a checker pays nothing.
+canaries, no blank. A transform with a checker pays nothing. On a worker of one slot the canary waits for its frame, so a transform of
+75 ms yields only black; `tests/regressions/own_canary_blanks_slow_transform.py` is that expected failure.
 
 **Open.** A canary cannot expose a fault that spares it: at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did
 before. Each further canary would only halve that. A busy relay still relies on 64 later results, which miss an onset on a fraction f of

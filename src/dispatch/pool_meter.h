@@ -5,6 +5,7 @@
 
 #include "protocol/admission.pb.h"
 #include "protocol/worker_messages.h"
+#include "verify/onset_guard.h"
 
 namespace privacy_relay::dispatch {
 
@@ -71,6 +72,7 @@ class PoolMeter {
     report.set_squared_service_seconds(sums.squared_service_seconds);
     report.set_queue_wait_seconds(to_seconds(sums.queue_wait));
     report.set_quorum_size(compute_dispatches_per_frame(sums));
+    report.set_quiet_frames_per_second(needs_own_canaries_ ? verify::OnsetGuard::get_min_busy_rate() : 0);
     report.set_worker_share(sums.worker_share);
   }
 

@@ -15,6 +15,9 @@ class OnsetGuard {
  public:
   OnsetGuard() { frame_start_times_.fill(TimePoint::min()); }
 
+  // In frames per second.
+  [[nodiscard]] static double get_min_busy_rate() { return kLaterFrameCount / to_seconds(kMaxHoldTime); }
+
   void record_confirmed_frame(TimePoint start_time) {
     last_frame_start_time_ = std::max(last_frame_start_time_, start_time);
     if (++frame_count_ % (kRateWindowFactor * kLaterFrameCount) == 0) {

@@ -69,6 +69,19 @@ Leader::~Leader() {
   installer_.expire_waiters(TimePoint::max());
 }
 
+bool Leader::may_spread_load() {
+  // Rebalancing leaves differences of up to 30%.
+  constexpr double kImbalanceFactor = 1.5;
+  constexpr double kQuietDispatchCount = 3;
+  double quiet_rate = 0;
+  for (const auto& [address, relay] : allocations_.get_all()) {
+    quiet_rate += relay.is_available() ? relay.node->load.pool().quiet_frames_per_second() : 0;
+  }
+  const double rate = get_admitted_frames_per_second();
+  return rate >= kImbalanceFactor * quiet_rate ||
+         rate * kQuietDispatchCount <= get_admission_limit(capacity_);
+}
+
 void Leader::register_relay(const RelayMember& node) {
   reconciler_.handle_connection(node);
   if (node.load.is_ejected()) {
@@ -190,7 +203,7 @@ void Leader::on_tick() {
   const double limit = get_frame_limit();
   recent_frame_limit_ = std::clamp(recent_frame_limit_ * (1 - kLimitDecayPerTick), limit,
                                    (1 + PoolCapacity::kToleratedError) * limit);
-  rebalancer_.run_round();
+  rebalancer_.run_round(may_spread_load());
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
   shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity(), capacity_.has_queue());

@@ -93,6 +93,8 @@ class Leader {
   [[nodiscard]] double get_frame_shedding_capacity() const {
     return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
+  // False if an even load would make relays quiet, and the pool has no room for their canaries.
+  [[nodiscard]] bool may_spread_load();
   [[nodiscard]] StreamRoom estimate_room() const;
   void announce_to(const RelayMember& node);
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);

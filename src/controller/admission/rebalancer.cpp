@@ -31,17 +31,17 @@ Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocation
       move_counter_(
           metrics.add_counter("rebalanced_streams_total", "Streams asked to move to an idle relay.")) {}
 
-void Rebalancer::run_round() {
+void Rebalancer::run_round(bool may_spread_load) {
   if (runtime_.now() < next_round_time_) {
     return;
   }
   next_round_time_ = runtime_.now() + kRoundPeriod;
   // In this order, so that the moves whose hand-over is requested now still count as planned.
-  start_moves();
+  start_moves(may_spread_load);
   finish_moves();
 }
 
-void Rebalancer::start_moves() {
+void Rebalancer::start_moves(bool may_spread_load) {
   LoadChanges planned_changes;
   for (const Move& move : moves_) {
     if (const StreamRecord* stream = find_moving_stream(move)) {
@@ -53,6 +53,9 @@ void Rebalancer::start_moves() {
     if (relay.is_available() && relay.node->load.frames_per_second_limit() > 0) {
       move_shed_streams(relay, planned_changes);
     }
+  }
+  if (!may_spread_load) {
+    return;
   }
   ZoneCandidates zones;
   for (auto& [address, relay] : allocations_.get_all()) {

@@ -17,7 +17,8 @@ class Rebalancer {
              StreamInstaller& installer, const Metrics& metrics);
 
   // Call it on every tick of the leader. Each round finishes the moves that are due and starts new ones.
-  void run_round();
+  // Unless `may_spread_load`, those are only for streams that their relay sheds.
+  void run_round(bool may_spread_load);
 
  private:
   struct Move {
@@ -36,7 +37,7 @@ class Rebalancer {
   using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
   using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
 
-  void start_moves();
+  void start_moves(bool may_spread_load);
   void move_shed_streams(const RelayAllocation& relay, LoadChanges& changes);
   void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
