@@ -111,3 +111,15 @@ On the 2-core machine `test` took 23 minutes, `lint` 18, `test-address` 25 and `
 
 26 runs without a failure bound the failure rate only to about 11%, at 95% confidence. Tests that allow no black frame still fail
 if the host stalls a relay for longer than a frame's deadline.
+
+## Simulated tests that depend on the seed
+
+The simulator has one random generator, so any new message changes every later draw. A test is repeatable on one commit, but an unrelated change is a new sample.
+Four tests failed that way after changes to the registry and the leader. None of their limits or seeds has been changed.
+
+| Test | Failing seeds | Miss |
+| --- | --- | --- |
+| `RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams` | About 6 of 60, also on c7dc7ce | The first fault comes late, or kept streams lose frames |
+| `RareErrorsOnEveryWorkerLeaveThePoolUsable` | 4 of 40 | One black frame, or 13 healthy workers instead of 14 |
+| `GrowsWithLoadAndShrinksAfterIt` | 3 of 40 | A subset of 49 or 50 workers instead of over 50 |
+| `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
