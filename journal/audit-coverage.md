@@ -43,7 +43,8 @@ the relays' names and first start times in a file, which tells an emptied disk f
 Two streams of one creator can overlap while a relay is cut off. If one spans the period and every record of the other is
 unavailable, `--creator` confirms it. Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole
 stream, though not a part of one. A process that never writes its archive leaves no gap between two clean runs; its
-copies and the handovers are then the only evidence.
+copies and the handovers are then the only evidence. The expected failure `tests/regressions/audit_misses_overlapping_stream.py`
+shows the overlap.
 
 `tests/integration/test_audit_coverage.py` checks both directions on real processes. `PRIVACY_RELAY_AUDIT_SEEDS` selects
 the seeds of its random faults.

@@ -22,5 +22,6 @@
   180 s, even if nobody used `force-black`. So it does if every controller restarts during those 180 s. One field in `LeaseRequest`, one route and one command.
 - **What remains.** A partition that resets connections looks like a crash. An override can still be lost if such a partition separates
   the relays and the administrator from the controllers, and no relay returns within `max_outage_ms`. New relays of an earlier release join by timeout.
+  The expected failure `direct_force_black_lost.py --outage=partition` shows that partition.
 - **Tests.** `LostRelayTest`, and the regression case `direct_force_black_lost`. Its control checks that a crash which the controllers saw needs no administrator.
   The simulator's administrator now gives up lost relays at the time at which it already gave up the override.

@@ -14,5 +14,5 @@ led to [thread-limit-aborts-relay.md](thread-limit-aborts-relay.md).
 
 **Cost.** A relay whose loop stalls for 2 s fails `/readyz` meanwhile.
 
-**Tests.** `tests/regressions/invalid_utf8_blocks_event_loop.py`. The expiry of readiness has no test, because no known
-input stalls one loop any more.
+**Tests.** `tests/regressions/invalid_utf8_blocks_event_loop.py`. No known input stalls a loop any more, so
+`stalled_relay_stays_ready.py` tests the expiry of readiness by stopping a relay's threads with ptrace.

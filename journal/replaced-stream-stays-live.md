@@ -9,5 +9,6 @@
   relays. Listing streams only without a leader: a relay that still reaches a deposed leader believes that it has one.
 - **Cost.** 16 bytes a second to each controller for each stream of a relay. Earlier releases ignore the list, and refuse the release.
 - **What remains.** A relay that reaches no controller, and whose lease its group renews, learns of the replacement only when it reaches
-  one. It stops showing frames after `max_outage_ms` at the latest.
+  one. It stops showing frames after `max_outage_ms` at the latest. The expected failure `replaced_stream_stays_live.py --cut=controllers` cuts off
+  three of five members. With two, the controllers changed the group and fenced the old one, which ended the stream about 6 s after the cut.
 - **Test.** `ReplacedStreamTest.EndsOnRelaysThatAreCutOffFromTheLeader`.

@@ -85,8 +85,9 @@ a round and often in the middle of a recovery, with one empty or old disk a roun
 Seeds 11 to 14 with `STORE_FAULT_ROUNDS=50`, on an overloaded machine: 200 rounds, 18,700 acknowledged writes, none
 lost, and the store recovered by itself after every round.
 
-SIGKILL loses etcd's buffers but not the page cache, so these runs do not prove recovery from power loss. That needs
-separate machines.
+SIGKILL loses etcd's buffers but not the page cache, so these runs do not prove recovery from power loss.
+`tests/regressions/store_survives_power_loss.py` shuts down the ext4 file systems of all three members without a journal flush,
+during writes. It does not cover a disk's volatile write cache or torn sectors.
 
 ## Should controllers persist their revision?
 

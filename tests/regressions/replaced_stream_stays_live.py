@@ -2,6 +2,8 @@
 
 The relays of a stream are cut off from the leader only, and the creator goes live again. The script fails if
 both streams still emit verified frames 15 to 30 s after the newer one was opened. --control: no partition.
+
+--cut=controllers: those relays and a third are cut off from every controller, but not from their lease group.
 """
 
 import time
@@ -11,12 +13,13 @@ from harness.clock import get_time
 from harness.cluster import LocalCluster, create_pairs
 from harness.environment import IS_CONTROL, get_option
 from harness.faces import register_face
-from harness.operations import wait_for_lease_groups
+from harness.operations import cut_off_group_majority, wait_for_lease_groups
 from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50)]
+VARIANTS = [Variant(seconds=50), Variant("--cut=controllers", seconds=50, xfail="strict")]
+CUT = "none" if IS_CONTROL else get_option("cut", "leader")
 
 
 def main():
@@ -26,7 +29,9 @@ def main():
         old_publisher = RecordedPublisher(cluster, 1).wait_until_open()
         old_subscriber = RecordedSubscriber(cluster, 1).wait_until_open()
         time.sleep(2)
-        if not IS_CONTROL:
+        if CUT == "controllers":
+            cut_off_group_majority(cluster, 1)
+        elif CUT == "leader":
             relays = cluster.find_relays(1)[: get_option("cut_relay_count", 2)]
             cluster.set_blocked_pairs(create_pairs(relays, [cluster.find_leader()]))
         time.sleep(3)

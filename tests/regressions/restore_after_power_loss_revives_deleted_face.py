@@ -6,9 +6,6 @@ then stop without a journal flush. `restore` must refuse, or keep both. Requires
 --control: the controllers only get SIGKILL.
 """
 
-import fcntl
-import os
-import struct
 import time
 
 from harness.case import run_main
@@ -17,25 +14,16 @@ from harness.environment import IS_CONTROL
 from harness.faces import register_face
 from harness.operations import accept_refusal, kill_nodes, list_forced_creators, run_checked
 from harness.outcome import require_condition
-from harness.processes import run_tool
 from harness.recovery import copy_change_records, finish_restore, prepare_restore
 from harness.variant import Variant
-from harness.volumes import mount_volume
+from harness.volumes import mount_volume, remount_volume, shut_down_volume
 
 VARIANTS = [Variant(seconds=20)]
-EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
 def mount_volumes(cluster):
     for name in cluster.list_nodes("controller"):
         mount_volume(cluster, name, "64M")
-
-
-def shut_down_volume(path):
-    require_condition(os.path.ismount(path), f"{path} is not a volume of its own")
-    descriptor = os.open(path, os.O_RDONLY)
-    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-    os.close(descriptor)
 
 
 def main():
@@ -50,8 +38,7 @@ def main():
             shut_down_volume(cluster.get_state_path(name))
         kill_nodes(cluster, controllers)
         for name in controllers:
-            run_tool("umount", cluster.get_state_path(name))
-            run_tool("mount", "-o", "loop", cluster.directory / f"{name}.img", cluster.get_state_path(name))
+            remount_volume(cluster, name)
         prepare_restore(cluster)
         result = cluster.time_command("restore", "--input", backup_path, *copy_change_records(cluster))
         print("restore:", result)

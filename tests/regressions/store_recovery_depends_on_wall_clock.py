@@ -12,10 +12,9 @@ import json
 import shutil
 import signal
 import time
-from pathlib import Path
 
 from harness.case import run_main
-from harness.clock import wait_until
+from harness.clock import create_faketime_prefix, wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.faces import register_face
@@ -26,7 +25,6 @@ VARIANTS = [Variant(seconds=55)]
 
 
 def main():
-    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     with LocalCluster(2, 3) as cluster:
         stores = cluster.list_nodes("store")
 
@@ -49,10 +47,7 @@ def main():
             cluster.signal_node(name, signal.SIGCONT)
         commands = dict(cluster.commands)
         for name in stores:
-            cluster.commands[name] = [
-                "env", f"LD_PRELOAD={library_path}", f"FAKETIME={'+0' if IS_CONTROL else '+600'}",
-                "FAKETIME_DONT_FAKE_MONOTONIC=1", *commands[name],
-            ]
+            cluster.commands[name] = create_faketime_prefix(0 if IS_CONTROL else 600) + commands[name]
             cluster.start_node(name)
         cluster.commands = commands
         seeder = wait_until(lambda: next(filter(count_recoveries, stores), None), 40, "a seeding member")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from .clock import get_time, wait_until
 from .environment import BINARY, WORK_DIRECTORY
-from .namespaces import CLONE_NEWNET, skip_without_namespaces
+from .namespaces import CLONE_NEWNET, set_packet_filter, skip_without_namespaces
 from .processes import LIBC, list_child_ids, run_tool, set_parent_death_signal
 from .tokens import create_jwt
 
@@ -116,21 +116,18 @@ class LocalCluster:
         )
         return f"{subnet}.2"
 
-    def set_blocked_pairs(self, pairs):
-        """Drop the packets of each (source, destination) pair of nodes. Clients still reach every node."""
+    def set_blocked_pairs(self, pairs, action="drop"):
+        """Apply the nftables `action` to the packets of each (source, destination) pair of nodes.
+
+        Clients still reach every node.
+        """
         if not self.is_routed:
             raise ValueError("set_blocked_pairs requires is_routed=True")
         elements = ", ".join(
             {f"{self.hosts[source]} . {self.hosts[destination]}" for source, destination in pairs}
         )
-        rule = f"ip saddr . ip daddr {{ {elements} }} drop;" if elements else ""
-        run_tool(
-            "nft",
-            "-f",
-            "-",
-            input_text="table ip partition {}\ndelete table ip partition\n"
-            f"table ip partition {{\nchain forward {{ type filter hook forward priority 0; {rule} }}\n}}\n",
-        )
+        rules = [f"ip saddr . ip daddr {{ {elements} }} {action}"] if elements else []
+        set_packet_filter("partition", "forward", rules)
 
     def get_address(self, name):
         return f"{self.hosts[name]}:{self.ports[name]}"

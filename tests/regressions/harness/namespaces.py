@@ -19,3 +19,14 @@ def enter_namespaces():
 
 def skip_without_namespaces():
     skip_unless(has_namespaces, "root (CAP_SYS_ADMIN)")
+
+
+def set_packet_filter(table, hook, rules):
+    """Atomically replace the nftables `table` of the case's namespace with one chain of `rules` on `hook`."""
+    skip_without_namespaces()
+    statements = "".join(f"{rule}; " for rule in rules)
+    run_tool(
+        "nft", "-f", "-",
+        input_text=f"table ip {table} {{}}\ndelete table ip {table}\n"
+        f"table ip {table} {{\nchain {hook} {{ type filter hook {hook} priority 0; {statements}}}\n}}\n",
+    )

@@ -6,6 +6,7 @@ import signal
 import time
 
 from .clock import wait_until
+from .cluster import create_pairs
 from .environment import IS_CONTROL
 from .outcome import require_condition
 
@@ -64,6 +65,16 @@ def wait_for_lease_groups(cluster):
     for name in cluster.list_nodes("relay"):
         wait_until(lambda: sum_metric(cluster, name, "face_group_lease") == 1, 40, f"a group lease on {name}")
     time.sleep(4)
+
+
+def cut_off_group_majority(cluster, creator):
+    """Cut off three of five relays, including the creator's, from every controller, and return their names.
+
+    They renew each other's leases. With fewer, the controllers would fence the group through the others.
+    """
+    relays = list(dict.fromkeys(cluster.find_relays(creator) + cluster.list_nodes("relay")))[:3]
+    cluster.set_blocked_pairs(create_pairs(relays, cluster.list_nodes("controller")))
+    return relays
 
 
 def wait_for_admission(cluster):
