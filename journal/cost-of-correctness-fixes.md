@@ -1,0 +1,19 @@
+# What the fixes after c7dc7ce cost in the scenarios
+
+The fixes add a synced marker to each write, a ledger of streams, audit events and further canaries. None may work by blanking healthy streams.
+
+`privacy-relay bench scenarios/NAME.toml`, unchanged, on one 32-core AMD EPYC virtual machine. c7dc7ce and 9640677 ran alternately, three times each. No run had a wrong frame.
+
+| Scenario | Commit | Blanks per million | p99 delay, ms | Relay CPU, µs per frame | Write p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| `smoke` | c7dc7ce | 0, 0, 0 | 28.2, 27.4, 27.8 | 345, 312, 247 | 6.8, 6.3, 5.9 |
+| | 9640677 | 0, 0, 0 | 27.4, 27.5, 28.3 | 278, 295, 280 | 6.3, 6.4, 6.2 |
+| `corruption` | c7dc7ce | 191,645, 0, 0 | 216, 36.6, 36.6 | 99, 92, 89 | 34.3, 11.5, 11.2 |
+| | 9640677 | 0, 0, 0 | 37.1, 37.1, 36.9 | 96, 99, 93 | 11.9, 12.3, 11.5 |
+| `registry` | c7dc7ce | 71,745, 0, 0 | 254, 36.4, 36.1 | 99, 89, 89 | 14.0, 10.9, 10.7 |
+| | 9640677 | 0, 0, 0 | 36.6, 36.4, 36.1 | 96, 88, 88 | 12.4, 11.7, 11.5 |
+| `witness` | c7dc7ce | 0, 0, 0 | 40.4, 40.7, 40.4 | 159, 163, 160 | 10.6, 10.4, 10.2 |
+| | 9640677 | 0, 0, 0 | 40.7, 40.4, 40.2 | 164, 155, 153 | 11.3, 10.6, 10.7 |
+
+The two failed runs of c7dc7ce had 35% and 15% steal time, and no run of 9640677 had over 1.1%, so they show no improvement. The only visible cost is 0.3 to 0.8 ms in
+the median write. These scenarios use the stand-in transform. The large costs are elsewhere: [`strangers`](rotated-faces-exposed.md), and [`witness` on quiet relays](witness-onset-leak.md).
