@@ -5,8 +5,8 @@
 **Cause.** RTP and Matroska carry no decoding times. libav's guesses step forward and backward, and each forward step counted as a loss.
 MediaMTX also puts its first decoding times 1 ms apart, so the first normal step looked like a gap.
 
-**Fix.** For those containers with B-frames, gaps are sought in the presentation times of decoded frames. Steps under an eighth of the
-nominal one do not enter the median. Trusting any decoding time that differs from its presentation time failed: guessed ones do too.
+**Fix.** For those containers with B-frames, gaps are sought in the presentation times of decoded frames. Steps of up to 2 ms
+do not enter the mean. Trusting any decoding time that differs from its presentation time failed: guessed ones do too.
 
 **Cost.** With those containers a gap is seen in display order, so a B-frame before a lost reference frame is damaged and not obscured,
 unless the decoder reports the loss. Holding every picture for the reorder depth would prevent that, and was not built.

@@ -5,7 +5,7 @@
 **Cause.** A gap entered the mean step, and so raised the threshold for the next frames. The first step was never checked. The new
 tests also showed that piped Matroska was not checked, because its packets had no decoding time.
 
-**Fix.** The threshold is relative to the lower median of nine steps, and for the first step to `--fps`. Inputs without decoding times use
+**Fix.** The threshold is relative to the mean of 15 steps [without the outages](timestamp-gap-threshold.md), and for the first step to `--fps`. Inputs without decoding times use
 presentation times; see [intact-live-input-obscured.md](intact-live-input-obscured.md).
 
 **Cost.** A live input that starts at under an eighth of `--fps` is obscured until its second key frame.

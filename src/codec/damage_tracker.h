@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -15,16 +16,16 @@ class FrameGapDetector {
  public:
   explicit FrameGapDetector(double nominal_step) : nominal_step_(nominal_step) {}
 
-  // Returns true if frames may be lost before this packet. `time` has the unit of `nominal_step`.
+  // Returns true if frames may be lost before this packet. All times are in seconds.
   [[nodiscard]] bool add_packet(double time, bool is_key, bool is_reordered) {
     const double step = std::max(0.0, time - std::exchange(previous_time_, time).value_or(time));
     const bool is_key_due = time > key_time_.value_or(time) + key_interval_;
     const bool has_gap =
         step > (recent_steps_.empty()
                     ? nominal_step_ * kLongGap
-                    : get_median_step() * (is_reordered || is_key_due ? kShortGap : kLongGap));
+                    : compute_mean_step() * (is_reordered || is_key_due ? kShortGap : kLongGap));
     // A media server puts its first decoding times 1 ms apart.
-    if (step > nominal_step_ / kLongGap) {
+    if (step > kMinStep) {
       recent_steps_.insert(recent_steps_.begin(), step);
       recent_steps_.resize(std::min(recent_steps_.size(), kMaxStepCount));
     }
@@ -35,14 +36,18 @@ class FrameGapDetector {
   }
 
  private:
-  [[nodiscard]] double get_median_step() const {
+  // Without the outages. The median alone would take uneven steps for losses.
+  [[nodiscard]] double compute_mean_step() const {
     std::vector<double> steps = recent_steps_;
     std::ranges::sort(steps);
-    return steps[(steps.size() - 1) / 2];
+    const auto end = std::ranges::upper_bound(steps, kOutageRatio * steps[(steps.size() - 1) / 2]);
+    return std::accumulate(steps.begin(), end, 0.0) / static_cast<double>(end - steps.begin());
   }
 
-  static constexpr std::size_t kMaxStepCount = 9;
-  // In median steps.
+  static constexpr std::size_t kMaxStepCount = 15;
+  static constexpr double kMinStep = 0.002;
+  static constexpr double kOutageRatio = 3;  // To the median step.
+  // In mean steps.
   static constexpr double kShortGap = 1.75;
   static constexpr double kLongGap = 8;
 
