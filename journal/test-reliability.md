@@ -123,3 +123,8 @@ Four tests failed that way after changes to the registry and the leader. None of
 | `RareErrorsOnEveryWorkerLeaveThePoolUsable` | 4 of 40 | One black frame, or 13 healthy workers instead of 14 |
 | `GrowsWithLoadAndShrinksAfterIt` | 3 of 40 | A subset of 49 or 50 workers instead of over 50 |
 | `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
+
+## A control that depended on the choice of workers
+
+`test_workers_with_one_certificate_never_confirm_each_other` failed once because none of 90 frames went to workers 0 and 1 together. A relay selects the cheapest workers, so it
+need not use every pair. The test now stops the third worker during that control. Its assertions are unchanged.

@@ -108,7 +108,11 @@ def test_workers_with_one_certificate_never_confirm_each_other(start_cluster):
                 for record in map(json.loads, output.splitlines()) if record["outcome"] == "verified"]
 
     cluster = start_cluster(relays=1, workers=3, failure_domains=3, settings='verifier = "witness"')
+    # With a third worker, the relay may never select this pair.
+    cluster.workers[2].drain()
+    wait_until(lambda: cluster.relays[0].get_metric("healthy_workers") == 2)
     assert {"worker-0", "worker-1"} in list_witness_sets(1)
+    cluster.workers[2].start()
 
     worker, relay, directory = cluster.workers[1], cluster.relays[0], cluster.directory / "worker-keys"
     for suffix in (".crt", ".key"):
