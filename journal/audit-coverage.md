@@ -12,7 +12,7 @@ a closing, or to after the period (`StreamTimeline`). The heartbeat makes that h
 
 ## Has a relay of which no record was found served it?
 
-Not if one stream's frames span the period and each handover has events of both epochs. Only a frame or an end shows where
+For `--stream`, not if its frames span the period and each handover has events of both epochs. Only a frame or an end shows where
 the publisher was: a relay that is cut off still writes heartbeats.
 
 Otherwise, as before a creator's first frame, only the relays themselves can tell. Each archive has a table of the intervals
@@ -38,13 +38,25 @@ the relays' names and first start times in a file, which tells an emptied disk f
 - Events are a new field of the block, and coverage a new table, so earlier archives open unchanged. They have neither, so
   they confirm no start, end or handover.
 
+## Two simultaneous streams of one creator
+
+- **Found by** reading the rule above, and shown by `tests/regressions/audit_misses_overlapping_stream.py`.
+- **Symptom.** A replaced stream ran on cut-off relays, which were then killed. `--creator` said "no leak" from the records of its successor.
+- **Cause.** One stream that spans the period was taken as proof that the creator had no other.
+- **Fix.** That proof now holds only for `--stream`. `--creator` needs the coverage of every relay, the option that the table rejects. Two further
+  kinds of evidence keep one dead relay from leaving every period unconfirmed. Each copy request states the interval for which it has all of the sender's
+  records, so the holder covers the time before a crash. Each controller reports when its last lease for a relay has ended, which covers the time from 190 s after it.
+- **Rejected, on paper.** Requiring coverage only for 180 s after a stream's start: the spanning stream may be the replaced one, and a relay that reaches
+  only followers keeps a replaced stream for as long as the store is down.
+- **Cost.** From a relay's crash until its restart, or for 190 s, `--creator` confirms no period of any creator; `--stream` still does, and the verdict says so.
+  A restart of most controllers extends that to their start, because their files have the last contact only to the hour. An idle relay sends a request
+  every 2 s, and a holder makes one more SQLite write for each 100 ms of copies. Above about 25,000 frames/s in one process, copies have no coverage.
+
 ## What remains
 
-Two streams of one creator can overlap while a relay is cut off. If one spans the period and every record of the other is
-unavailable, `--creator` confirms it. Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole
+Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole
 stream, though not a part of one. A process that never writes its archive leaves no gap between two clean runs; its
-copies and the handovers are then the only evidence. The expected failure `tests/regressions/audit_misses_overlapping_stream.py`
-shows the overlap.
+copies and the handovers are then the only evidence.
 
 `tests/integration/test_audit_coverage.py` checks both directions on real processes. `PRIVACY_RELAY_AUDIT_SEEDS` selects
 the seeds of its random faults.

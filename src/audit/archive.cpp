@@ -16,6 +16,14 @@ constexpr std::uint64_t kBlockOverheadBytes = 100;
 constexpr std::size_t kMaxUnsealedBlocks = 1024;
 // More than a chain has within kMaxSealDelaySeconds.
 constexpr std::uint64_t kMaxLinkedHeaders = 10'000;
+constexpr std::uint64_t kMaxCopyIntervalCount = 10'000;
+
+Interval read_interval(const Database::Row& row) {
+  Interval interval;
+  interval.set_first_unix_nanoseconds(row.get_integer(0));
+  interval.set_last_unix_nanoseconds(row.get_integer(1));
+  return interval;
+}
 
 void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index, Evidence& evidence) {
   for (std::uint64_t offset = 0; offset < kMaxLinkedHeaders && !evidence.has_seal(); ++offset) {
@@ -58,7 +66,11 @@ Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std
         "CREATE TABLE IF NOT EXISTS coverage (first_time, last_time)",
         "CREATE TRIGGER IF NOT EXISTS limit_coverage AFTER DELETE ON blocks BEGIN "
         "DELETE FROM coverage WHERE last_time <= old.last_time; "
-        "UPDATE coverage SET first_time = old.last_time + 1 WHERE first_time <= old.last_time; END"}) {
+        "UPDATE coverage SET first_time = old.last_time + 1 WHERE first_time <= old.last_time; END",
+        "CREATE TABLE IF NOT EXISTS copy_coverage (relay_name, first_time, last_time)",
+        "CREATE TRIGGER IF NOT EXISTS limit_copy_coverage AFTER DELETE ON blocks BEGIN "
+        "DELETE FROM copy_coverage WHERE last_time <= old.last_time; "
+        "UPDATE copy_coverage SET first_time = old.last_time + 1 WHERE first_time <= old.last_time; END"}) {
     database_.execute(sql);
   }
   // The last blocks of the chains that a crash left without a seal. Older ones cannot get a timely seal.
@@ -112,6 +124,31 @@ void Archive::add_coverage(std::uint64_t process_start_time, std::uint64_t first
   }
 }
 
+void Archive::add_copy_coverage(const Interval& interval) {
+  bool is_extended = false;
+  database_.execute(
+      "UPDATE copy_coverage SET last_time = ? WHERE relay_name = ? AND last_time = ? RETURNING 1",
+      {interval.last_unix_nanoseconds(), interval.relay_name(), interval.first_unix_nanoseconds()},
+      [&is_extended](const Database::Row&) { is_extended = true; });
+  if (!is_extended) {
+    database_.execute(
+        "INSERT INTO copy_coverage VALUES (?, ?, ?)",
+        {interval.relay_name(), interval.first_unix_nanoseconds(), interval.last_unix_nanoseconds()});
+    database_.execute("DELETE FROM copy_coverage WHERE rowid <= last_insert_rowid() - ?",
+                      {kMaxCopyIntervalCount});
+  }
+}
+
+std::vector<Interval> Archive::list_copy_coverage(const Query& query) {
+  std::vector<Interval> intervals;
+  database_.execute(
+      "SELECT first_time, last_time, relay_name FROM copy_coverage WHERE last_time >= ? AND first_time <= ?",
+      {query.first_unix_nanoseconds(), query.last_unix_nanoseconds()}, [&](const Database::Row& row) {
+        intervals.emplace_back(read_interval(row)).set_relay_name(row.get_bytes(2));
+      });
+  return intervals;
+}
+
 void Archive::delete_oldest_blocks() {
   const auto read_pragma = [this](const char* sql) {
     std::uint64_t value = 0;
@@ -138,11 +175,7 @@ void Archive::delete_oldest_blocks() {
 std::vector<Interval> Archive::list_coverage() {
   std::vector<Interval> intervals;
   database_.execute("SELECT first_time, last_time FROM coverage ORDER BY first_time", {},
-                    [&](const Database::Row& row) {
-                      Interval& interval = intervals.emplace_back();
-                      interval.set_first_unix_nanoseconds(row.get_integer(0));
-                      interval.set_last_unix_nanoseconds(row.get_integer(1));
-                    });
+                    [&](const Database::Row& row) { intervals.push_back(read_interval(row)); });
   return intervals;
 }
 

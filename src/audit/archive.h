@@ -36,6 +36,9 @@ class Archive {
   void add_coverage(std::uint64_t process_start_time, std::uint64_t first_time, std::uint64_t last_time);
   // In order of their start. They exclude the time up to the newest deleted block.
   [[nodiscard]] std::vector<Interval> list_coverage();
+  // The same for the copies of another relay's blocks.
+  void add_copy_coverage(const Interval& interval);
+  [[nodiscard]] std::vector<Interval> list_copy_coverage(const Query& query);
 
   // The added blocks that have neither a seal nor a successor, by their hash.
   [[nodiscard]] const std::map<std::string, BlockId>& get_unsealed_blocks() const { return unsealed_blocks_; }

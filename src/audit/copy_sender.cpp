@@ -10,7 +10,7 @@ namespace privacy_relay::audit {
 namespace {
 
 constexpr Duration kCopyTimeout = 2s;
-constexpr std::size_t kMaxQueuedBlocks = 200;
+constexpr std::size_t kMaxQueuedLists = 200;
 constexpr std::size_t kMaxRequestBytes = kMaxHttpRequestBodyBytes - 1024;
 
 }  // namespace
@@ -45,12 +45,25 @@ void CopySender::probe_candidate(const std::string& address) {
       });
 }
 
-void CopySender::add_block(Block block) {
-  if (queue_.size() >= kMaxQueuedBlocks) {
-    queue_.pop_front();
-    dropped_counter_.Increment();
+void CopySender::add_blocks(BlockList list) {
+  if (list.ByteSizeLong() <= kMaxRequestBytes) {
+    enqueue_list(std::move(list));
+    return;
   }
-  queue_.push_back(std::move(block));
+  // The blocks may reach different holders, so none of them gets the coverage.
+  for (Block& block : *list.mutable_blocks()) {
+    BlockList part;
+    *part.add_blocks() = std::move(block);
+    enqueue_list(std::move(part));
+  }
+}
+
+void CopySender::enqueue_list(BlockList list) {
+  if (queue_.size() >= kMaxQueuedLists) {
+    dropped_counter_.Increment(queue_.front().blocks_size());
+    queue_.pop_front();
+  }
+  queue_.push_back(std::move(list));
 }
 
 void CopySender::send_blocks() {
@@ -58,10 +71,10 @@ void CopySender::send_blocks() {
     return;
   }
   while (!queue_.empty() && request_.ByteSizeLong() + queue_.front().ByteSizeLong() <= kMaxRequestBytes) {
-    *request_.add_blocks() = std::move(queue_.front());
+    request_.MergeFrom(queue_.front());
     queue_.pop_front();
   }
-  if (request_.blocks().empty()) {
+  if (request_.blocks().empty() && request_.coverage().empty()) {
     return;
   }
   is_sending_ = true;

@@ -76,11 +76,7 @@ void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
         })) {
       return make_error_response(400, "a block's header is malformed");
     }
-    const bool is_queued = post_task([this, list = std::move(list)] {
-      for (const Block& block : list.blocks()) {
-        archive_block(block);
-      }
-    });
+    const bool is_queued = post_task([this, list = std::move(list)] { archive_copies(list); });
     // A refusal sends the later blocks to another relay.
     return is_queued && is_archive_writable_ ? HttpResponse{} : kBusy;
   });
@@ -134,6 +130,7 @@ void Recorder::run_loop() {
   contact_every_controller();
   loop_.run();
   relay_.set_has_stopped(true);
+  relay_.set_stop_unix_nanoseconds(read_unix_nanoseconds());
   archive_own_blocks(0s);
   copy_sender_.send_blocks();
   contact_every_controller();
@@ -145,6 +142,21 @@ void Recorder::run_loop() {
 void Recorder::archive_block(const Block& block) {
   is_archive_writable_ = archive_.try_operation([&block](Archive& archive) { archive.add_block(block); });
   has_unsynced_writes_ = has_unsynced_writes_ || is_archive_writable_;
+}
+
+void Recorder::archive_copies(const BlockList& list) {
+  bool has_all_blocks = true;
+  for (const Block& block : list.blocks()) {
+    archive_block(block);
+    has_all_blocks = has_all_blocks && is_archive_writable_;
+  }
+  if (has_all_blocks && !list.coverage().empty()) {
+    archive_.try_operation([&list](Archive& archive) {
+      for (const Interval& interval : list.coverage()) {
+        archive.add_copy_coverage(interval);
+      }
+    });
+  }
 }
 
 // Syncs on another thread, because a slow fsync must not delay the next blocks and their copies.
@@ -177,17 +189,32 @@ std::map<std::string, Archive::BlockId> Recorder::list_unsealed_blocks() {
 void Recorder::archive_own_blocks(Duration max_coverage_age) {
   const std::uint64_t time = read_unix_nanoseconds();
   bool is_coverage_due = std::cmp_greater_equal(time - coverage_time_, max_coverage_age / 1ns);
+  BlockList copies;
+  std::size_t unwritten_count = 0;
   for (BlockBuilder& builder : builders_) {
     for (BlockBuilder::FinishedBlock& finished : builder.take_blocks()) {
       archive_block(finished.block);
       (is_archive_writable_ ? written_counter_ : dropped_counter_)
           .Increment(static_cast<double>(finished.record_count));
-      copy_sender_.add_block(std::move(finished.block));
+      unwritten_count += is_archive_writable_ ? 0 : finished.record_count;
+      *copies.add_blocks() = std::move(finished.block);
       is_coverage_due = true;
     }
   }
-  if (const double count = dropped_counter_.Value(); std::exchange(dropped_count_, count) != count) {
-    coverage_time_ = read_unix_nanoseconds();
+  const double dropped_count = dropped_counter_.Value();
+  // The copy also has the records that this relay could not write, but not those that a builder dropped.
+  const bool is_copy_complete = dropped_count == dropped_count_ + static_cast<double>(unwritten_count);
+  if (is_coverage_due) {
+    if (is_copy_complete) {
+      Interval& interval = *copies.add_coverage();
+      interval.set_relay_name(relay_.name());
+      interval.set_first_unix_nanoseconds(coverage_time_);
+      interval.set_last_unix_nanoseconds(time);
+    }
+    copy_sender_.add_blocks(std::move(copies));
+  }
+  if (std::exchange(dropped_count_, dropped_count) != dropped_count) {
+    coverage_time_ = is_copy_complete ? time : read_unix_nanoseconds();
   } else if (is_coverage_due) {
     archive_.try_operation([&](Archive& archive) {
       archive.add_coverage(relay_.start_unix_nanoseconds(), coverage_time_,
@@ -247,6 +274,10 @@ HttpResponse Recorder::answer_query(const Query& query) {
         interval.set_last_unix_nanoseconds(kUnboundedTime);  // The query's period may end in the future.
       }
       *list.add_coverage() = interval;
+    }
+    if (archive != nullptr) {
+      const std::vector<Interval> intervals = archive->list_copy_coverage(query);
+      list.mutable_copy_coverage()->Add(intervals.begin(), intervals.end());
     }
     return make_response(list);
   } catch (const std::runtime_error& error) {

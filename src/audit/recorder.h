@@ -35,6 +35,7 @@ class Recorder {
   [[nodiscard]] bool post_task(std::function<void()> task);
   void run_loop();
   void archive_block(const Block& block);
+  void archive_copies(const BlockList& list);
   // If there is no block, the coverage is extended only if it is older than `max_coverage_age`.
   void archive_own_blocks(Duration max_coverage_age);
   void start_sync();

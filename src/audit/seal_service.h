@@ -15,7 +15,9 @@ namespace privacy_relay::audit {
 // relays for `privacy-relay audit`. It sees no record.
 class SealService {
  public:
-  SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path);
+  // A relay holds this controller's lease for at most `max_lease_duration` after its last recorded contact.
+  SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path,
+              Duration max_lease_duration);
 
   [[nodiscard]] RelayHistory& get_history() { return history_; }
   void set_key(SealKey key) { key_ = std::move(key); }

@@ -18,14 +18,18 @@ constexpr Duration kControllerTimeout = 2s;
 constexpr Duration kRelayTimeout = 10s;
 // A relay that has not contacted a controller for this long counts as removed from then on.
 constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
+// From a relay's last frame until the controllers have seen its connections close.
+constexpr std::uint64_t kMaxExitNanoseconds = 2s / 1ns;
 
 // The union of the controllers' lists.
 struct KnownRelays {
   std::map<std::string, RelayAddress> relays;   // By name.
   std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
+  std::map<std::string, std::size_t>
+      ended_lease_counts;  // By name: the controllers whose lease ended before the period.
 };
 
-KnownRelays list_relays(EventLoop& loop, const Config& config) {
+KnownRelays list_relays(EventLoop& loop, const Config& config, const Query& query) {
   std::vector<HttpCall> calls;
   for (const ControllerAddresses& controller : config.controllers) {
     calls.push_back(make_call(controller.http_address, kRelaysPath, RelayList(), kControllerTimeout));
@@ -41,6 +45,9 @@ KnownRelays list_relays(EventLoop& loop, const Config& config) {
       known.list_start_times.push_back(list.start_unix_nanoseconds());
     }
     for (const RelayAddress& relay : list.relays()) {
+      const std::uint64_t lease_end = relay.lease_end_unix_nanoseconds();
+      known.ended_lease_counts[relay.name()] +=
+          lease_end > 0 && lease_end < query.first_unix_nanoseconds() ? 1 : 0;
       RelayAddress& merged = known.relays.try_emplace(relay.name(), relay).first->second;
       const std::uint64_t start_time =
           std::min(merged.start_unix_nanoseconds(), relay.start_unix_nanoseconds());
@@ -61,26 +68,30 @@ KnownRelays list_relays(EventLoop& loop, const Config& config) {
   return known;
 }
 
-// Whether `answer` has every frame that `relay` emitted in the period of `query`.
-bool is_answer_complete(const RelayAddress& relay, const EvidenceList& answer, const Query& query) {
+// Whether `intervals` include every time of the period of `query` at which `relay` may have emitted a frame.
+bool covers_period(std::vector<Interval> intervals, const RelayAddress& relay, const Query& query) {
   if (relay.has_stopped() && relay.contact_unix_nanoseconds() < query.first_unix_nanoseconds()) {
     return true;
   }
+  std::ranges::sort(intervals, {}, &Interval::first_unix_nanoseconds);
   std::uint64_t uncovered_time = std::max(query.first_unix_nanoseconds(), relay.start_unix_nanoseconds());
-  for (const Interval& interval : answer.coverage()) {
-    // Another relay may have taken over the address.
-    if (answer.relay_name() == relay.name() && interval.first_unix_nanoseconds() <= uncovered_time) {
+  for (const Interval& interval : intervals) {
+    if (interval.first_unix_nanoseconds() <= uncovered_time) {
       uncovered_time = std::max(uncovered_time, interval.last_unix_nanoseconds() + 1);
     }
   }
-  return uncovered_time > query.last_unix_nanoseconds();
+  // A later contact is that of a new process without an audit log.
+  const bool is_stop_final = relay.has_stopped() && relay.contact_unix_nanoseconds() <
+                                                        relay.stop_unix_nanoseconds() + kMaxExitNanoseconds;
+  return uncovered_time > query.last_unix_nanoseconds() ||
+         (is_stop_final && uncovered_time > relay.stop_unix_nanoseconds());
 }
 
 }  // namespace
 
 SourceErrors query_cluster(const Config& config, Report& report) {
   EventLoop loop(config.key_directory, Role::kAdmin);
-  KnownRelays known = list_relays(loop, config);
+  KnownRelays known = list_relays(loop, config, report.get_query());
   std::erase_if(known.relays, [&report](const auto& entry) {
     const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
     return contact_time > 0 &&
@@ -93,6 +104,7 @@ SourceErrors query_cluster(const Config& config, Report& report) {
   }
   HttpClient client(loop, Role::kRelay);
   SourceErrors errors;
+  std::map<std::string, std::vector<Interval>> coverage;  // By the name of the relay that emitted the frames.
   auto entry = known.relays.begin();
   for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
     const RelayAddress& relay = entry++->second;
@@ -103,11 +115,20 @@ SourceErrors query_cluster(const Config& config, Report& report) {
     } else if (!parse_response(result, list)) {
       errors.failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
     }
-    if (!is_answer_complete(relay, list, report.get_query())) {
-      errors.incomplete_sources.push_back(holder);
+    // Another relay may have taken over the address, so the answer's name counts.
+    std::ranges::copy(list.coverage(), std::back_inserter(coverage[list.relay_name()]));
+    for (const Interval& interval : list.copy_coverage()) {
+      coverage[interval.relay_name()].push_back(interval);
     }
     for (const Evidence& evidence : list.items()) {
       report.add_evidence(evidence, holder);
+    }
+  }
+  for (const auto& [name, relay] : known.relays) {
+    // Without the leases of a majority, a relay emits only black.
+    if (2 * known.ended_lease_counts[name] < config.controllers.size() &&
+        !covers_period(std::move(coverage[name]), relay, report.get_query())) {
+      errors.incomplete_sources.push_back(fmt::format("relay {:?}", name));
     }
   }
   // The period itself may begin before the cluster's first start.

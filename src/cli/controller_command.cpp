@@ -70,9 +70,12 @@ void run_controller(const ControllerFlags& flags) {
                             });
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
-  audit::SealService seal_service(loop, node.get_http_server(),
-                                  audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
-                                  config.state_directory / ("audit-relays-" + std::to_string(flags.index)));
+  // A group renews the last lease for max_outage, and its own last grant is shorter than a lease.
+  const Duration max_lease_duration =
+      kRelayHistoryPeriod + config.registry.max_outage + 2 * config.registry.lease;
+  audit::SealService seal_service(
+      loop, node.get_http_server(), audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
+      config.state_directory / ("audit-relays-" + std::to_string(flags.index)), max_lease_duration);
   const PeriodicTimer relay_history_timer(loop, kRelayHistoryPeriod, [&] {
     for (const controller::RelaySummary& relay : controller.list_relays()) {
       seal_service.get_history().record_connection(relay.endpoint.node_name());
