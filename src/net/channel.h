@@ -61,7 +61,9 @@ class Channel {
   void update_working_set();
 
   [[nodiscard]] bool has_undelivered_output() const;
-  [[nodiscard]] TimePoint get_creation_time() const { return creation_time_; }
+  [[nodiscard]] bool has_started_handshake() const { return tls_.has_value(); }
+  // Of an accepted channel: when it entered the kernel's backlog, or later when its ClientHello was answered.
+  [[nodiscard]] TimePoint get_handshake_wait_start() const { return handshake_wait_start_; }
   [[nodiscard]] Framing get_framing() const { return framing_; }
 
  private:
@@ -164,6 +166,7 @@ class Channel {
 
   std::string peer_address_;
   TimePoint creation_time_;
+  TimePoint handshake_wait_start_;
   // TlsContext::get_trust_generation() before the peer's certificate was last verified.
   std::uint64_t trust_generation_;
   std::unique_ptr<Timer> timeout_timer_;

@@ -52,6 +52,7 @@ std::unique_ptr<ByteStream> Channel::start_outgoing(Role expected_role, Connecti
 
 void Channel::start_incoming(FileDescriptor socket, std::weak_ptr<Acceptor> acceptor) {
   acceptor_ = std::move(acceptor);
+  handshake_wait_start_ = creation_time_ - get_input_age(socket);
   pending_handshake_entry_ = core_.pending_handshakes.insert(core_.pending_handshakes.end(), this);
   timeout_timer_->arm_at(creation_time_ + kHandshakeTimeout);
   start_handshake(std::move(socket));
@@ -77,7 +78,7 @@ void Channel::schedule_handshake() {
   if (is_outgoing && !tls_) {
     timeout_timer_->arm_at(read_boot_clock() + kHandshakeTimeout);
   }
-  core_.schedule_handshake(*this, is_outgoing, tls_.has_value());
+  core_.schedule_handshake(*this, is_outgoing);
   update_watchers();
 }
 
@@ -92,6 +93,11 @@ void Channel::continue_handshake() {
     return;
   }
   if (!tls_) {
+    if (pending_handshake_entry_) {
+      handshake_wait_start_ = read_boot_clock();
+      core_.pending_handshakes.splice(core_.pending_handshakes.end(), core_.pending_handshakes,
+                                      *pending_handshake_entry_);
+    }
     const TlsContext& context = *core_.tls_context;
     tls_.emplace(privilege_ == Privilege::kTrusted
                      ? context.create_client_session(peer_role_)

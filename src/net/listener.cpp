@@ -8,7 +8,8 @@
 namespace privacy_relay {
 namespace {
 
-// At the limit, a handshake older than this is closed, so that silent peers cannot exclude new ones.
+// At the limit, a handshake that has waited this long is closed, so that silent peers cannot exclude new
+// ones. The time in the kernel's backlog counts, so no connection waits there until its client has given up.
 constexpr Duration kMinHandshakeAgeForEviction = 3s;
 constexpr int kMaxAcceptsPerIteration = 32;
 constexpr Duration kAcceptPause = 20ms;
@@ -64,7 +65,7 @@ class TcpListener final : public Listener {
       return true;
     }
     Channel& oldest = *core_.pending_handshakes.front();
-    if (read_boot_clock() - oldest.get_creation_time() < kMinHandshakeAgeForEviction) {
+    if (read_boot_clock() - oldest.get_handshake_wait_start() < kMinHandshakeAgeForEviction) {
       return false;
     }
     oldest.close(ConnectionFailure::kTimeout, "the TLS handshake timed out");

@@ -191,10 +191,16 @@ bool LoopCore::run_turn() {
 }
 
 // A handshake that has started goes first. In one first-in, first-out queue, an overload would make every
-// handshake time out after most of its work was done.
-void LoopCore::schedule_handshake(Channel& channel, bool is_outgoing, bool has_started) {
+// handshake time out after most of its work was done. For the same reason, the newest accepted one starts
+// first: its client has the most time left.
+void LoopCore::schedule_handshake(Channel& channel, bool is_outgoing) {
   std::deque<Channel*>& queue = is_outgoing ? outgoing_handshakes_ : incoming_handshakes_;
-  has_started ? queue.push_front(&channel) : queue.push_back(&channel);
+  if (channel.has_started_handshake()) {
+    queue.push_front(&channel);
+  } else {
+    queue.insert(is_outgoing ? queue.end() : std::ranges::find_if_not(queue, &Channel::has_started_handshake),
+                 &channel);
+  }
 }
 
 // The two directions alternate, so that neither a flood of clients nor a large pool delays the other.

@@ -31,7 +31,7 @@ class LoopCore {
     return peer_role == Role::kClient ? clients_ : nodes_;
   }
   void set_coalescing_policy(const CoalescingPolicy& policy);
-  void schedule_handshake(Channel& channel, bool is_outgoing, bool has_started);
+  void schedule_handshake(Channel& channel, bool is_outgoing);
   void count_failure(const Channel& channel, ConnectionFailure failure);
   // Work for anonymous peers yields to all other work, so get_idle_time() includes it.
   void add_background_time(Duration duration) { background_time_ += duration; }

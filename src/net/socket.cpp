@@ -137,6 +137,13 @@ int get_socket_error(const FileDescriptor& socket) {
   return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number : errno;
 }
 
+Duration get_input_age(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 std::size_t count_unacknowledged_bytes(const FileDescriptor& socket) {
   int byte_count = 0;
   return ioctl(socket.get(), SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;

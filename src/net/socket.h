@@ -44,6 +44,8 @@ struct ReceiveResult {
 
 // Returns the result of a connection attempt as an errno value.
 [[nodiscard]] int get_socket_error(const FileDescriptor& socket);
+// Since the last data arrived, or else since the TCP connection was established.
+[[nodiscard]] Duration get_input_age(const FileDescriptor& socket);
 [[nodiscard]] std::size_t count_unacknowledged_bytes(const FileDescriptor& socket);
 // Closing the socket resets the connection and discards its send queue. So does output that stays
 // unacknowledged for `timeout`.

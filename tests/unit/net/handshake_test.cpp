@@ -51,6 +51,17 @@ TEST_F(HandshakeTest, SilentPeersCannotExcludeANewConnection) {
   EXPECT_LE(server_metrics_.add_gauge("connections", "").Value(), 1025);
 }
 
+// Each 1,024 connections in the kernel's backlog must not add another eviction delay.
+TEST_F(HandshakeTest, BacklogOfSilentPeersDelaysANewConnectionOnlyOnce) {
+  raise_descriptor_limit();
+  std::vector<FileDescriptor> silent_sockets(3500);
+  for (FileDescriptor& socket : silent_sockets) {
+    socket = start_connecting(resolve_address(parse_address(address_)));
+  }
+  const RecordingConnection& connection = relay_.connect(address_, Role::kWorker);
+  EXPECT_TRUE(wait_until([&] { return connection.is_connected; }, 8s));
+}
+
 TEST_F(HandshakeTest, AcceptsAgainAfterDescriptorExhaustion) {
   const auto established = open_connection(relay_);
   const RecordingConnection& waiting = client_.connect(address_, Role::kWorker);
