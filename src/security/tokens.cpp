@@ -1,5 +1,6 @@
 #include "security/tokens.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -40,6 +41,11 @@ bool has_valid_signature(const std::string& token, const std::string& key) {
   expected.resize(jwt::base64_uri_encode(expected.data(), expected.size()));
   return !error && expected.size() == kSignatureCharacters &&
          CRYPTO_memcmp(expected.data(), &token[separator + 1], kSignatureCharacters) == 0;
+}
+
+// Returns a discarded value if `segment` does not encode JSON.
+nlohmann::json decode_segment(const std::string& segment) {
+  return nlohmann::json::parse(jwt::base64_uri_decode(segment.data(), segment.size()), nullptr, false);
 }
 
 // RFC 7519, section 4.1.3: the claim is one string or an array of strings.
@@ -130,17 +136,18 @@ std::optional<std::string> TokenAuthority::find_denial(std::string_view token, A
     return fmt::format("the token is not signed with this cluster's key for the action {}",
                        get_action_name(action));
   }
+  // jwt::decode() would refuse every typ other than "JWT".
+  const std::vector<std::string> segments = absl::StrSplit(text, '.');
+  const nlohmann::json header = decode_segment(segments[0]);
+  if (!header.contains("alg") || header["alg"] != "HS256") {
+    return "the token's algorithm is not HS256";
+  }
+  // RFC 7515, section 4.1.11: no extension is understood here, so any critical one invalidates the token.
+  if (header.contains("crit")) {
+    return "the token's header has the parameter crit, and no extension is supported";
+  }
   try {
-    const jwt::jwt_object decoded =
-        jwt::decode(text, jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
-    if (decoded.header().algo() != jwt::algorithm::HS256) {
-      return "the token's algorithm is not HS256";
-    }
-    // RFC 7515, section 4.1.11: no extension is understood here, so any critical one invalidates the token.
-    if (decoded.header().create_json_obj().contains("crit")) {
-      return "the token's header has the parameter crit, and no extension is supported";
-    }
-    return find_claim_denial(decoded.payload().create_json_obj(), action, creator);
+    return find_claim_denial(decode_segment(segments[1]), action, creator);
   } catch (const std::exception&) {
     return "the token must have the string claims sub and action, and the numeric claim exp";
   }

@@ -14,7 +14,7 @@ from harness.outcome import require_condition
 from harness.tokens import create_jwt
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=5, xfail="strict")]
+VARIANTS = [Variant(seconds=5)]
 
 
 def main():
