@@ -58,6 +58,7 @@ paths:
               schema: {type: object}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/lost-relays:
     delete:
       operationId: forgetLostRelays
@@ -107,6 +108,10 @@ paths:
         - name: linearizable
           in: query
           description: Waits for the store, so that the list includes every acknowledged change
+          schema: {const: true}
+        - name: complete
+          in: query
+          description: Answers 503 instead of a list whose is_complete is false
           schema: {const: true}
       responses:
         '200':
@@ -382,7 +387,9 @@ components:
     overrideId:
       name: override_id
       in: query
-      description: Random. A repetition with the same ID and path does not set the override again after its removal; is_set is then false.
+      description: >-
+        Random. A repetition with the same ID and path does not set the override again after its removal; is_set is
+        then false. A backup has only the last 1,024 IDs.
       schema: {$ref: '#/components/schemas/Decimal'}
     expectedOverrideVersion:
       name: expected_version
@@ -620,7 +627,7 @@ components:
             type: object
             required: [stream_id, creator_id, primary, state]
             properties:
-              state: {enum: [live, shed, waiting]}
+              state: {enum: [live, shed, waiting, no_relay]}
         relay_streams:
           type: object
           description: The numbers of primary and of standby streams, by relay address
@@ -632,6 +639,9 @@ components:
       properties:
         version: {$ref: '#/components/schemas/Decimal'}
         overrides: {type: array, items: {$ref: '#/components/schemas/Override'}}
+        is_complete:
+          type: boolean
+          description: False if a relay may hold a direct force-black that it has not reported to this controller
         fingerprints:
           description: >-
             By "KIND TARGET". Each request that sets an override changes its fingerprint. After a 412, repeat a

@@ -113,7 +113,12 @@ void FailoverHttpClient::on_attempt_result(std::uint64_t id, std::size_t control
   // The token may have expired after another attempt was accepted.
   const bool is_undecided =
       result.response.status == kForbiddenStatus && result.has_other_attempts && pending.call.method != "GET";
-  if (result.error.empty() && result.response.status < 500 && !is_undecided) {
+  bool needs_majority = false;
+  if (result.error.empty() && result.response.status == majority_status_) {
+    pending.refusing_indices.insert(controller_index);
+    needs_majority = pending.refusing_indices.size() <= endpoints_.size() / 2;
+  }
+  if (result.error.empty() && result.response.status < 500 && !is_undecided && !needs_majority) {
     preferred_index_ = controller_index;
     finish_call(id, std::move(result));
     return;

@@ -26,6 +26,8 @@ class FailoverHttpClient {
   // `call.address` and `call.timeout` are ignored.
   void send(HttpCall call, Duration hedge_delay, TimePoint deadline,
             std::function<void(HttpResult)> on_result);
+  // From now on, a response with `status` is final only once a majority of the controllers has given it.
+  void require_majority_for(int status) { majority_status_ = status; }
 
  private:
   struct PendingCall {
@@ -38,6 +40,7 @@ class FailoverHttpClient {
     std::size_t failure_count = 0;
     std::string last_error = "no controller responded";
     std::set<std::size_t> attempted_indices;  // Controllers with an attempt that is queued or in flight.
+    std::set<std::size_t> refusing_indices;   // Controllers that have answered with majority_status_.
     std::unique_ptr<Timer> timer;
   };
   struct Endpoint {
@@ -57,6 +60,7 @@ class FailoverHttpClient {
   EventLoop& loop_;
   std::vector<Endpoint> endpoints_;
   HttpClient client_;
+  std::optional<int> majority_status_;
   std::size_t preferred_index_ = 0;
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, PendingCall> calls_;

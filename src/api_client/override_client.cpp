@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kHedgeDelay = 300ms;
 // A removal that waits for a relay's lease would conflict with its own repetition.
 constexpr Duration kRemovalHedgeDelay = 6s;
+constexpr int kNotFoundStatus = 404;
 constexpr int kPreconditionFailedStatus = 412;
 
 // Only relays need the administrator's certificate; a token is enough for the controllers.
@@ -48,7 +49,10 @@ OverrideClient::OverrideClient(const Config& config, std::string admin_token, Du
       token_(std::move(admin_token)),
       loop_(config.key_directory, select_role(config)),
       deadline_(loop_.now() + timeout),
-      client_(loop_, list_http_addresses(config)) {}
+      client_(loop_, list_http_addresses(config)) {
+  // A controller knows only the nodes that can reach it.
+  client_.require_majority_for(kNotFoundStatus);
+}
 
 void OverrideClient::start_request(const std::string& method, const std::string& target) {
   result_.reset();
@@ -105,9 +109,11 @@ OverrideClient::Storage OverrideClient::force_black(const std::string& path, Cre
 // The version keeps a removal that waits in a paused controller from undoing a later override. The
 // fingerprint keeps the next round from doing so.
 bool OverrideClient::remove_override(const std::string& path, const std::string& key) {
+  const bool may_be_direct = key.starts_with("force-black ");
   std::optional<std::string> first_fingerprint;
   for (bool is_first_round = true;; is_first_round = false) {
-    start_request("GET", "/v1/overrides?linearizable=true");
+    start_request("GET",
+                  fmt::format("/v1/overrides?linearizable=true{}", may_be_direct ? "&complete=true" : ""));
     const auto list = nlohmann::json::parse(wait_for_response().body);
     const std::optional<std::string> fingerprint = find_fingerprint(list, key);
     if (is_first_round) {

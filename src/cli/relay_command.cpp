@@ -71,6 +71,7 @@ class RelayThread {
         relay_ = &relay;
         const PeriodicTimer readiness_timer(loop_, 50ms, [&] {
           readiness_expiry_ = relay.is_ready() ? read_boot_clock() + kReadinessLifetime : TimePoint::min();
+          has_drain_override_ = relay.has_drain_override();
         });
         loop_.run();
       } catch (...) {
@@ -84,6 +85,7 @@ class RelayThread {
   ~RelayThread() { loop_.stop(); }
 
   [[nodiscard]] bool is_ready() const { return read_boot_clock() < readiness_expiry_.load(); }
+  [[nodiscard]] bool has_drain_override() const { return has_drain_override_; }
 
   // `on_drained` runs on the relay's thread.
   void start_drain(const std::function<void()>& on_drained) {
@@ -100,6 +102,7 @@ class RelayThread {
   EventLoop& loop_;
   relay::Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
   std::atomic<TimePoint> readiness_expiry_ = TimePoint::min();
+  std::atomic<bool> has_drain_override_ = false;
   std::future<void> result_;  // Its destructor joins the thread.
 };
 
@@ -138,6 +141,7 @@ void run_relay(const RelayFlags& flags) {
   node.set_readiness_check([&] {
     return std::all_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_ready(); });
   });
+  node.set_drain_check([&] { return threads.front()->has_drain_override(); });
   node.run([&] {
     for (const auto& thread : threads) {
       thread->start_drain([&] {

@@ -146,7 +146,8 @@ void Cluster::wait_until_ready(Duration timeout) {
     while (true) {
       const HttpResult result =
           client.send({.address = node.http_address, .target = "/readyz", .timeout = 2s});
-      if (result.error.empty() && result.response.status == 200) {
+      // An administrator's drain outlasts a restart of the cluster.
+      if (result.error.empty() && (result.response.status == 200 || result.response.body == "draining\n")) {
         break;
       }
       for (const std::size_t other_index : indexes) {

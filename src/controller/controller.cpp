@@ -29,7 +29,7 @@ class Controller::Implementation {
                           .local_record = options.local_record,
                           .replaced_address = options.replaced_address},
         registry_(runtime, store, registry_options_, metrics),
-        overrides_(runtime, registry_, [this] { health_.apply_overrides(); }),
+        overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
         stream_ends_(runtime, store,
                      {.is_leader = [this] { return leader_ != nullptr; },
@@ -184,6 +184,10 @@ std::vector<WorkerSummary> Controller::list_workers() const {
 
 std::uint64_t Controller::get_membership_version() const {
   return implementation_->health_.get_membership_version();
+}
+
+bool Controller::has_complete_membership() const {
+  return implementation_->health_.has_complete_membership();
 }
 
 std::vector<RelaySummary> Controller::list_relays() const {

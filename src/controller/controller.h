@@ -48,6 +48,8 @@ class Controller {
   [[nodiscard]] std::vector<RelaySummary> list_relays() const;
   // Changes when a relay or worker connects or disconnects.
   [[nodiscard]] std::uint64_t get_membership_version() const;
+  // False if running nodes may be missing from the lists, because this controller is new or was cut off.
+  [[nodiscard]] bool has_complete_membership() const;
   // Returns at most `limit` streams with an ID above `after`, in ID order. Empty unless this is the leader.
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 

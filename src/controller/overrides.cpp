@@ -16,32 +16,41 @@ constexpr Duration kRetryPeriod = 250ms;
 constexpr Duration kQueueTimeout = 3s;
 constexpr std::size_t kMaxWaitingChangeCount = 256;
 // A relay that reports an older direct override sets it again.
-constexpr std::size_t kMaxMergedIdCount = 1024;
+constexpr int kMaxMergedIdCount = 1024;
+// Older hashes leave the list once the archive has them, so a shorter list has lost none.
+constexpr int kRecentHashCount = 1024;
 
 std::uint64_t hash_request(std::uint64_t id, const Overrides::Entry& entry) {
   const std::string fields = fmt::format("{} {} {}", id, static_cast<int>(entry.first), entry.second);
   return XXH3_64bits(fields.data(), fields.size());
 }
 
-// Returns false if `values` already has `value`. It keeps the newest kMaxMergedIdCount.
+// Returns false if `values` already has `value`.
 bool append_value(google::protobuf::RepeatedField<std::uint64_t>& values, std::uint64_t value) {
   if (std::ranges::count(values, value) > 0) {
     return false;
   }
   values.Add(value);
-  if (std::cmp_greater(values.size(), kMaxMergedIdCount)) {
-    values.erase(values.begin());
-  }
   return true;
+}
+
+bool is_store_verified(const registry::Registry& registry) {
+  const registry::RegistryStatus status = registry.get_status();
+  return status.is_ready && status.alarm.empty();
 }
 
 }  // namespace
 
-Overrides::Overrides(Runtime& runtime, registry::Registry& registry, std::function<void()> on_change)
+Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
+                     std::function<void()> on_change)
     : runtime_(runtime),
       registry_(registry),
+      archive_(store),
       on_change_(std::move(on_change)),
-      retry_timer_(runtime, kRetryPeriod, [this] { write_changes(); }) {
+      retry_timer_(runtime, kRetryPeriod, [this] {
+        archive_old_hashes();
+        write_changes();
+      }) {
   registry_.set_override_observer([this] {
     read_record();
     write_changes();
@@ -49,12 +58,48 @@ Overrides::Overrides(Runtime& runtime, registry::Registry& registry, std::functi
 }
 
 void Overrides::apply_change(Change change, std::function<void(Result)> on_done) {
-  if (!version_ || waiting_changes_.size() >= kMaxWaitingChangeCount) {
+  if (!version_ || waiting_changes_.size() + lookup_count_ >= kMaxWaitingChangeCount) {
     on_done({Outcome::kUnavailable});
     return;
   }
-  waiting_changes_.push_back({std::move(change), std::move(on_done), runtime_.now() + kQueueTimeout});
+  const bool may_be_archived = change.direct_id && stored_list_.request_hashes_size() >= kRecentHashCount;
+  const std::uint64_t hash = hash_request(change.direct_id.value_or(0), change.entry);
+  PendingChange pending{std::move(change), std::move(on_done), runtime_.now() + kQueueTimeout};
+  if (!may_be_archived) {
+    queue_change(std::move(pending));
+    return;
+  }
+  if (!is_store_verified(registry_)) {
+    pending.on_done({Outcome::kUnavailable});
+    return;
+  }
+  // A hash that is in the list now may move to the archive after the lookup.
+  const bool is_listed = std::ranges::count(stored_list_.request_hashes(), hash) > 0;
+  ++lookup_count_;
+  archive_.find_hash(hash,
+                     [this, pending = std::move(pending), is_listed](std::optional<bool> is_stored) mutable {
+                       --lookup_count_;
+                       if (is_stored) {
+                         pending.is_repetition = is_listed || *is_stored;
+                         queue_change(std::move(pending));
+                       } else {
+                         pending.on_done({Outcome::kUnavailable});
+                       }
+                     });
+}
+
+void Overrides::queue_change(PendingChange pending) {
+  waiting_changes_.push_back(std::move(pending));
   write_changes();
+}
+
+void Overrides::archive_old_hashes() {
+  const auto& hashes = stored_list_.request_hashes();
+  if (hashes.size() > kRecentHashCount &&
+      std::ranges::count(archive_.get_last_stored_hashes(), hashes[0]) == 0 && is_store_verified(registry_)) {
+    archive_.store_hashes(
+        std::span(hashes.data(), static_cast<std::size_t>(hashes.size() - kRecentHashCount)));
+  }
 }
 
 void Overrides::synchronize_entries(std::function<void(const std::string& error)> on_done) {
@@ -80,7 +125,9 @@ void Overrides::read_record() {
   }
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
     fingerprints_[{wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}] += id;
+    direct_report_count_ += direct_creators_by_id_.contains(id) ? 0 : 1;
   }
+  direct_creators_by_id_ = registry_.get_direct_overrides().get_creators_by_id();
   std::set<Entry> entries;
   for (const auto& [entry, fingerprint] : fingerprints_) {
     entries.insert(entry);
@@ -102,15 +149,18 @@ void Overrides::write_changes() {
   std::vector<PendingChange> written_changes;
   std::vector<std::pair<PendingChange, Outcome>> refused_changes;
   for (PendingChange& pending : std::exchange(waiting_changes_, {})) {
+    const bool is_black_removal =
+        !pending.change.is_present && pending.change.entry.first == wire::OVERRIDE_CREATOR_BLACK;
     if (runtime_.now() >= pending.deadline) {
       refused_changes.emplace_back(std::move(pending), Outcome::kUnavailable);
-    } else if (!can_write) {
+    } else if (!can_write || (is_black_removal && !registry_.has_relay_overrides())) {
       waiting_changes_.push_back(std::move(pending));
     } else if (const std::optional<Outcome> refusal =
-                   try_change(pending.change, has_direct_overrides || !written_changes.empty(), entries)) {
+                   try_change(pending, has_direct_overrides || !written_changes.empty(), entries)) {
       refused_changes.emplace_back(std::move(pending), *refusal);
     } else {
       pending.is_set = entries.contains(pending.change.entry);
+      pending.direct_report_count = direct_report_count_;
       written_changes.push_back(std::move(pending));
     }
   }
@@ -142,8 +192,13 @@ void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVers
     write_changes();
     return;
   }
+  read_record();
   for (const PendingChange& pending : changes) {
-    if (result.status == FaceStatus::kOk) {
+    // A direct override that was reported during the write may have been set before the removal began.
+    const bool may_have_missed_override = !pending.change.is_present &&
+                                          entries_.contains(pending.change.entry) &&
+                                          pending.direct_report_count != direct_report_count_;
+    if (result.status == FaceStatus::kOk && !may_have_missed_override) {
       pending.on_done({Outcome::kStored, pending.can_undo ? std::optional(result.version) : std::nullopt,
                        pending.is_set});
     } else {
@@ -152,14 +207,16 @@ void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVers
   }
 }
 
-std::optional<Overrides::Outcome> Overrides::try_change(const Change& change, bool has_other_changes,
+std::optional<Overrides::Outcome> Overrides::try_change(const PendingChange& pending, bool has_other_changes,
                                                         std::set<Entry>& entries) const {
+  const Change& change = pending.change;
   if (change.expected_version && (change.expected_version != version_ || has_other_changes)) {
     return Outcome::kConflict;
   }
   // A repetition is written without an effect, so that it is acknowledged but cannot reverse a removal.
-  if (change.direct_id &&
-      std::ranges::count(stored_list_.request_hashes(), hash_request(*change.direct_id, change.entry)) > 0) {
+  if (pending.is_repetition ||
+      (change.direct_id && std::ranges::count(stored_list_.request_hashes(),
+                                              hash_request(*change.direct_id, change.entry)) > 0)) {
     return std::nullopt;
   }
   if (!change.is_present) {
@@ -186,10 +243,18 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
     const Change& change = pending.change;
     if (!change.direct_id) {
       fingerprints[change.entry] += to_integer(*version_) + 1;
-    } else if (append_value(*list.mutable_request_hashes(), hash_request(*change.direct_id, change.entry))) {
+    } else if (!pending.is_repetition &&
+               append_value(*list.mutable_request_hashes(), hash_request(*change.direct_id, change.entry))) {
       fingerprints[change.entry] += *change.direct_id;
       append_value(*list.mutable_merged_ids(), *change.direct_id);
     }
+  }
+  auto& ids = *list.mutable_merged_ids();
+  ids.erase(ids.begin(), ids.end() - std::min(ids.size(), kMaxMergedIdCount));
+  auto& hashes = *list.mutable_request_hashes();
+  while (hashes.size() > kRecentHashCount &&
+         std::ranges::count(archive_.get_last_stored_hashes(), hashes[0]) > 0) {
+    hashes.erase(hashes.begin());
   }
   for (const Entry& entry : entries) {
     wire::OverrideList::Entry& stored_entry = *list.add_entries();

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "controller/override_request_archive.h"
 #include "protocol/face_request.h"
 #include "protocol/overrides.pb.h"
 #include "protocol/runtime.h"
@@ -42,7 +43,8 @@ class Overrides {
   };
 
   // `on_change` runs after the entries have changed.
-  Overrides(Runtime& runtime, registry::Registry& registry, std::function<void()> on_change);
+  Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
+            std::function<void()> on_change);
 
   // After kUnavailable the change may be in effect, or may take effect later.
   void apply_change(Change change, std::function<void(Result)> on_done);
@@ -64,28 +66,36 @@ class Overrides {
     Change change;
     std::function<void(Result)> on_done;
     TimePoint deadline;
+    bool is_repetition = false;  // By a lookup in the archive.
     bool is_set = false;
     bool can_undo = false;
+    std::uint64_t direct_report_count = 0;  // When it was written.
   };
 
   void read_record();
+  void queue_change(PendingChange pending);
+  void archive_old_hashes();
   void write_changes();
   void finish_write(const std::vector<PendingChange>& changes, FaceVersion replaced_version,
                     const FaceResult& result);
-  // Returns the outcome if `change` is refused. Otherwise it applies the change to `entries`.
-  [[nodiscard]] std::optional<Outcome> try_change(const Change& change, bool has_other_changes,
+  // Returns the outcome if the change is refused. Otherwise it applies the change to `entries`.
+  [[nodiscard]] std::optional<Outcome> try_change(const PendingChange& pending, bool has_other_changes,
                                                   std::set<Entry>& entries) const;
   [[nodiscard]] wire::OverrideList make_list(const std::set<Entry>& entries,
                                              const std::vector<PendingChange>& changes) const;
 
   Runtime& runtime_;
   registry::Registry& registry_;
+  OverrideRequestArchive archive_;
   std::function<void()> on_change_;
   wire::OverrideList stored_list_;
   std::optional<FaceVersion> version_;
   std::set<Entry> entries_;
   std::map<Entry, std::uint64_t> fingerprints_;
+  std::map<std::uint64_t, CreatorId> direct_creators_by_id_;  // As last read from the registry.
+  std::uint64_t direct_report_count_ = 0;                     // Of the IDs that were new in those reads.
   std::vector<PendingChange> waiting_changes_;
+  std::size_t lookup_count_ = 0;  // Of the changes that wait for the archive.
   // The version that this controller's newest unfinished write replaces. Once the record has another version,
   // the next write need not wait for that acknowledgment.
   std::optional<FaceVersion> replaced_version_;

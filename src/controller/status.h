@@ -60,6 +60,7 @@ struct StreamSummary {
   wire::Assignment assignment;
   bool is_active = false;
   bool is_shed = false;
+  bool has_live_relay = false;  // Its primary has reported recently.
 };
 
 void export_status_gauges(const ControllerStatus& status, const Metrics& metrics);

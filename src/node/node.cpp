@@ -89,7 +89,7 @@ void Node::add_operations_routes() {
   http_server_.add_route("GET", "/healthz",
                          [](const HttpRequest&) { return make_text_response(200, "alive\n"); });
   http_server_.add_route("GET", "/readyz", [this](const HttpRequest&) {
-    if (is_draining_) {
+    if (is_draining_ || is_drained_()) {
       return make_text_response(503, "draining\n");
     }
     return !is_ready_ || is_ready_() ? make_text_response(200, "ready\n")

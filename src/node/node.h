@@ -49,6 +49,8 @@ class Node {
 
   // /readyz answers 200 while `is_ready` returns true and no SIGTERM has arrived, otherwise 503.
   void set_readiness_check(std::function<bool()> is_ready) { is_ready_ = std::move(is_ready); }
+  // While `is_drained` returns true, /readyz answers as it does after SIGTERM.
+  void set_drain_check(std::function<bool()> is_drained) { is_drained_ = std::move(is_drained); }
   // For a node that has more to suspend than its loops.
   void set_partition_callback(std::function<void(bool)> callback) { on_partition_ = std::move(callback); }
   // Runs on SIGHUP. It throws std::runtime_error if it refuses the new files.
@@ -76,6 +78,7 @@ class Node {
   HttpServer http_server_;
   std::vector<std::unique_ptr<EventLoop>> additional_loops_;
   std::function<bool()> is_ready_;
+  std::function<bool()> is_drained_ = [] { return false; };
   std::function<void(bool)> on_partition_;
   std::function<void()> reload_secrets_ = [] {};
   std::function<void()> start_drain_;

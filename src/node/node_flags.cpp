@@ -34,6 +34,9 @@ void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
 
 // Names appear in URLs, logs and the status page.
 std::string find_name_error(const std::string& name) {
+  if (name == "." || name == "..") {
+    return "expected a name other than '.' and '..', which no URL can contain";
+  }
   const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes &&
                         std::all_of(name.begin(), name.end(), [](unsigned char byte) {
                           return std::isalnum(byte) != 0 || byte == '.' || byte == '-' || byte == '_';

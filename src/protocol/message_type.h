@@ -46,7 +46,7 @@ enum class MessageType : std::uint16_t {
   kWorkerHeartbeat = 0x0303,
   kHealthReport = 0x0304,
   kHealthUpdate = 0x0305,
-  kDrainRequest = 0x0306,
+  // 0x0306 is reserved: earlier controllers send it, and relays ignore it.
   kPeerReport = 0x0307,
 
   // Admission and placement: admission.proto

@@ -43,6 +43,10 @@ class LeaseGroups {
   [[nodiscard]] bool add_request(Connection& connection, const wire::LeaseRequest& request);
   // True if the connection's relay may get a lease.
   [[nodiscard]] bool is_admitted(const Connection& connection) const;
+  // False until the roster has been read.
+  [[nodiscard]] bool is_roster_empty() const {
+    return roster_.get_version() > 0 && !roster_.has_admitted_relay();
+  }
   // Requires is_admitted().
   void add_delegation(wire::LeaseGrant& grant) const;
   void apply_fence_response(Connection& connection, const wire::GroupFenceResponse& response);

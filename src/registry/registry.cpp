@@ -513,6 +513,12 @@ const DirectOverrides& Registry::get_direct_overrides() const {
   return implementation_->direct_overrides_;
 }
 
+// A direct override succeeds only once every admitted relay has it, and a relay reports it before it next
+// requests a lease.
+bool Registry::has_relay_overrides() const {
+  return implementation_->leases_.count_leases() > 0 || implementation_->groups_.is_roster_empty();
+}
+
 void Registry::set_override_observer(std::function<void()> on_change) {
   implementation_->on_override_change_ = std::move(on_change);
 }

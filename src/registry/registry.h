@@ -67,6 +67,8 @@ class Registry {
   [[nodiscard]] const DirectOverrides& get_direct_overrides() const;
   // `on_change` runs after either of the above has changed.
   void set_override_observer(std::function<void()> on_change);
+  // False if the admitted relays may hold a direct override that none has been able to report.
+  [[nodiscard]] bool has_relay_overrides() const;
   // Like write_face(). Every relay subscribes to the record, so the acknowledgment covers all of them.
   void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
                        FaceResultCallback on_result);

@@ -36,6 +36,7 @@ class Roster {
   [[nodiscard]] bool has_departed(const std::string& relay) const { return departed_relays_.contains(relay); }
   [[nodiscard]] const wire::StoredRoster& get_stored_roster() const { return stored_roster_; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  [[nodiscard]] bool has_admitted_relay() const { return !admitted_relays_.empty(); }
 
  private:
   wire::StoredRoster stored_roster_;

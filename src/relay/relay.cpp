@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "protocol/codec.h"
@@ -92,6 +91,9 @@ class Relay::Server : private ControllerLinks::Observer {
   }
 
   [[nodiscard]] bool is_ready() const { return context_.redirect == wire::REDIRECT_NONE; }
+  [[nodiscard]] bool has_drain_override() const {
+    return faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
+  }
 
   void start_drain(std::function<void()> on_drained) {
     is_stopping_ = true;
@@ -115,21 +117,7 @@ class Relay::Server : private ControllerLinks::Observer {
     links_.send(controller_index, MessageType::kRelayLoad, load_);
   }
 
-  void on_link_down(std::size_t controller_index) override { draining_controllers_.erase(controller_index); }
-
-  void on_link_message(std::size_t controller_index, const Message& message) override {
-    if (message.type != MessageType::kDrainRequest) {
-      return;
-    }
-    const auto request = parse_proto<wire::DrainRequest>(message);
-    if (!request) {
-      context_.metrics.malformed_controller_messages.Increment();
-    } else if (!request->is_draining()) {
-      draining_controllers_.erase(controller_index);
-    } else if (draining_controllers_.insert(controller_index).second) {
-      spdlog::info("controller {} requests a drain: {}", controller_index, request->reason());
-    }
-  }
+  void on_link_message(std::size_t /*controller_index*/, const Message& /*message*/) override {}
 
   void apply_announcement(const wire::LeaderAnnouncement& announcement) {
     const bool was_ejected = ejection_.is_ejected();
@@ -158,9 +146,7 @@ class Relay::Server : private ControllerLinks::Observer {
     if (!faces_->has_quorum_lease(context_.runtime.now())) {
       return wire::REDIRECT_IMMEDIATE;
     }
-    const bool is_drained = faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
-    return is_stopping_ || faces_->is_lease_ending(context_.runtime.now()) || is_drained ||
-                   !draining_controllers_.empty()
+    return is_stopping_ || faces_->is_lease_ending(context_.runtime.now()) || has_drain_override()
                ? wire::REDIRECT_GRACEFUL
                : wire::REDIRECT_NONE;
   }
@@ -264,7 +250,6 @@ class Relay::Server : private ControllerLinks::Observer {
   wire::RelayLoad load_;
   TimePoint next_stream_list_time_ = TimePoint::min();
   RelayHealth reported_health_ = RelayHealth::kHealthy;
-  std::set<std::size_t> draining_controllers_;  // The connected controllers that request a drain.
   bool has_been_ready_ = false;
   bool is_readiness_unstable_ = false;  // See wire::RelayLoad.
   TimePoint recovery_end_time_ = TimePoint::min();
@@ -283,6 +268,10 @@ Relay::Relay(Runtime& runtime, const RelayOptions& options, const RelayBackend& 
     : server_(std::make_unique<Server>(runtime, options, backend, authorizer, metrics)) {}
 
 Relay::~Relay() = default;
+
+bool Relay::has_drain_override() const {
+  return server_->has_drain_override();
+}
 
 bool Relay::is_ready() const {
   return server_->is_ready();

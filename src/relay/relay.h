@@ -51,6 +51,7 @@ class Relay {
 
   // True if the relay has a lease, can dispatch and is not draining.
   [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool has_drain_override() const;
   // Moves every stream to another relay. `on_drained` runs once, when no client depends on this relay any
   // more or after a timeout. It must not destroy the relay.
   void start_drain(std::function<void()> on_drained);

@@ -313,3 +313,81 @@ def test_page_moves_away_from_a_hung_controller_and_marks_old_figures(cluster, b
         controller.kill()
     wait_until(lambda: "These figures are 5 s old" in get_text(browser, "staleness"))
     assert get_text(browser, "verdict") == "Unknown"
+
+
+def get_first_finding(browser):
+    return get_text(browser, "findings").partition("\n")[0]
+
+
+def test_drain_of_the_last_relay_promises_no_handover(cluster, browser):
+    open_page(cluster, browser, cluster.find_leader())
+    for name, question, outcome in (("relay-0", "will hand its streams", "done"),
+                                    ("relay-1", "keeps its streams", "set, but no other relay is ready")):
+        find_button(browser, "relays", f"Drain {name}").send_keys(Keys.ENTER)
+        assert question in get_text(browser, "question")
+        browser.find_element(By.ID, "confirm").click()
+        wait_for_outcome(browser, f"drain-relay {name}: {outcome}")
+
+
+def test_streams_are_not_live_without_relays(cluster, browser):
+    start_admitted_publisher(cluster, 1)
+    open_page(cluster, browser, cluster.find_leader())
+    wait_until(lambda: "live" in get_text(browser, "streams"))
+    for relay in cluster.relays:
+        relay.kill()
+    wait_until(lambda: "its relay does not report" in get_text(browser, "streams"))
+    wait_until(lambda: get_first_finding(browser) == "No relay is ready.")
+
+
+def test_first_finding_blames_workers_that_echo(cluster, browser):
+    start_admitted_publisher(cluster, 1)
+    open_page(cluster, browser, cluster.find_leader())
+    for worker in cluster.workers:
+        worker.set_fault("echo")
+    wait_until(lambda: "of the frames are black" in (text := get_text(browser, "findings"))
+               and text.startswith("No worker is healthy."))
+
+
+def test_search_for_a_relay_ignores_case(cluster, browser):
+    start_admitted_publisher(cluster, 1)
+    address = cluster.find_leader().http_address
+    browser.get(f"https://{address}/#token={cluster.issue_token('admin')}&search=RELAY-")
+    wait_until(lambda: "live" in get_text(browser, "streams"))
+
+
+def test_page_confirms_nothing_without_the_store(cluster, browser):
+    leader = cluster.find_leader()
+    open_page(cluster, browser, leader)
+    cluster.workers[0].kill()
+    button = find_button(browser, "workers", "Forget worker-0")
+    for store in cluster.stores:
+        store.kill()
+    button.send_keys(Keys.ENTER)
+    browser.find_element(By.ID, "confirm").click()
+    wait_for_outcome(browser, "Forget worker-0: NOT confirmed")
+    force_black(browser, 7)
+    wait_for_outcome(browser, "privacy-relay admin force-black 7")
+    assert "missing" in get_text(browser, "workers")
+
+    leader.kill()
+    leader.start()
+    wait_until(lambda: leader.send_request("GET", "/healthz").status == 200)
+    browser.refresh()
+    wait_until(lambda: "Unknown, because" in get_text(browser, "overrides-note"))
+    assert get_text(browser, "verdict") == "Failing"
+
+
+def test_token_that_expires_during_a_confirmation_is_reported_as_expired(cluster, browser):
+    token = cluster.run_command("token", "--action", "admin", "--lifetime", 8).stdout.strip()
+    browser.get(f"https://{cluster.controllers[0].http_address}/#token={token}")
+    find_button(browser, "relays", "Drain relay-0").send_keys(Keys.ENTER)
+    wait_until(lambda: "has expired" in get_text(browser, "error"))
+    browser.find_element(By.ID, "confirm").click()
+    wait_for_outcome(browser, "NOT confirmed")
+    assert "has expired" in get_text(browser, "error")
+
+
+def test_worker_name_that_no_url_can_contain_is_refused(cluster):
+    for name in (".", ".."):
+        result = cluster.run_command("worker", "--name", name, check=False)
+        assert result.returncode != 0 and "no URL can contain" in result.stderr

@@ -17,7 +17,7 @@ from harness.outcome import require_success
 from harness.summaries import format_summary, list_errors
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60, xfail="strict")]
+VARIANTS = [Variant(seconds=50)]
 
 
 def main():

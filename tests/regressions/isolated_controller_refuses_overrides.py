@@ -15,7 +15,7 @@ from harness.cluster import LocalCluster, create_pairs
 from harness.environment import IS_CONTROL
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50, xfail="strict")]
+VARIANTS = [Variant(seconds=50)]
 
 
 def main():

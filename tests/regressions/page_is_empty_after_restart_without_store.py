@@ -14,7 +14,7 @@ from harness.environment import IS_CONTROL
 from harness.operations import kill_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=25, core_count=2)]
 CONTROLLER = "controller-0"
 
 

@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.overview import get_overview
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict"), Variant("--echo", seconds=15, xfail="intermittent")]
+VARIANTS = [Variant(seconds=15), Variant("--echo", seconds=15)]
 IS_ECHO = "--echo" in sys.argv
 
 

@@ -14,7 +14,7 @@ from harness.operations import kill_nodes
 from harness.overview import get_overview
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict")]
+VARIANTS = [Variant(seconds=30)]
 
 
 def main():

@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.summaries import list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=80, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=135, core_count=2)]
 
 
 CREATORS = range(1, 7)

@@ -14,7 +14,7 @@ from harness.outcome import require_condition
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():

@@ -174,6 +174,7 @@ std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limi
     const StreamId first_shed_id{primary != nullptr ? primary->load.first_shed_stream_id() : 0};
     streams.push_back({stream.assignment, stream.epoch > 0,
                        table_.is_shed(id) || (first_shed_id != StreamId{} && id >= first_shed_id)});
+    streams.back().has_live_relay = primary != nullptr && primary->is_live && health_.has_contact();
   }
   return streams;
 }

@@ -123,10 +123,14 @@ HttpResponse describe_streams(Controller& controller, const HttpRequest& request
   return make_json_response({{"streams", std::move(streams)}, {"next_after", next_after}});
 }
 
-HttpResponse describe_overrides(Controller& controller) {
+HttpResponse describe_overrides(Controller& controller, bool must_be_complete) {
   const std::optional<FaceVersion> version = controller.get_overrides().get_version();
   if (!version) {
     return make_error_response(503, "this controller has not read the overrides from the store yet");
+  }
+  const bool is_complete = controller.get_registry().has_relay_overrides();
+  if (must_be_complete && !is_complete) {
+    return make_error_response(503, "no relay has reported its direct overrides to this controller");
   }
   Json overrides = Json::array();
   std::map<std::string, std::string> fingerprints;
@@ -141,7 +145,8 @@ HttpResponse describe_overrides(Controller& controller) {
   }
   return make_json_response({{"overrides", std::move(overrides)},
                              {"version", std::to_string(to_integer(*version))},
-                             {"fingerprints", fingerprints}});
+                             {"fingerprints", fingerprints},
+                             {"is_complete", is_complete}});
 }
 
 // An override of a misspelled name would otherwise appear to succeed.
@@ -180,11 +185,14 @@ void change_override(Controller& controller, const OverrideResource& resource, c
     }
     target = std::to_string(to_integer(*creator));
   } else if (is_present && !is_known_node(controller, resource.kind, target)) {
-    reply(make_error_response(
-        404, fmt::format("none of the connected {} is named {}", resource.collection, target)));
+    const std::string error =
+        fmt::format("none of the connected {} is named {}", resource.collection, target);
+    reply(controller.has_complete_membership()
+              ? make_error_response(404, error)
+              : make_error_response(503, error + ", but this controller may not have heard from every node"));
     return;
   }
-  Json body{{"kind", resource.name}, {"target", target}, {"is_set", is_present}};
+  Json body{{"kind", resource.name}, {"target", target}};
   Overrides::Change change{.entry = {resource.kind, target}, .is_present = is_present};
   std::uint64_t expected_version = 0;
   std::uint64_t override_id = 0;
@@ -202,6 +210,7 @@ void change_override(Controller& controller, const OverrideResource& resource, c
   controller.get_overrides().apply_change(std::move(change), [body, reply](Overrides::Result result) mutable {
     const Overrides::Outcome outcome = result.outcome;
     if (outcome == Overrides::Outcome::kStored) {
+      body["is_set"] = result.is_set;
       if (result.undo_version) {
         body["undo_version"] = std::to_string(to_integer(*result.undo_version));
       }
@@ -244,14 +253,17 @@ void add_admin_routes(HttpServer& server, Controller& controller, const Authoriz
   add_view("/v1/streams", describe_streams);
   server.add_deferred_route(
       "GET", "/v1/overrides", [&controller, &authorizer](const HttpRequest& request, const HttpReply& reply) {
+        const bool must_be_complete = request.query_parameters.contains("complete");
         if (const std::optional<HttpResponse> denial = find_admin_denial(authorizer, request)) {
           reply(*denial);
         } else if (!request.query_parameters.contains("linearizable")) {
-          reply(describe_overrides(controller));
+          reply(describe_overrides(controller, must_be_complete));
         } else {
-          controller.get_overrides().synchronize_entries([&controller, reply](const std::string& error) {
-            reply(error.empty() ? describe_overrides(controller) : make_error_response(503, error));
-          });
+          controller.get_overrides().synchronize_entries(
+              [&controller, must_be_complete, reply](const std::string& error) {
+                reply(error.empty() ? describe_overrides(controller, must_be_complete)
+                                    : make_error_response(503, error));
+              });
         }
       });
   server.add_route("DELETE", "/v1/lost-relays", [&controller, &authorizer](const HttpRequest& request) {

@@ -207,6 +207,10 @@ Duration HealthMonitor::get_contact_duration() const {
   return has_contact() ? runtime_.now() - contact_start_time_ : Duration::zero();
 }
 
+bool HealthMonitor::has_complete_membership() const {
+  return get_contact_duration() >= kMaxDiscoveryGap;
+}
+
 bool HealthMonitor::has_contact() const {
   return runtime_.now() <= last_contact_time_ + kSilenceTimeout;
 }
@@ -271,16 +275,9 @@ void HealthMonitor::publish_relay(const RelayMember& relay, bool is_removed) {
 void HealthMonitor::refresh_drain(RelayMember& relay) {
   const std::string& name = relay.hello.endpoint().node_name();
   const bool is_draining = overrides_.contains(wire::OVERRIDE_RELAY_DRAIN, name);
-  if (std::exchange(relay.is_drain_requested, is_draining) == is_draining) {
-    return;
+  if (!std::exchange(relay.is_drain_requested, is_draining) && is_draining) {
+    spdlog::warn("draining relay {}: drained by an administrator", name);
   }
-  wire::DrainRequest request;
-  request.set_is_draining(is_draining);
-  if (is_draining) {
-    request.set_reason("drained by an administrator");
-    spdlog::warn("draining relay {}: {}", name, request.reason());
-  }
-  relay.peer->send_proto(MessageType::kDrainRequest, request);
 }
 
 }  // namespace privacy_relay::controller

@@ -42,6 +42,7 @@ class HealthMonitor {
   // For how long reports have arrived without interruption, since the last of the relays that reconnected
   // after one. The view is incomplete while this is short.
   [[nodiscard]] Duration get_contact_duration() const;
+  [[nodiscard]] bool has_complete_membership() const;
   // True if relays are connected and none has reported recently.
   [[nodiscard]] bool is_isolated() const { return !membership_.relays.empty() && !has_contact(); }
   // True if a relay has reported within the last second.

@@ -79,7 +79,8 @@ void diagnose_controllers(const ClusterView& view, Findings& findings) {
 
 void diagnose_pool(const ClusterView& view, Findings& findings) {
   const ControllerStatus& status = view.status;
-  if (status.healthy_worker_count == 0) {
+  // Only relays judge workers.
+  if (status.healthy_worker_count == 0 && (status.relay_count > 0 || status.worker_count == 0)) {
     findings.push_back({Severity::kFailing, "No worker is healthy."});
   }
   if (status.are_relays_silent) {
@@ -130,10 +131,10 @@ void diagnose_pool(const ClusterView& view, Findings& findings) {
 
 std::vector<Finding> diagnose_cluster(const ClusterView& view) {
   Findings findings;
-  diagnose_frames(view.frame_rates, findings);
   diagnose_store(view.store, findings);
   diagnose_controllers(view, findings);
   diagnose_pool(view, findings);
+  diagnose_frames(view.frame_rates, findings);  // Black frames are a consequence of the other findings.
   std::ranges::stable_sort(findings, std::greater{}, &Finding::severity);
   return findings;
 }

@@ -40,18 +40,23 @@ void NodeRoster::advance_time(bool is_leader, TimePoint now) {
         std::ranges::min_element(last_seen_times_, {}, [](const auto& entry) { return entry.second; }));
   }
   is_loaded_ = is_loaded_ && is_leader;
+  if (!is_loaded_) {
+    for (const auto& [node, on_done] : std::exchange(waiting_removals_, {})) {
+      on_done(false);
+    }
+  }
   if (!is_leader || is_request_pending_) {
     return;
   }
   if (!is_loaded_) {
     load_names();
-  } else if (has_unsaved_changes_ && now >= next_save_time_) {
+  } else if (!waiting_removals_.empty() || (has_unsaved_changes_ && now >= next_save_time_)) {
     save_names();
   }
 }
 
-void NodeRoster::forget_node(const NodeName& node) {
-  has_unsaved_changes_ |= last_seen_times_.erase(node) > 0;
+void NodeRoster::forget_node(const NodeName& node, std::function<void(bool is_stored)> on_done) {
+  waiting_removals_.emplace(node, std::move(on_done));
 }
 
 std::vector<MissingNode> NodeRoster::list_missing_nodes() const {
@@ -84,7 +89,7 @@ void NodeRoster::load_names() {
       // The previous leader was told to forget these.
       for (const MissingNode& missing : list_missing_nodes()) {
         if (!stored_nodes.contains(missing.node)) {
-          forget_node(missing.node);
+          last_seen_times_.erase(missing.node);
         }
       }
     }
@@ -96,15 +101,24 @@ void NodeRoster::save_names() {
   const auto append_name = [&](const NodeName& node) { value += node.role + ' ' + node.name + '\n'; };
   std::ranges::for_each(connected_nodes_, append_name);
   for (const auto& [node, time] : last_seen_times_) {
-    append_name(node);
+    if (!waiting_removals_.contains(node)) {
+      append_name(node);
+    }
   }
   is_request_pending_ = true;
   has_unsaved_changes_ = false;
   next_save_time_ = update_time_ + kMinSaveInterval;
-  store_.execute({.puts = {{kRosterKey, std::move(value)}}}, [this](const store::StoreResult& result) {
-    is_request_pending_ = false;
-    has_unsaved_changes_ |= !result.error.empty();
-  });
+  store_.execute({.puts = {{kRosterKey, std::move(value)}}},
+                 [this, removals = std::exchange(waiting_removals_, {})](const store::StoreResult& result) {
+                   is_request_pending_ = false;
+                   has_unsaved_changes_ |= !result.error.empty();
+                   for (const auto& [node, on_done] : removals) {
+                     if (result.error.empty()) {
+                       last_seen_times_.erase(node);
+                     }
+                     on_done(result.error.empty());
+                   }
+                 });
 }
 
 }  // namespace privacy_relay::controller::overview

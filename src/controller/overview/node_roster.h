@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -33,7 +34,8 @@ class NodeRoster {
   void update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now);
   void advance_time(bool is_leader, TimePoint now);
   // Stops reporting a node that was removed on purpose. It has no lasting effect on a connected node.
-  void forget_node(const NodeName& node);
+  // `on_done` gets true once the store has the change, which only the leader can make.
+  void forget_node(const NodeName& node, std::function<void(bool is_stored)> on_done);
   [[nodiscard]] std::vector<MissingNode> list_missing_nodes() const;
 
  private:
@@ -43,6 +45,7 @@ class NodeRoster {
   store::Store& store_;
   std::set<NodeName> connected_nodes_;
   std::map<NodeName, TimePoint> last_seen_times_;  // Of the other nodes.
+  std::multimap<NodeName, std::function<void(bool)>> waiting_removals_;
   TimePoint update_time_;
   TimePoint next_save_time_;
   bool is_loaded_ = false;  // In this term of leadership.

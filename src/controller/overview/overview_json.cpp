@@ -75,9 +75,10 @@ std::string format_overview(const ClusterView& view) {
     body["streams"].push_back({{"stream_id", std::to_string(placement.stream_id())},
                                {"creator_id", std::to_string(placement.creator_id())},
                                {"primary", placement.primary().node_name()},
-                               {"state", stream.is_shed     ? "shed"
-                                         : stream.is_active ? "live"
-                                                            : "waiting"}});
+                               {"state", !stream.has_live_relay ? "no_relay"
+                                         : stream.is_shed       ? "shed"
+                                         : stream.is_active     ? "live"
+                                                                : "waiting"}});
   }
   for (const RelaySummary& relay : view.relays) {
     body["relay_streams"][relay.endpoint.address()] = {relay.primary_stream_count,

@@ -1,5 +1,6 @@
 #include "controller/overview/overview_service.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
@@ -18,6 +19,7 @@ constexpr std::size_t kMaxStreamCount = 51;
 // contains it.
 std::vector<StreamSummary> find_streams(const Controller& controller, const std::string& search) {
   std::vector<StreamSummary> matches;
+  const std::string lowercase_search = absl::AsciiStrToLower(search);
   StreamId last_stream{};
   for (bool has_more = true; has_more;) {
     std::vector<StreamSummary> streams = controller.list_streams(last_stream, kMaxStreamCount);
@@ -30,7 +32,8 @@ std::vector<StreamSummary> find_streams(const Controller& controller, const std:
         matches.insert(matches.begin(), std::move(stream));
       } else if (matches.size() < kMaxStreamCount &&
                  (absl::StrContains(creator, search) ||
-                  absl::StrContains(placement.primary().node_name(), search) ||
+                  absl::StrContains(absl::AsciiStrToLower(placement.primary().node_name()),
+                                    lowercase_search) ||
                   std::to_string(placement.stream_id()) == search)) {
         matches.push_back(std::move(stream));
       }
@@ -53,29 +56,35 @@ OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller
       store_monitor_(loop, store, config.stores, fmt::format("probe/{}", controller_index), metrics),
       roster_(store),
       sample_timer_(loop, kSamplePeriod, [this] { sample_nodes(); }) {
-  add_leader_route("GET", "/v1/overview", [this](const HttpRequest& request) {
+  add_leader_route("GET", "/v1/overview", [this](const HttpRequest& request, const HttpReply& reply) {
     const auto search = request.query_parameters.find("search");
-    return HttpResponse{
-        .body = format_overview(get_view(search == request.query_parameters.end() ? "" : search->second))};
+    reply(
+        {.body = format_overview(get_view(search == request.query_parameters.end() ? "" : search->second))});
   });
-  add_leader_route("DELETE", "/v1/missing-nodes/{role}/{name}", [this](const HttpRequest& request) {
-    roster_.forget_node({request.path_parameters.at("role"), request.path_parameters.at("name")});
-    return HttpResponse{.body = "{}\n"};
-  });
+  add_leader_route(
+      "DELETE", "/v1/missing-nodes/{role}/{name}",
+      [this](const HttpRequest& request, const HttpReply& reply) {
+        roster_.forget_node(
+            {request.path_parameters.at("role"), request.path_parameters.at("name")},
+            [reply](bool is_stored) {
+              reply(is_stored ? HttpResponse{.body = "{}\n"}
+                              : make_error_response(503, "no leading controller has stored the change"));
+            });
+      });
 }
 
 void OverviewService::add_leader_route(const std::string& method, const std::string& pattern,
-                                       HttpServer::Handler handler) {
+                                       HttpServer::DeferredHandler handler) {
   server_.add_deferred_route(
       method, pattern,
       [this, handler = std::move(handler)](const HttpRequest& request, const HttpReply& reply) {
         if (const std::optional<HttpResponse> denial = find_admin_denial(authority_, request)) {
           reply(*denial);
         } else if (controller_.get_status().is_leader) {
-          reply(handler(request));
+          handler(request, reply);
         } else {
           controller_monitor_.forward_to_leader(request, reply,
-                                                [handler, request, reply] { reply(handler(request)); });
+                                                [handler, request, reply] { handler(request, reply); });
         }
       });
 }

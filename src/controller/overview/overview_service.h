@@ -17,7 +17,8 @@ class OverviewService {
  private:
   // Adds a route for administrators that the leader answers, whichever controller receives the request.
   // Without a reachable leader, this controller's `handler` answers.
-  void add_leader_route(const std::string& method, const std::string& pattern, HttpServer::Handler handler);
+  void add_leader_route(const std::string& method, const std::string& pattern,
+                        HttpServer::DeferredHandler handler);
   void sample_nodes();
   [[nodiscard]] ClusterView get_view(const std::string& stream_search) const;
 

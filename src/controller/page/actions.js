@@ -26,7 +26,16 @@ const OVERRIDES = {
   },
 };
 
+const LAST_RELAY_TEXT = "no other relay is ready, so this one keeps its streams, and new streams are refused.";
+
 let refreshTables = null;
+let readyRelayNames = [];
+
+export function setReadyRelays(names) {
+  readyRelayNames = names;
+}
+
+const isLastRelayDrain = (kind, target) => kind === "drain-relay" && readyRelayNames.every((name) => name === target);
 
 // `callback` runs after each change, so that the buttons have the new version of the overrides.
 export function setRefreshCallback(callback) {
@@ -46,15 +55,16 @@ function askForConfirmation(question, label) {
 }
 
 // `makeUndo` gets the response's body, and returns the function that undoes the change, if there is one.
-async function sendChange(description, method, path, makeUndo = () => null) {
+// `describeSuccess` may return a replacement for "done.". `outageAdvice` follows an unknown outcome.
+async function sendChange(description, method, path, { makeUndo, describeSuccess, outageAdvice = "" } = {}) {
   showUnconfirmedChange(description);
   try {
     const body = await (await sendRequest(path, { method, timeoutMs: CHANGE_TIMEOUT_MS })).json();
     await refreshTables();
-    showConfirmedChange(description, makeUndo(body));
+    showConfirmedChange(description, makeUndo?.(body), describeSuccess?.());
   } catch (error) {
     const advice = error.status === PRECONDITION_FAILED_STATUS ? "Check the list of overrides, and undo it there." :
-      error.status < 500 ? "" : UNKNOWN_OUTCOME_TEXT;
+      error.status < 500 ? "" : UNKNOWN_OUTCOME_TEXT + outageAdvice;
     showUnconfirmedChange(description, `NOT confirmed, because ${error.message}. ${advice}`);
   }
 }
@@ -65,8 +75,12 @@ const makeOverridePath = (kind, target) => `/v1/${fillTemplate(OVERRIDES[kind].p
 const removeOverride = (kind, target, version) =>
   sendChange(`Undo ${kind} ${target}`, "DELETE", `${makeOverridePath(kind, target)}?expected_version=${version}`);
 
-const setOverride = (kind, target) => sendChange(`${kind} ${target}`, "PUT", makeOverridePath(kind, target),
-  ({ undo_version: version }) => version ? () => removeOverride(kind, target, version) : null);
+const setOverride = (kind, target) => sendChange(`${kind} ${target}`, "PUT", makeOverridePath(kind, target), {
+  makeUndo: ({ undo_version: version }) => version ? () => removeOverride(kind, target, version) : null,
+  describeSuccess: () => isLastRelayDrain(kind, target) ? `set, but ${LAST_RELAY_TEXT}` : undefined,
+  outageAdvice: kind === "force-black" ?
+    ` The command "privacy-relay admin force-black ${target}" also works without the controllers and the store.` : "",
+});
 
 // Returns the button that sets the override. With `version`, the version of a list that has the override, the button
 // removes it.
@@ -78,7 +92,8 @@ export function makeOverrideAction(kind, target, version = null) {
     key: kind,
     text,
     async run() {
-      if (await askForConfirmation(fillTemplate(isSet ? undoEffect : effect, target), text)) {
+      const setEffect = isLastRelayDrain(kind, target) ? `Relay * will be drained, but ${LAST_RELAY_TEXT}` : effect;
+      if (await askForConfirmation(fillTemplate(isSet ? undoEffect : setEffect, target), text)) {
         await (isSet ? removeOverride(kind, target, version) : setOverride(kind, target));
       }
     },

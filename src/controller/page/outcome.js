@@ -21,9 +21,9 @@ export function showUnconfirmedChange(description, state = IN_PROGRESS_TEXT) {
   renderOutcomes();
 }
 
-export function showConfirmedChange(description, undoChange) {
+export function showConfirmedChange(description, undoChange, state = "done.") {
   unconfirmedChanges.delete(description);
-  renderOutcomes([`${description}: done.`], undoChange);
+  renderOutcomes([`${description}: ${state}`], undoChange);
 }
 
 getElement("dismiss").addEventListener("click", () => {

@@ -43,6 +43,9 @@ function signIn(token) {
 
 export async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const token = sessionStorage.token;
+  if (!token) {
+    throw Object.assign(new Error("the page has no valid token"), { status: 401 });
+  }
   const response = await fetch(path, {
     method, headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(timeoutMs),
   }).catch(() => { throw new Error(`the controller at ${location.host} does not answer`); });

@@ -67,8 +67,10 @@ async function refreshStatus() {
   const refreshIndex = ++refreshCount;
   try {
     const overviewPath = `/v1/overview?${new URLSearchParams({ search: getSearchText() })}`;
-    const [overview, { workers }, { relays }, { overrides, version }] = await Promise.all(
-      [overviewPath, "/v1/workers", "/v1/relays", "/v1/overrides"].map(fetchJson));
+    // Only the overrides need the store.
+    const [overview, { workers }, { relays }, overrideList] = await Promise.all([
+      ...[overviewPath, "/v1/workers", "/v1/relays"].map(fetchJson),
+      fetchJson("/v1/overrides").catch(({ message }) => ({ overrides: [], error: message }))]);
     if (refreshIndex < lastRenderedRefresh) {
       return;
     }
@@ -76,7 +78,7 @@ async function refreshStatus() {
     lastOverview = overview;
     lastOverviewTime = Date.now();
     renderFigures(overview);
-    renderTables({ overview, workers, relays, overrides, version });
+    renderTables({ overview, workers, relays, ...overrideList });
     renderVerdict();
     if (!hasSelection() && overview.streams.length) {
       selectCreator(overview.streams[0].creator_id);

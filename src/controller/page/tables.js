@@ -1,5 +1,5 @@
 // The lists of streams, nodes and overrides.
-import { makeForgetAction, makeOverrideAction } from "/actions.js";
+import { makeForgetAction, makeOverrideAction, setReadyRelays } from "/actions.js";
 import { createElement, formatInteger, getElement, renderList, setText } from "/dom.js";
 import { selectCreator } from "/picture.js";
 
@@ -7,7 +7,8 @@ const MAX_ROW_COUNT = 50;
 const DENSE_WORKER_COUNT = 500;
 // Rows are listed in this order, so that the row limit never hides a faulty worker.
 const WORKER_STATES = ["missing", "quarantined", "probation", "draining", "healthy"];
-const STREAM_STATES = { live: "live", shed: "black: no capacity", waiting: "no publisher yet" };
+const STREAM_STATES = { live: "live", shed: "black: no capacity", waiting: "no publisher yet",
+  no_relay: "unknown: its relay does not report" };
 const QUARANTINE_CAUSES = {
   wrong_canary: "wrong answer to a canary",
   canary_timeouts: "canaries timed out",
@@ -65,7 +66,7 @@ function renderStreams({ streams, admission }, makeAction, isSet) {
   });
   renderTable("streams", streams.map((stream) => ({
     key: stream.stream_id,
-    needsAttention: describeState(stream).startsWith("black"),
+    needsAttention: describeState(stream).startsWith("black") || stream.state === "no_relay",
     cells: [stream.creator_id, describeState(stream), stream.stream_id, stream.primary],
     actions: [makeViewAction(stream.creator_id), makeAction("force-black", stream.creator_id)],
   })), admission ? undefined : "Unknown while no controller leads.");
@@ -126,7 +127,9 @@ function renderControlNodes(overview) {
     [...makeRows("controller", overview.controllers), ...makeRows("store", overview.store.members)]);
 }
 
-export function renderTables({ overview, workers, relays, overrides, version }) {
+export function renderTables({ overview, workers, relays, overrides, version, error, is_complete: isComplete }) {
+  setReadyRelays(relays.filter((relay) => relay.is_ready).map((relay) => relay.node_name));
+  const unknownCause = error ?? (isComplete ? "" : "no relay has reported to this controller");
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
   const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
   const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target) ? version : null);
@@ -135,6 +138,6 @@ export function renderTables({ overview, workers, relays, overrides, version }) 
   renderRelays(relays, overview, makeAction);
   renderTable("overrides", overrides.map(({ kind, target }) => (
     { key: `${kind} ${target}`, target, cells: [kind, target], actions: [makeAction(kind, target)] }
-  )).filter(matchesSearch));
+  )).filter(matchesSearch), unknownCause ? `Unknown, because ${unknownCause}.` : undefined);
   renderControlNodes(overview);
 }

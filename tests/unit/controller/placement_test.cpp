@@ -543,7 +543,7 @@ TEST(Overrides, SurviveARestartOfEveryController) {
     const std::array effects = {plane.controllers[0]->get_overrides().get_entries().contains(entries[0]),
                                 plane.controllers[0]->list_workers().at(0).state == wire::WORKER_QUARANTINED,
                                 plane.controllers[0]->list_workers().at(1).state == wire::WORKER_DRAINING,
-                                plane.relays[3]->is_draining};
+                                plane.controllers[0]->list_relays().at(3).is_draining};
     return std::count(effects.begin(), effects.end(), true);
   };
   set_all(true);

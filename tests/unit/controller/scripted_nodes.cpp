@@ -70,9 +70,7 @@ void ScriptedRelay::send_end(const wire::Placement& placement, std::uint64_t end
 }
 
 void ScriptedRelay::on_link_message(std::size_t controller_index, const Message& message) {
-  if (message.type == MessageType::kDrainRequest) {
-    is_draining = parse_proto<wire::DrainRequest>(message).value().is_draining();
-  } else if (message.type == MessageType::kLeaderAnnouncement) {
+  if (message.type == MessageType::kLeaderAnnouncement) {
     const auto announcement = parse_proto<wire::LeaderAnnouncement>(message).value();
     if (accept_term(controller_index, announcement.term()) && !announcement.keeps_shedding() &&
         announcement.shed_from_stream_id() != shed_thresholds.back()) {

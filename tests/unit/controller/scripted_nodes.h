@@ -65,7 +65,6 @@ class ScriptedRelay : private ControllerLinks::Observer {
   std::set<std::uint64_t> handed_over_streams;
   std::set<std::uint64_t> stored_ends;
   std::vector<std::uint64_t> shed_thresholds{0};  // Every distinct value in turn.
-  bool is_draining = false;
 
  private:
   void on_link_message(std::size_t controller_index, const Message& message) override;

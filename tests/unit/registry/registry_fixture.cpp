@@ -33,7 +33,7 @@ void RegistryController::start() {
   }
   store = backend_.create_client(node, [this] { return is_store_reachable; });
   registry = std::make_unique<Registry>(node, *store, options, metrics);
-  overrides = std::make_unique<controller::Overrides>(node, *registry, [] {});
+  overrides = std::make_unique<controller::Overrides>(node, *store, *registry, [] {});
   listener_ = node.listen(options.controller_addresses[options.controller_index],
                           [this](std::unique_ptr<Connection> connection) {
                             connection->set_handler(*this);

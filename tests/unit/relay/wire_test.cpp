@@ -327,16 +327,16 @@ TEST_F(WireTest, AcknowledgesEveryThirdFrame) {
   EXPECT_THAT(acknowledged, ElementsAre(2, 5, 8));
 }
 
-TEST_F(WireTest, DrainRequestRedirectsUntilItIsWithdrawn) {
+TEST_F(WireTest, DrainOverrideRedirectsUntilItIsRemoved) {
   const auto get_redirect = [&] {
     return publisher.get_protos<wire::PublishUpdate>(MessageType::kPublishUpdate).back().redirect();
   };
-  wire::DrainRequest request;
-  request.set_is_draining(true);
-  send_from_leader(MessageType::kDrainRequest, request);
+  relay.backend.overrides->set_entries({.drained_relays = {placement.primary().node_name()}});
+  cluster.network.run_for(30ms);
   EXPECT_FALSE(relay.relay->is_ready());
   EXPECT_EQ(get_redirect(), wire::REDIRECT_GRACEFUL);
-  send_from_leader(MessageType::kDrainRequest, wire::DrainRequest{});
+  relay.backend.overrides->set_entries({});
+  cluster.network.run_for(30ms);
   EXPECT_TRUE(relay.relay->is_ready());
   EXPECT_EQ(get_redirect(), wire::REDIRECT_NONE);
 }
