@@ -40,6 +40,10 @@ prometheus::Histogram& Metrics::add_histogram(const std::string& name, const std
   return register_family(prometheus::BuildHistogram(), *registry_, name, help).Add(labels, bucket_bounds);
 }
 
+void Metrics::remove_counter(const std::string& name, prometheus::Counter& counter) const {
+  register_family(prometheus::BuildCounter(), *registry_, name, "").Remove(&counter);
+}
+
 std::string Metrics::serialize() const {
   return prometheus::TextSerializer().Serialize(registry_->Collect());
 }

@@ -12,8 +12,8 @@
 namespace privacy_relay {
 
 // Creates Prometheus series named "privacy_relay_<name>". Copies share one registry.
-// The same name and labels return the same series. Series are thread-safe and are never removed, so a
-// label value must come from a bounded set, such as the names of nodes, never from a stream or creator.
+// The same name and labels return the same series. Series are thread-safe and stay until they are
+// removed, so a label value must come from a bounded set, never from a stream or creator.
 class Metrics {
  public:
   Metrics();
@@ -28,6 +28,9 @@ class Metrics {
   prometheus::Histogram& add_histogram(const std::string& name, const std::string& help,
                                        const std::vector<double>& bucket_bounds,
                                        prometheus::Labels labels = {}) const;
+
+  // Invalidates every reference to `counter`, which add_counter() must have returned for `name`.
+  void remove_counter(const std::string& name, prometheus::Counter& counter) const;
 
   // Returns the Prometheus text exposition format.
   [[nodiscard]] std::string serialize() const;

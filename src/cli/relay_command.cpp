@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "node/node.h"
 #include "node/node_flags.h"
+#include "protocol/zone.h"
 #include "relay/relay.h"
 #include "security/tokens.h"
 #include "verify/create_verifiers.h"
@@ -160,7 +161,10 @@ void add_relay_command(CLI::App& app) {
   auto flags = std::make_shared<RelayFlags>();
   CLI::App* command = app.add_subcommand("relay", "Run a relay between publishers, workers and subscribers");
   add_node_flags(*command, *flags);
-  command->add_option("--zone", flags->zone, "The zone whose publishers this relay preferably serves");
+  command->add_option("--zone", flags->zone, "The zone whose publishers this relay preferably serves")
+      ->check([](const std::string& zone) {
+        return zone.size() <= kMaxZoneBytes ? "" : fmt::format("it may have at most {} bytes", kMaxZoneBytes);
+      });
   command->callback([flags] { run_relay(*flags); });
 }
 

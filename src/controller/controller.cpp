@@ -122,6 +122,7 @@ class Controller::Implementation {
                 },
             .on_deposed = [this] { leader_.reset(); },
             .can_lead = [this] { return !health_.is_isolated(); },
+            .has_relay = [this] { return health_.has_contact(); },
             .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
             .get_admitted_frames_per_second = [this] { return leader_->get_installed_frames_per_second(); }};
   }

@@ -66,6 +66,8 @@ void Election::run_round() {
   }
   store::StoreTransaction transaction{.reads = {{.begin_key = kLeaderKey}}};
   if (callbacks_.can_lead() && (is_leader_ || should_take_over())) {
+    // A follower that reads this record may have missed the previous renewal.
+    renewal_time_ = callbacks_.has_relay() ? renewal_time_ : TimePoint::min();
     transaction = create_swap(is_leader_ ? last_own_term_ : highest_term_ + 1);
   }
   const bool is_write = !transaction.puts.empty();
@@ -96,6 +98,7 @@ store::StoreTransaction Election::create_swap(std::uint64_t term) const {
   record.set_controller_index(controller_index_);
   record.set_incarnation(incarnation_);
   record.set_has_resigned(has_resigned_);
+  record.set_has_no_relay(!callbacks_.has_relay());
   record.set_admitted_frames_per_second(is_leader_ ? callbacks_.get_admitted_frames_per_second()
                                                    : record_.admitted_frames_per_second());
   return {.conditions = {{kLeaderKey, record_revision_}},
@@ -115,18 +118,21 @@ void Election::handle_result(const store::StoreResult& result, bool is_write, Ti
   // A stale read is only a hint. At worst it causes a swap, whose result is authoritative.
   const bool is_news = revision > record_revision_ || (is_write && revision != record_revision_);
   const Duration gap = now - std::exchange(last_read_at_, now).value_or(now);
+  unchanged_duration_ += gap <= kMaxReadGap ? gap : 0ms;
   if (!is_news) {
-    unchanged_duration_ += gap <= kMaxReadGap ? gap : 0ms;
     return;
   }
-  unchanged_duration_ = {};
   confirmation_time_ = now;
-  if (is_write && result.conditions_held) {
-    renewal_time_ = request_time;
-  }
   record_revision_ = revision;
+  const std::uint64_t previous_term = record_.term();
   if (range.empty() || !record_.ParseFromString(range.front().value)) {
     record_.Clear();
+  }
+  if (!record_.has_no_relay() || record_.term() != previous_term || !callbacks_.has_relay()) {
+    unchanged_duration_ = {};
+  }
+  if (is_write && result.conditions_held && !record_.has_no_relay()) {
+    renewal_time_ = request_time;
   }
   observe_term(record_.term());
   // The swap may have committed although its result was lost, so the record decides, not conditions_held.

@@ -25,6 +25,8 @@ class Election {
     std::function<void()> on_deposed;
     // While it returns false, this controller neither renews nor takes over.
     std::function<bool()> can_lead;
+    // A leader without a relay stays in office only until another controller has one.
+    std::function<bool()> has_relay;
     // True while the leader answers this controller directly.
     std::function<bool()> is_leader_responsive;
     std::function<double()> get_admitted_frames_per_second;
@@ -45,6 +47,9 @@ class Election {
   // True if the last renewal is too recent for a takeover. A follower's request does not prove that: the
   // follower may be cut off from the store too, or be about to take over.
   [[nodiscard]] bool is_sole_leader() const;
+
+  // True if the leader had no relay at its last renewal. is_sole_leader() does not count such a renewal.
+  [[nodiscard]] bool is_leader_without_relay() const { return record_.has_no_relay(); }
 
   // The highest term known.
   [[nodiscard]] std::uint64_t get_term() const { return highest_term_; }
@@ -71,7 +76,7 @@ class Election {
 
   wire::LeaderRecord record_;
   std::int64_t record_revision_ = 0;
-  // For how long record_revision_ has not changed, counting only time in which the store was responsive.
+  // For how long the term has not been renewed, counting only time in which the store was responsive.
   Duration unchanged_duration_{};
   std::optional<TimePoint> last_read_at_;  // Empty until a read succeeds, and again after an error.
   TimePoint confirmation_time_ = TimePoint::min();

@@ -13,6 +13,8 @@ constexpr double kRefusalsPerSecond = 50;
 constexpr Duration kRefusalBurst = 5s;
 constexpr Duration kClientIdleTimeout = 60s;
 constexpr std::size_t kMaxNameBytes = 255;
+// A hello is copied into directory entries or placements, with its unknown fields.
+constexpr std::size_t kMaxHelloBytes = 2048;
 
 bool is_valid_name(const std::string& name) {
   return !name.empty() && name.size() <= kMaxNameBytes;
@@ -102,7 +104,8 @@ void Session::on_closed(Connection& connection, const std::string& reason) {
 bool Session::handle_relay_message(const Message& message) {
   if (relay_ == nullptr) {
     const auto hello = parse_proto<wire::RelayHello>(message);
-    return message.type == MessageType::kRelayHello && hello && register_relay(*hello);
+    return message.type == MessageType::kRelayHello && message.body.size() <= kMaxHelloBytes && hello &&
+           register_relay(*hello);
   }
   switch (message.type) {
     case MessageType::kHealthReport:
@@ -140,7 +143,8 @@ bool Session::handle_relay_message(const Message& message) {
 bool Session::handle_worker_message(const Message& message) {
   if (worker_ == nullptr) {
     const auto hello = parse_proto<wire::WorkerHello>(message);
-    return message.type == MessageType::kWorkerHello && hello && register_worker(*hello);
+    return message.type == MessageType::kWorkerHello && message.body.size() <= kMaxHelloBytes && hello &&
+           register_worker(*hello);
   }
   return message.type == MessageType::kWorkerHeartbeat &&
          handle_proto<wire::WorkerHeartbeat>(message, [this](const auto& heartbeat) {

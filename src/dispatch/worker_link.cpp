@@ -23,13 +23,13 @@ constexpr Duration kRampDuration = 1s;
 
 }  // namespace
 
-WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier)
+WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier,
+                       prometheus::Counter& frame_counter)
     : slot_count_(std::max(1U, hello.slot_count())),
       source_{hello.incarnation(), hash_text(hello.failure_domain())},
       verifier_(verifier),
       context_(context),
-      frame_counter_(context.metrics.add_counter("worker_frames_total", "Real frames sent to each worker.",
-                                                 {{"worker", hello.name()}})),
+      frame_counter_(frame_counter),
       name_(hello.name()),
       address_(hello.address()),
       declared_domain_(hello.failure_domain()),

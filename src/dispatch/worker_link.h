@@ -54,12 +54,12 @@ class WorkerLink : ConnectionHandler {
     Runtime& runtime;
     Delegate& delegate;
     PoolAverages& averages;
-    Metrics metrics;
     prometheus::Counter& suspension_counter;
   };
 
-  // `context` must outlive the link.
-  WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier);
+  // `context` and `frame_counter` must outlive the link.
+  WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier,
+             prometheus::Counter& frame_counter);
 
   // Returns true if it has started a connection.
   bool connect_if_due(TimePoint now);

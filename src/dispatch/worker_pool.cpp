@@ -54,8 +54,9 @@ WorkerPool::WorkerPool(Runtime& runtime, const WorkerDirectory& directory,
     : directory_(directory),
       verifiers_(std::move(verifiers)),
       quorum_size_(verifiers_.at(0)->get_demand({}).result_count),
+      series_(metrics),
       link_context_{
-          runtime, delegate, averages_, metrics,
+          runtime, delegate, averages_,
           metrics.add_counter("worker_suspensions_total",
                               "Times that a late or wrong frame blocked a worker until a canary passed.")},
       connection_gauge_(metrics.add_gauge("worker_connections", "Open connections to workers.")),
@@ -94,6 +95,12 @@ void WorkerPool::run_maintenance(Duration elapsed) {
   }
   close_links([](const Member& member) { return !member.is_selected && !member.link->has_creators(); });
   maintain_connections(now);
+  series_.remove_unused_series(now, [this](const std::string& name, std::uint64_t incarnation) {
+    return directory_.is_candidate(incarnation) ||
+           std::ranges::any_of(members_,
+                               [&](const auto& entry) { return entry.second.link->get_name() == name; }) ||
+           std::ranges::any_of(closed_links_, [&](const auto& link) { return link->get_name() == name; });
+  });
 }
 
 // Returns true if the member's state has changed.
@@ -179,11 +186,10 @@ WorkerPool::Member* WorkerPool::find_or_add_member(const wire::WorkerHello& hell
     retry_times_[hello.incarnation()] = TimePoint::max();
     return nullptr;
   }
+  const WorkerSeries::Entry& series = series_.add_worker(link_context_.runtime.now(), hello);
   return &(members_[hello.incarnation()] = {
-               std::make_unique<WorkerLink>(link_context_, hello, **verifier),
-               &link_context_.metrics.add_counter("worker_quarantines_total",
-                                                  "Quarantines of each worker at this relay.",
-                                                  {{"worker", hello.name()}})});
+               std::make_unique<WorkerLink>(link_context_, hello, **verifier, *series.frame_counter),
+               series.quarantine_counter});
 }
 
 void WorkerPool::close_links(const std::function<bool(const Member&)>& should_close) {

@@ -9,6 +9,7 @@
 #include "dispatch/face_load_pacer.h"
 #include "dispatch/pool_meter.h"
 #include "dispatch/worker_ranking.h"
+#include "dispatch/worker_series.h"
 #include "dispatch/worker_subset.h"
 
 namespace privacy_relay::dispatch {
@@ -64,6 +65,7 @@ class WorkerPool {
   std::vector<std::unique_ptr<verify::Verifier>> verifiers_;
   std::uint32_t quorum_size_;
   PoolAverages averages_;
+  WorkerSeries series_;
   WorkerLink::Context link_context_;
   Members members_;
   std::vector<std::unique_ptr<WorkerLink>> closed_links_;  // Until no attempt or affinity set refers to them.

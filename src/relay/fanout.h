@@ -49,6 +49,7 @@ class Fanout {
   void close(const wire::Error& error);
 
   void list_working_set(WorkingSet& working_set) const;
+  [[nodiscard]] std::size_t get_receiver_count() const { return receiver_count_; }
   [[nodiscard]] bool has_receiver() const { return receiver_count_ > 0; }
   [[nodiscard]] std::size_t get_subscription_count() const { return subscriptions_.size(); }
   [[nodiscard]] std::uint32_t count_subscriptions(std::uint64_t quota_key) const;

@@ -12,6 +12,8 @@ constexpr std::uint32_t kMaxSubscriptionsPerRelay = 100'000;
 constexpr std::uint32_t kCapacityRetryMilliseconds = 1000;
 // Subscribers that follow a stream from its other relay may exceed the egress capacity by this factor.
 constexpr double kResumeHeadroom = 1.25;
+// A stream's viewers leave this fraction of their own egress free, for the viewers of other streams.
+constexpr double kFreeEgressRatio = 1.0 / 9;
 
 wire::Error make_capacity_error(const std::string& cause) {
   wire::Error error = make_error(wire::NO_CAPACITY, cause);
@@ -106,9 +108,12 @@ std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe
     return make_capacity_error(
         fmt::format("the stream has its share of the relay's {} subscriptions", kMaxSubscriptionsPerRelay));
   }
-  if (!request.is_watch() && demand > capacity) {
+  const double reserve = kFreeEgressRatio * static_cast<double>(fanout.get_receiver_count()) *
+                         stream->get_assignment().bytes_per_second();
+  if (!request.is_watch() && demand > capacity - reserve) {
     return make_capacity_error(fmt::format(
-        "egress would be {:.0f} bytes/s, above the relay's capacity of {:.0f}", demand, capacity));
+        "egress would be {:.0f} bytes/s, above the relay's capacity of {:.0f} less {:.0f} for other streams",
+        demand, capacity, reserve));
   }
   return std::nullopt;
 }

@@ -18,7 +18,7 @@ from harness.processes import FORK, start_process
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=25, core_count=2)]
 
 
 def open_subscriptions(cluster, name, token, stream_id, counts):

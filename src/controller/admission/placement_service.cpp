@@ -5,6 +5,7 @@
 
 #include "controller/admission/ticket.h"
 #include "protocol/stream_token.h"
+#include "protocol/zone.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -13,7 +14,6 @@ constexpr double kMinFramesPerSecond = 0.01;
 constexpr double kMaxFramesPerSecond = 1000;
 constexpr double kMaxBytesPerSecond = 1e10;
 constexpr std::size_t kMaxPendingFaceCount = 20'000;
-constexpr std::size_t kMaxZoneBytes = 255;
 constexpr std::uint32_t kRetryMilliseconds = 500;
 // For one token and creator. Thousands of viewers may share a token, and locate their stream together.
 constexpr double kRequestsPerSecond = 1000;
@@ -157,7 +157,9 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
   if (!error && !election_.is_sole_leader()) {
     // A successor's earlier streams would have higher IDs.
-    error = election_.may_be_replaced() ? make_replaced_leader_error() : make_unrenewed_leader_error();
+    error = election_.may_be_replaced()           ? make_replaced_leader_error()
+            : election_.is_leader_without_relay() ? make_unavailable_error("no relay is ready")
+                                                  : make_unrenewed_leader_error();
   }
   if (!error) {
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.

@@ -24,6 +24,24 @@ TEST(Election, NewLeaderCollectsEveryInventoryOfALargeCluster) {
   EXPECT_EQ(plane.get_leader_status().stream_count, 90);
 }
 
+TEST(Election, LeaderWithoutRelaysIsReplacedOnlyByAControllerThatHasOne) {
+  ControlPlane plane;
+  const std::size_t leader = plane.wait_for_leader();
+  plane.kill_controller(leader);
+  plane.start_controller(leader);
+  for (const auto& relay : plane.relays) {
+    plane.network.partition(relay->runtime, *plane.controller_hosts[leader]);
+  }
+  ASSERT_EQ(plane.wait_for_leader(), leader);
+  ASSERT_TRUE(plane.wait_until([&] { return plane.get_leader_status().is_admitting; }, 6s));
+  const std::uint64_t term = plane.get_leader_status().term;
+  for (const auto& relay : plane.relays) {
+    relay->runtime.kill();
+  }
+  plane.network.run_for(20s);
+  EXPECT_EQ(plane.get_leader_status().term, term);
+}
+
 TEST(Election, ResignationNeedsNoTimeout) {
   ControlPlane plane;
   const std::size_t first_leader = plane.wait_for_leader();

@@ -124,7 +124,8 @@ TEST(SubscriptionTest, ShortPauseInReadingLosesNothing) {
 
 TEST(SubscriptionTest, HundredsOfViewersAreLimitedByEgressCapacityAndDisplaceNoOtherStream) {
   constexpr std::size_t kAdmittedCount = 200;
-  RelayCluster cluster(1, {.max_egress_bytes_per_second = kAdmittedCount * 30.0 * get_frame_bytes({2, 2})});
+  constexpr std::size_t kViewerCapacity = 223;  // One stream may take nine tenths of it.
+  RelayCluster cluster(1, {.max_egress_bytes_per_second = kViewerCapacity * 30.0 * get_frame_bytes({2, 2})});
   const TestPublisher popular(cluster, 1);
   std::deque<TestSubscriber> viewers;
   for (int index = 0; index < 300; ++index) {
