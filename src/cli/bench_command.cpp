@@ -120,10 +120,17 @@ bool run_bench(BenchArguments& arguments) {
       std::ranges::count(scenario.limits, "dispatches_per_frame", &bench::Limit::field) > 0) {
     throw std::runtime_error("max_dispatches_per_frame cannot be checked with --skip-worker-counters");
   }
-  // Fails early on a bad path, and leaves no earlier report behind if the run aborts.
+  // Fails early on a bad path, and leaves no earlier report behind if the process is killed.
   write_report(arguments.report_path, "");
-  return arguments.options.directory.empty() ? run_in_temporary_directory(arguments, scenario)
-                                             : run_on_host(arguments, scenario);
+  try {
+    return arguments.options.directory.empty() ? run_in_temporary_directory(arguments, scenario)
+                                               : run_on_host(arguments, scenario);
+  } catch (const std::exception& error) {
+    const nlohmann::json report{{"passed", false}, {"abort_cause", error.what()}};
+    write_report(arguments.report_path,
+                 report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+    throw;
+  }
 }
 
 void add_host_options(CLI::App& command, BenchArguments& arguments) {

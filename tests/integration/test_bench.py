@@ -174,3 +174,11 @@ mode = "echo"
     report = read_report(tmp_path)
     assert report["p99_delay_ms"] > 70
     assert [len(event["nodes"]) for event in report["events"]] == [3, 2]
+
+
+def test_aborted_run_reports_its_cause(tmp_path):
+    result = run_bench(tmp_path, write_scenario(tmp_path, 5, ""), "--report", "report.json",
+                       "--start-time", "1")
+    assert result.returncode == 1
+    report = read_report(tmp_path)
+    assert not report["passed"] and "after the start time" in report["abort_cause"]

@@ -36,6 +36,9 @@ PartialReport merge_host_reports(const Scenario& scenario, const std::vector<std
   for (const std::filesystem::path& path : paths) {
     try {
       const Json report = Json::parse(std::ifstream(path));
+      if (report.contains("abort_cause")) {
+        throw std::runtime_error("its run aborted: " + report["abort_cause"].get<std::string>());
+      }
       if (report.at("scenario") != identify_scenario(scenario)) {
         throw std::runtime_error("it is from another scenario file or seed");
       }
