@@ -43,7 +43,4 @@ A replacement goes to the log of stream ends instead. Every controller follows t
 - A leader of an earlier release does not maintain the ledger. A stream that expired in its term can resume in the next leader's first 60 s.
 - If the leader fails before it has noticed that a stream's relays are cut off and have lost their leases, its successor does not know
   those relays, and denies the stream after 60 s.
-- A replacement is announced before it is stored. An independent model test showed two effects of a store outage: followers do not stop the replaced
-  stream, and it can resume after a change of leader. [No leader admits without the store](deposed-leader.md) now, which leaves a grant that is opened after
-  the store has failed. Closing that needs relays that repeat an opening until it is stored, which was not built. The cases
-  `replaced_stream_stays_live_without_store` and `unstored_replacement_is_forgotten` are expected failures.
+- A replacement is [announced before it is stored](unstored-replacement.md).

@@ -51,7 +51,7 @@ class Controller::Implementation {
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
         placement_service_(runtime, election_, leader_, registry_, stream_ends_, authorizer,
                            get_frame_format(config.verifier), options.ticket_key, metrics),
-        forwarder_(runtime,
+        forwarder_(runtime, stream_ends_,
                    [this, addresses = config.get_controller_addresses()] {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
                      return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;

@@ -11,6 +11,8 @@ constexpr std::size_t kMaxClientQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxResponseQueueBytes = std::size_t{64} << 10U;
 constexpr double kRefusalsPerSecond = 50;
 constexpr Duration kRefusalBurst = 5s;
+// More than a leader grants before it notices that the store has failed.
+constexpr int kMaxPingReplacementCount = 20'000;
 constexpr Duration kClientIdleTimeout = 60s;
 constexpr std::size_t kMaxNameBytes = 255;
 // A hello is copied into directory entries or placements, with its unknown fields.
@@ -208,7 +210,14 @@ bool Session::handle_forwarded_request(const Message& message) {
                   serialize_proto(response));
     }
   };
-  if (header->type == MessageType::kPing || header->leader_time < context_.runtime.now() - kMaxForwardedAge) {
+  if (header->type == MessageType::kPing) {
+    wire::PlacementResponse response;
+    context_.stream_ends.list_unstored_replacements(kMaxPingReplacementCount,
+                                                    *response.mutable_unstored_replacements());
+    respond(response);
+    return true;
+  }
+  if (header->leader_time < context_.runtime.now() - kMaxForwardedAge) {
     respond({});
     return true;
   }

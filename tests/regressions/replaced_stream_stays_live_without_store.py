@@ -18,7 +18,7 @@ from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 from harness.wire import admit_stream, open_publisher
 
-VARIANTS = [Variant(seconds=50, xfail="strict")]
+VARIANTS = [Variant(seconds=50)]
 
 
 def main():

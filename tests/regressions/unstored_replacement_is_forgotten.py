@@ -2,10 +2,12 @@
 
 A publisher is suspended. A second one gets a grant, opens it after the store has lost its quorum, and
 vanishes. The leader restarts, the store returns, and the first publisher continues.
+--restart-all: every controller restarts.
 --control: the store keeps its quorum.
 """
 
 import signal
+import sys
 import time
 
 from harness.case import run_main
@@ -19,7 +21,7 @@ from harness.processes import wait_for_exit
 from harness.variant import Variant
 from harness.wire import admit_stream, open_publisher
 
-VARIANTS = [Variant(seconds=90, xfail="intermittent")]
+VARIANTS = [Variant(seconds=75), Variant("--restart-all", seconds=90, xfail="intermittent")]
 
 
 def main():
@@ -29,7 +31,9 @@ def main():
         publisher = start_stream(cluster, client_name, 1, 450)
         viewer = Viewer(cluster, client_name, 1)
         wait_until(lambda: "verified" in viewer.count_outcomes(), 8, "a verified frame")
-        leader = cluster.find_leader()
+        controllers = (
+            cluster.list_nodes("controller") if "--restart-all" in sys.argv else [cluster.find_leader()]
+        )
         publisher.send_signal(signal.SIGSTOP)
         stores = [] if IS_CONTROL else cluster.list_nodes("store")[:2]
         time.sleep(27)  # The relay closes the connection, so the publisher misses the replacement.
@@ -42,8 +46,8 @@ def main():
         viewer_message = viewer.wait_for_exit(10)[1].splitlines()[-1]
         require_condition("STREAM_REPLACED" in viewer_message, f"the viewer printed {viewer_message!r}")
         time.sleep(20)
-        cluster.terminate_nodes([leader])
-        start_nodes(cluster, stores + [leader])
+        cluster.terminate_nodes(controllers)
+        start_nodes(cluster, stores + controllers)
         cluster.wait_until_ready()
         time.sleep(3)
         publisher.send_signal(signal.SIGCONT)

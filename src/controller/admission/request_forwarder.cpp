@@ -15,9 +15,10 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
-RequestForwarder::RequestForwarder(Runtime& runtime,
+RequestForwarder::RequestForwarder(Runtime& runtime, StreamEndLog& stream_ends,
                                    std::function<std::optional<std::string>()> get_leader_address)
     : runtime_(runtime),
+      stream_ends_(stream_ends),
       get_leader_address_(std::move(get_leader_address)),
       timer_(runtime, kMaintenancePeriod, [this] {
         expire_requests();
@@ -53,6 +54,9 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
   }
   answer_time_ = message.arrival_time;
   clock_offset_ = header->leader_time - message.arrival_time;
+  for (const wire::StreamEnds::Replacement& replacement : response->unstored_replacements()) {
+    stream_ends_.add_replacement(StreamId{replacement.stream_id()}, CreatorId{replacement.creator_id()});
+  }
   if (const auto entry = requests_.extract(header->forward_id)) {
     // The response to a request that was too old is empty.
     const bool is_answer = response->has_placement() || response->has_error();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/admission/stream_end_log.h"
 #include "protocol/admission.pb.h"
 #include "protocol/runtime.h"
 
@@ -34,7 +35,8 @@ class RequestForwarder : private ConnectionHandler {
   using Respond = std::function<void(const wire::PlacementResponse&)>;
 
   // `get_leader_address` returns nullopt while no other controller is known to lead.
-  RequestForwarder(Runtime& runtime, std::function<std::optional<std::string>()> get_leader_address);
+  RequestForwarder(Runtime& runtime, StreamEndLog& stream_ends,
+                   std::function<std::optional<std::string>()> get_leader_address);
 
   // Passes the leader's response to `respond`, or `refusal` if there is none in time.
   void forward_request(const Message& request, const wire::PlacementResponse& refusal, Respond respond);
@@ -57,6 +59,7 @@ class RequestForwarder : private ConnectionHandler {
   void disconnect();
 
   Runtime& runtime_;
+  StreamEndLog& stream_ends_;
   std::function<std::optional<std::string>()> get_leader_address_;
   std::string address_;
   std::unique_ptr<Connection> connection_;

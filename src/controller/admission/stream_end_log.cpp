@@ -64,6 +64,16 @@ void StreamEndLog::add_replacement(StreamId stream, CreatorId creator) {
   }
 }
 
+void StreamEndLog::list_unstored_replacements(
+    int max_count, google::protobuf::RepeatedPtrField<wire::StreamEnds::Replacement>& output) const {
+  for (auto entry = unstored_replacements_.begin();
+       entry != unstored_replacements_.end() && output.size() < max_count; ++entry) {
+    wire::StreamEnds::Replacement& replacement = *output.Add();
+    replacement.set_creator_id(to_integer(entry->first));
+    replacement.set_stream_id(to_integer(entry->second));
+  }
+}
+
 StreamId StreamEndLog::get_replacement(CreatorId creator) const {
   const auto entry = replacements_.find(creator);
   return entry == replacements_.end() ? StreamId{} : entry->second;
@@ -121,9 +131,12 @@ wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
 void StreamEndLog::send_request() {
   size_gauge_.Set(static_cast<double>(order_.size()));
   unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
+  const bool is_poll_due = runtime_.now() - request_time_ >= kPollPeriod;
+  // A follower may have the only copy of a replacement.
   const bool is_append =
-      has_read_log_ && !(unstored_ends_.empty() && unstored_replacements_.empty()) && callbacks_.is_leader();
-  if (is_request_pending_ || (has_read_log_ && !is_append && runtime_.now() - request_time_ < kPollPeriod)) {
+      has_read_log_ && (callbacks_.is_leader() ? !(unstored_ends_.empty() && unstored_replacements_.empty())
+                                               : is_poll_due && !unstored_replacements_.empty());
+  if (is_request_pending_ || (has_read_log_ && !is_append && !is_poll_due)) {
     return;
   }
   store::StoreTransaction transaction{
@@ -145,12 +158,7 @@ void StreamEndLog::add_append(store::StoreTransaction& transaction) const {
        entry != unstored_ends_.end() && batch.ends_size() < kMaxBatchEndCount; ++entry) {
     *batch.add_ends() = get_end(entry->first);
   }
-  for (auto entry = unstored_replacements_.begin();
-       entry != unstored_replacements_.end() && batch.replacements_size() < kMaxBatchEndCount; ++entry) {
-    wire::StreamEnds::Replacement& replacement = *batch.add_replacements();
-    replacement.set_creator_id(to_integer(entry->first));
-    replacement.set_stream_id(to_integer(entry->second));
-  }
+  list_unstored_replacements(kMaxBatchEndCount, *batch.mutable_replacements());
   const std::string key = get_next_key(batches_.empty() ? kKeyPrefix : batches_.back().key);
   transaction.conditions.push_back({key, 0});
   transaction.puts.push_back({key, batch.SerializeAsString()});

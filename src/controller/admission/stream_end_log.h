@@ -62,7 +62,10 @@ class StreamEndLog {
 
   // Records that `stream` has been opened, which is final for the creator's older streams.
   void add_replacement(StreamId stream, CreatorId creator);
-  // Returns the newest such stream of `creator`, or 0.
+  // Followers copy these, so that they hold during an outage of the store and outlast the leader.
+  void list_unstored_replacements(
+      int max_count, google::protobuf::RepeatedPtrField<wire::StreamEnds::Replacement>& output) const;
+  // Returns the newest opened stream of `creator`, or 0.
   [[nodiscard]] StreamId get_replacement(CreatorId creator) const;
   [[nodiscard]] bool is_replaced(StreamId stream, CreatorId creator) const {
     return stream != StreamId{} && stream < get_replacement(creator);
