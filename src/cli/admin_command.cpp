@@ -47,12 +47,15 @@ void print_table(const Json& records, const std::vector<std::string>& columns) {
   }
 }
 
-Json fetch_collection(AdminClient& client, const std::string& collection) {
+Json fetch_collection(AdminClient& client, const std::string& collection, std::string query) {
   Json records = Json::array();
-  std::string query;
   while (true) {
     const Json page = Json::parse(client.send_request("GET", fmt::format("/v1/{}{}", collection, query)));
     records.insert(records.end(), page.at(collection).begin(), page.at(collection).end());
+    if (!page.value("is_complete", true)) {
+      fmt::print(stderr,
+                 "no relay has reported to this controller, so a direct force-black may be missing\n");
+    }
     if (page.value("next_after", Json()).is_null()) {
       return records;
     }
@@ -67,12 +70,25 @@ void add_list_command(CLI::App& admin, const std::string& collection,
   add_admin_flags(command, *flags);
   command.callback([flags, collection, columns] {
     AdminClient client(*flags);
-    const Json records = fetch_collection(client, collection);
-    if (flags->prints_json) {
-      fmt::print("{}\n", records.dump(2));
-    } else {
-      print_table(records, columns);
+    const auto print_records = [&](const Json& records) {
+      if (flags->prints_json) {
+        fmt::print("{}\n", records.dump(2));
+      } else {
+        print_table(records, columns);
+      }
+    };
+    const std::string query = collection == "overrides" ? "?linearizable=true" : "";
+    Json records;
+    try {
+      records = fetch_collection(client, collection, query);
+    } catch (const std::runtime_error& error) {
+      if (query.empty()) {
+        throw;
+      }
+      print_records(fetch_collection(client, collection, ""));
+      throw std::runtime_error(fmt::format("this list may be out of date: {}", error.what()));
     }
+    print_records(records);
   });
 }
 

@@ -190,7 +190,8 @@ def test_restore_keeps_a_direct_override_that_only_the_controllers_have(cluster,
     wait_for_group_leases(cluster)
     kill_members(cluster.stores)
     cluster.run_command("admin", "force-black", 7)
-    wait_until(lambda: list_admin_records(cluster, "overrides"))
+    listing = cluster.run_command("admin", "overrides", check=False)
+    assert listing.returncode == 1 and "force-black" in listing.stdout and "out of date" in listing.stderr
     for controller in cluster.controllers:
         controller.drain()
     replace_store(cluster)
