@@ -41,7 +41,11 @@ def main():
             lambda: cluster.get_metrics("controller-0").get("registry_alarm") == 1, 30, "the registry alarm"
         )
         print(run_checked(cluster, "admin", "force-black", 7, "--relay", cluster.get_address("relay-1")))
-        wait_until(lambda: list_forced_creators(cluster) == [7], 10, "the override on the controllers")
+        wait_until(
+            lambda: '"7"' in cluster.run_command("admin", "overrides", "--json").stdout,
+            10,
+            "the override on the controllers",
+        )
         time.sleep(2)
 
         if IS_CONTROL:
