@@ -63,6 +63,7 @@ paths:
     delete:
       operationId: forgetLostRelays
       summary: Admit new relays although every earlier one is lost, with any force-black that only those hold
+      description: Send it to a majority of the controllers.
       responses:
         '200':
           description: New relays join once the earlier leases have ended, unless this controller restarts first

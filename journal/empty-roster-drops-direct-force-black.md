@@ -7,9 +7,11 @@ Found by an independent model test of the fix in [direct-force-black-lost.md](di
 
 That controller's roster is empty and outdated, so it admits new relays at once. The other two take its grant as evidence that the lost relays were given up.
 
-## Status
+## Fix
 
-Open; no fix has been tried. Requiring the grants of a majority would close it, but `admin forget-relays` reaches only one controller and relies on the same evidence.
-It would have to reach a majority too.
+Only the grants of a majority count as that evidence. A successful direct `force-black` needs the rosters of a majority, so every granting majority includes a controller that knew its relays.
+`admin forget-relays` now goes to every controller, and fails without a majority.
 
-`tests/regressions/empty_roster_drops_direct_force_black.py` is an expected failure.
+## Tests
+
+`tests/regressions/empty_roster_drops_direct_force_black.py` and `LostRelayTest.ControllerWithAnEmptyRosterDoesNotOverruleTheOthers`.

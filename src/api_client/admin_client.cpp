@@ -14,6 +14,7 @@ namespace privacy_relay {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
+constexpr int kConflictStatus = 409;
 constexpr int kMisdirectedStatus = 421;
 
 }  // namespace
@@ -55,6 +56,27 @@ std::string AdminClient::send_request(const std::string& method, const std::stri
     errors += fmt::format("\n  {}: {}", address, describe_http_error(result));
   }
   throw std::runtime_error(fmt::format("no controller could serve {} {}:{}", method, target, errors));
+}
+
+std::string AdminClient::broadcast_request(const std::string& method, const std::string& target) {
+  std::optional<std::string> body;
+  std::size_t answer_count = 0;
+  std::string errors;
+  for (const ControllerAddresses& controller : config_.controllers) {
+    const HttpResult result = client_.send(
+        {.method = method, .address = controller.http_address, .target = target, .bearer_token = token_});
+    answer_count += result.response.status == 200 || result.response.status == kConflictStatus ? 1 : 0;
+    if (result.response.status == 200) {
+      body = result.response.body;
+    } else {
+      errors += fmt::format("\n  {}: {}", controller.http_address, describe_http_error(result));
+    }
+  }
+  if (!body || answer_count <= config_.controllers.size() / 2) {
+    throw std::runtime_error(
+        fmt::format("no majority of controllers served {} {}:{}", method, target, errors));
+  }
+  return *body;
 }
 
 HttpResult AdminClient::fetch_status(std::size_t controller_index) {

@@ -32,6 +32,9 @@ class AdminClient {
   // Returns the body of the first successful response, starting with the leader. Throws std::runtime_error
   // with the cause if the request is refused or no controller can serve it.
   std::string send_request(const std::string& method, const std::string& target);
+  // Sends the request to every controller, and returns the body of a successful response. Throws
+  // std::runtime_error unless one succeeds, and a majority succeeds or answers 409.
+  std::string broadcast_request(const std::string& method, const std::string& target);
   [[nodiscard]] HttpResult fetch_status(std::size_t controller_index);
   // Returns the index of the controller that leads the highest term.
   [[nodiscard]] std::optional<std::size_t> find_leader();

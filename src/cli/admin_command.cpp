@@ -177,7 +177,7 @@ void add_forget_command(CLI::App& admin) {
       "Admit new relays after the loss of all earlier ones; repeat recent force-blacks first");
   add_admin_flags(command, *flags);
   command.callback([flags] {
-    const std::string body = AdminClient(*flags).send_request("DELETE", "/v1/lost-relays");
+    const std::string body = AdminClient(*flags).broadcast_request("DELETE", "/v1/lost-relays");
     fmt::print("{}",
                flags->prints_json ? body : "new relays join once the leases of the lost ones have ended\n");
   });

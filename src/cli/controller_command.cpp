@@ -1,7 +1,10 @@
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include "audit/seal_service.h"
 #include "backup/change_recorder.h"
+#include "base/lock_file.h"
 #include "cli/command.h"
 #include "controller/api/admin_routes.h"
 #include "controller/controller.h"
@@ -30,6 +33,15 @@ struct ControllerFlags : IndexedNodeFlags {
   std::string replaced_address;
 };
 
+std::optional<LockFile> lock_state_directory(const Config& config, std::size_t index) {
+  try {
+    return acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", index));
+  } catch (const std::system_error& error) {
+    spdlog::error("{}; the previous process of this controller may still run", error.what());
+    return std::nullopt;
+  }
+}
+
 void run_controller(const ControllerFlags& flags) {
   Config config = load_config(flags.config_path);
   config.registry.deployment_id = flags.deployment_id.value_or(config.registry.deployment_id);
@@ -48,6 +60,7 @@ void run_controller(const ControllerFlags& flags) {
   backup::ChangeRecorder change_recorder(
       loop, config.state_directory / backup::get_change_record_name(face_key, flags.index),
       node.get_metrics());
+  const std::optional<LockFile> lock = lock_state_directory(config, flags.index);
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
@@ -57,7 +70,8 @@ void run_controller(const ControllerFlags& flags) {
        .recorded_term = change_recorder.get_initial_term(),
        .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
        .local_record = &change_recorder,
-       .replaced_address = flags.replaced_address},
+       .replaced_address = flags.replaced_address,
+       .disk_id = lock ? lock->creation_time ^ lock->inode : loop.generate_random()},
       node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(

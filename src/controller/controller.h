@@ -33,6 +33,7 @@ struct ControllerOptions {
   std::function<void(std::uint64_t term)> on_elected = [](std::uint64_t) {};
   registry::LocalRecord* local_record = nullptr;  // See RegistryOptions.
   std::string replaced_address;                   // See RegistryOptions.
+  std::uint64_t disk_id = 0;                      // See RegistryOptions.
 };
 
 class Controller {

@@ -94,7 +94,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     request.set_controller_count(static_cast<std::uint32_t>(links_.size()));
     *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
-    request.set_lacks_leases(!leases_.has_any_grant(runtime_.now()));
+    request.set_lacks_leases(!leases_.has_majority_grants(runtime_.now()));
     return request;
   }
 
@@ -210,6 +210,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     leases_.apply_grant(link_index, grant);
     if (grant.has_delegation()) {
       rosters_.apply_grant(grant, runtime_.now());
+      if (leases_.has_majority_grants(runtime_.now())) {
+        group_peer_.get_member().enable_renewals(grant.delegation().controller_index());
+      }
     }
     lease_duration_ = std::chrono::milliseconds(grant.duration_ms());
     highest_revision_ = std::max(highest_revision_, grant.revision());

@@ -31,7 +31,8 @@ wire::GroupLeaseGrant GroupMember::grant_lease(const std::string& holder_identit
   grant.set_request_time(request.request_time());
   for (int index = 0; index < request.serials_size(); ++index) {
     const auto controller = controllers_.find(index);
-    if (controller == controllers_.end() || request.serials(index) < controller->second.min_serial) {
+    if (controller == controllers_.end() || !enabled_controllers_.contains(index) ||
+        request.serials(index) < controller->second.min_serial) {
       grant.add_durations_ms(0);
       continue;
     }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -19,6 +20,9 @@ class GroupMember {
   [[nodiscard]] wire::GroupFenceResponse apply_fence(const wire::GroupFence& fence, TimePoint now);
   [[nodiscard]] wire::GroupLeaseGrant grant_lease(const std::string& holder_identity,
                                                   const wire::GroupLeaseRequest& request, TimePoint now);
+  // The controller has granted this process a lease, as part of a majority. Until then the other controllers
+  // may record that this relay has left, and that controller would rely on it.
+  void enable_renewals(std::uint32_t controller_index) { enabled_controllers_.insert(controller_index); }
   void remove_expired_holders(TimePoint now);
 
  private:
@@ -33,6 +37,7 @@ class GroupMember {
   };
 
   TimePoint start_time_;
+  std::set<std::uint32_t> enabled_controllers_;
   std::map<std::uint32_t, ControllerState> controllers_;  // By the controller's own index.
 };
 

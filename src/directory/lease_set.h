@@ -32,9 +32,9 @@ class LeaseSet {
   [[nodiscard]] bool has_counted_lease(std::size_t link_index, TimePoint now) const {
     return now < sessions_[link_index].lease_expiry && covers_all_faces(link_index);
   }
-  [[nodiscard]] bool has_any_grant(TimePoint now) const {
-    return std::ranges::any_of(sessions_,
-                               [now](const Session& session) { return now < session.lease_expiry; });
+  [[nodiscard]] bool has_majority_grants(TimePoint now) const {
+    const auto is_granted = [now](const Session& session) { return now < session.lease_expiry; };
+    return std::ranges::count_if(sessions_, is_granted) > std::ssize(sessions_) / 2;
   }
   // The time until which a majority of leases count.
   [[nodiscard]] TimePoint get_expiry() const { return expiry_; }

@@ -1,14 +1,11 @@
 #include "directory/relay_state_file.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <sys/stat.h>
 
 #include <future>
 #include <map>
 
-#include "base/file_descriptor.h"
+#include "base/lock_file.h"
 #include "base/read_file.h"
 #include "base/types.h"
 #include "base/write_file.h"
@@ -58,7 +55,7 @@ class LockedStateFile : public RelayStateFile {
     load_state(new_disk_id);
     // The lock proves that the previous process has exited, unless the directory is a copy.
     const bool has_previous_process_exited =
-        lock_ && !state_.relay_address().empty() && !may_be_copy(relay_address);
+        lock_.descriptor && !state_.relay_address().empty() && !may_be_copy(relay_address);
     auto& previous_identities = *state_.mutable_previous_identities();
     if (!has_previous_process_exited) {
       previous_identities.Clear();
@@ -101,29 +98,15 @@ class LockedStateFile : public RelayStateFile {
  private:
   [[nodiscard]] bool may_be_copy(const std::string& relay_address) const {
     if (state_.lock_creation_time() != 0) {
-      return state_.lock_creation_time() != lock_creation_time_ || state_.lock_inode() != lock_inode_;
+      return state_.lock_creation_time() != lock_.creation_time || state_.lock_inode() != lock_.inode;
     }
     // The file of an earlier release cannot exclude a copy. An upgrade keeps the identity only at its
     // address.
     return state_.relay_address() != relay_address ||
-           (state_.lock_inode() != lock_inode_ && state_.lock_inode() != 0);
+           (state_.lock_inode() != lock_.inode && state_.lock_inode() != 0);
   }
 
-  void acquire_lock() {
-    std::filesystem::create_directories(path_.parent_path());
-    const std::string lock_path = path_.string() + ".lock";
-    FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    struct statx status {};
-    if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0 ||
-        statx(lock.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot lock " + lock_path);
-    }
-    lock_ = std::move(lock);
-    lock_inode_ = status.stx_ino;
-    // No copy can preserve either time. Unlike the change time, the birth time outlasts a chown.
-    const statx_timestamp time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
-    lock_creation_time_ = static_cast<std::uint64_t>((time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns);
-  }
+  void acquire_lock() { lock_ = acquire_lock_file(path_.string() + ".lock"); }
 
   void load_state(std::uint64_t new_disk_id) {
     std::error_code ignored_error;
@@ -136,7 +119,7 @@ class LockedStateFile : public RelayStateFile {
       read_error_ = std::current_exception();
     } catch (const std::runtime_error& error) {
       spdlog::error("{}; joining as a new relay", error.what());
-      if (lock_) {
+      if (lock_.descriptor) {
         std::filesystem::rename(path_, fmt::format("{}.damaged-{:016x}", path_.string(), new_disk_id),
                                 ignored_error);
       }
@@ -149,12 +132,12 @@ class LockedStateFile : public RelayStateFile {
       if (read_error_) {
         std::rethrow_exception(read_error_);
       }
-      if (!lock_) {
+      if (!lock_.descriptor) {
         acquire_lock();
       }
       wire::StoredRelayState state = state_;
-      state.set_lock_inode(lock_inode_);
-      state.set_lock_creation_time(lock_creation_time_);
+      state.set_lock_inode(lock_.inode);
+      state.set_lock_creation_time(lock_.creation_time);
       *state.mutable_list() = list;
       write_private_file(path_, state.SerializeAsString());
     });
@@ -178,11 +161,8 @@ class LockedStateFile : public RelayStateFile {
   std::filesystem::path path_;
   wire::StoredRelayState state_;
   std::exception_ptr read_error_;  // The file may be intact and hold an override, so no write replaces it.
-  // After the constructor, only the running write accesses these three.
-  FileDescriptor lock_;
-  std::uint64_t lock_inode_ = 0;
-  std::uint64_t lock_creation_time_ = 0;
-  std::string written_list_;  // Of the last write that was started.
+  LockFile lock_;                  // After the constructor, only the running write accesses it.
+  std::string written_list_;       // Of the last write that was started.
   bool has_write_failed_ = false;
   std::future<void> write_;  // Its destructor waits for the write.
 };

@@ -23,6 +23,9 @@ constexpr unsigned kPeriodBitCount = 40;
 constexpr std::size_t kMaxGroupCount = 16;
 // The store is written this often while a lost group's delegations expire.
 constexpr int kExpiryStepCount = 32;
+constexpr std::uint64_t kPeriodsPerStoreRead = 4;
+// A controller that has missed an earlier departure waits for that relay as if it had crashed.
+constexpr std::size_t kMaxDepartedRelayCount = 1024;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 // A write waits for the lag of the fence and for this, if a relay is cut off from the controllers only.
@@ -47,6 +50,7 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       stored_groups_(
           runtime, store, options.controller_index, options.local_record,
           [this](const auto& record) { load_groups(record); }, [this] { on_stored(); }),
+      peer_rosters_(runtime, store, options_, [this](TimePoint read_time) { apply_peer_rosters(read_time); }),
       serial_timer_(runtime, period_, [this] { advance_serial(); }) {}
 
 // A further call acts like a restart: `record` then includes the groups of this process.
@@ -60,6 +64,7 @@ void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
   last_grant_serial_ = first_serial_;
   if (record.deployment_id() == options_.deployment_id) {
     planned_roster_ = record.roster();
+    departed_relays_.assign(record.departed_relays().begin(), record.departed_relays().end());
     earlier_group_lease_ = std::chrono::milliseconds(record.longest_group_lease_ms());
     earlier_delegation_ = std::chrono::milliseconds(record.longest_delegation_ms());
     for (const wire::StoredLeaseGroups::Group& group : record.groups()) {
@@ -74,6 +79,7 @@ void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
   history_.start_group(selected_members_, first_serial_, TimePoint::max());
   history_.update(runtime_.now(), 0);
   roster_.load_roster(planned_roster_, first_serial_);
+  predecessor_.load_relays(record, options_);
   store_groups();
 }
 
@@ -100,12 +106,16 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
     return false;
   }
   relays_.record_request(connection, serial_, runtime_.now() + options_.lease);
+  const std::string& identity = relays_.find_relay(connection)->identity;
+  std::erase(departed_relays_, identity);
+  // A relay has one session for each controller index.
+  predecessor_.remove_relay(identity, earlier_group_lease_ * 4 / 3, runtime_.now());
   if (is_admitted(connection)) {
     last_grant_serial_ = serial_;
     relays_.find_relay(connection)->last_grant_serial = serial_;
-    lost_relay_guard_.record_grant(runtime_.now());
+    may_replace_roster_ = false;
   } else if (!request.lacks_leases() && is_delegating_ && have_delegations_expired()) {
-    lost_relay_guard_.allow_replacement();
+    may_replace_roster_ = true;
   }
   return true;
 }
@@ -154,10 +164,53 @@ void LeaseGroups::remove_relay(const std::string& identity) {
   }
   relays_.remove_relays([&](const RelayList::Relay& candidate) { return candidate.identity == identity; });
   roster_.set_departed(identity, true);
+  predecessor_.remove_relay(identity, {}, runtime_.now());
+  std::erase(departed_relays_, identity);
+  departed_relays_.push_back(identity);
+  if (departed_relays_.size() > kMaxDepartedRelayCount) {
+    departed_relays_.erase(departed_relays_.begin());
+  }
   history_.remove_member(identity, serial_, get_granter_expiry(get_longest_group_lease(), runtime_.now()));
   selected_members_ = get_members();
   is_roster_plan_due_ = true;
   store_groups();
+}
+
+void LeaseGroups::apply_peer_rosters(TimePoint read_time) {
+  if (!stored_groups_.is_stored()) {
+    return;  // The store may be unverified.
+  }
+  for (const std::string& identity : RelaySet(predecessor_.get_relays())) {
+    if (peer_rosters_.is_excluded(identity)) {
+      predecessor_.remove_relay(identity, {}, runtime_.now());
+    }
+  }
+  RelaySet silent_members;
+  for (const GroupHistory::Group& group : history_.get_groups()) {
+    std::ranges::copy(list_silent_members(group), std::inserter(silent_members, silent_members.end()));
+  }
+  for (const std::string& identity : silent_members) {
+    const auto relay = relays_.get_relays().find(identity);
+    const bool may_have_returned =
+        relay != relays_.get_relays().end() && relay->second.lease_expiry > read_time;
+    if (!may_have_returned && peer_rosters_.has_departed(identity)) {
+      spdlog::info("the other controllers have stored that relay {} has left", identity);
+      remove_relay(identity);
+    }
+  }
+}
+
+GroupMembers LeaseGroups::list_silent_members(const GroupHistory::Group& group) const {
+  GroupMembers members = group.members;
+  std::erase_if(members, [this](const std::string& member) {
+    const RelayList::Relay* relay = relays_.find_relay(member);
+    return GroupHistory::has_left(member) || (relay != nullptr && relays_.is_responsive(*relay, serial_));
+  });
+  return members;
+}
+
+bool LeaseGroups::is_fence_blocked(const GroupHistory::Group& group) const {
+  return list_silent_members(group).size() >= get_renewal_quorum(group.members.size());
 }
 
 bool LeaseGroups::forget_lost_relays() {
@@ -166,14 +219,12 @@ bool LeaseGroups::forget_lost_relays() {
   }
   spdlog::warn("an administrator has given up {} relays, and any direct override that only they hold",
                roster_.get_stored_roster().admitted_relays_size());
-  lost_relay_guard_.allow_replacement();
+  predecessor_ = {};
+  may_replace_roster_ = true;
   return true;
 }
 
 void LeaseGroups::remove_connection(const Connection& connection) {
-  if (is_admitted(connection) && relays_.is_responsive(*relays_.find_relay(connection), serial_)) {
-    lost_relay_guard_.record_disconnection(runtime_.now());
-  }
   relays_.remove_connection(connection);
   std::erase(leaving_connections_, &connection);
 }
@@ -218,7 +269,7 @@ void LeaseGroups::plan_roster(bool has_earlier_grants) {
   Roster::Observation observation{
       .has_earlier_leases = has_earlier_grants || !is_restart_complete(),
       .has_responsive_relay = !list_member_candidates().empty(),
-      .have_delegations_expired = have_delegations_expired() && lost_relay_guard_.may_replace_roster()};
+      .have_delegations_expired = have_delegations_expired() && may_replace_roster_};
   for (const auto& [identity, relay] : relays_.get_relays()) {
     if (!has_lease_ended(relay)) {
       observation.active_relays.insert(identity);
@@ -248,17 +299,12 @@ std::vector<std::string> LeaseGroups::describe_waits() const {
   std::set<std::string> silent_addresses;
   Duration longest_wait{};
   for (const GroupHistory::Group& group : history_.get_groups()) {
-    std::vector<std::string> addresses;
-    for (const std::string& member : group.members) {
-      const RelayList::Relay* relay = relays_.find_relay(member);
-      if (!GroupHistory::has_left(member) && (relay == nullptr || !relays_.is_responsive(*relay, serial_))) {
-        addresses.push_back(get_relay_address(member));
-      }
-    }
     const Duration wait = std::min(get_remaining_delegation(std::min(group.end_serial, last_grant_serial_)),
                                    group.get_remaining_delegation(runtime_.now()));
-    if (addresses.size() >= get_renewal_quorum(group.members.size()) && wait > Duration()) {
-      silent_addresses.insert(addresses.begin(), addresses.end());
+    if (is_fence_blocked(group) && wait > Duration()) {
+      for (const std::string& member : list_silent_members(group)) {
+        silent_addresses.insert(get_relay_address(member));
+      }
       longest_wait = std::max(longest_wait, wait);
     }
   }
@@ -268,13 +314,21 @@ std::vector<std::string> LeaseGroups::describe_waits() const {
                     "leases without it",
                     longest_wait / 1s, fmt::join(silent_addresses, ", ")));
   }
+  if (const RelaySet& relays = predecessor_.get_relays(); !relays.empty()) {
+    waits.push_back(
+        fmt::format("its previous process had another state_directory, and may still grant leases to {} "
+                    "relays, such as the "
+                    "one at {}. Once that process has stopped for good, start this one with --replaces {}",
+                    relays.size(), get_relay_address(*relays.begin()),
+                    options_.controller_addresses[options_.controller_index]));
+  }
   const auto joining_count = std::ranges::count_if(relays_.get_relays(), [this](const auto& entry) {
     return relays_.is_responsive(entry.second, serial_) && !roster_.is_admitted(entry.first);
   });
   const auto& admitted_relays = roster_.get_stored_roster().admitted_relays();
   const bool is_join_blocked =
       joining_count > 0 && !admitted_relays.empty() && list_member_candidates().empty();
-  if (is_join_blocked && !lost_relay_guard_.may_replace_roster()) {
+  if (is_join_blocked && !may_replace_roster_) {
     waits.push_back(
         fmt::format("{} new relays wait, because none of the {} earlier ones answers, such as the one that "
                     "was at {}, and they may "
@@ -311,6 +365,15 @@ void LeaseGroups::advance_serial() {
   }
   ++serial_;
   is_roster_plan_due_ = true;
+  if (serial_ % kPeriodsPerStoreRead == 0 && stored_groups_.is_stored()) {
+    const auto is_blocked = [this](const GroupHistory::Group& group) { return is_fence_blocked(group); };
+    if (!predecessor_.get_relays().empty() || std::ranges::any_of(history_.get_groups(), is_blocked)) {
+      peer_rosters_.start_read();
+    }
+    if (options_.disk_id != 0) {
+      stored_groups_.check_record();
+    }
+  }
   select_group();
   // An earlier group is fenced at once, while enough of its members can still answer.
   for (const GroupHistory::Group& group : history_.get_groups()) {
@@ -330,14 +393,16 @@ void LeaseGroups::advance_serial() {
 void LeaseGroups::select_group() {
   GroupMembers members = select_group_members(list_member_candidates());
   // Relays reconnect to a restarted controller at different times, and the first ones must not form the
-  // group. A controller that hears no relay may be the one that is cut off.
-  if (serial_ <= first_serial_ + kFenceLagPeriods || members.empty() ||
+  // group. Only a group that has ended has a stored expiry, so an empty one replaces it after a long silence.
+  const bool is_silence_short = serial_ <= last_grant_serial_ + count_periods(2 * options_.lease);
+  if (serial_ <= first_serial_ + kFenceLagPeriods || (members.empty() && is_silence_short) ||
       history_.get_groups().size() >= kMaxGroupCount) {
     members = get_members();
   }
   if (members != get_members() && members == selected_members_ && stored_groups_.is_stored()) {
     spdlog::info("the lease group is now [{}]", fmt::join(members, ", "));
-    history_.start_group(members, serial_, get_granter_expiry(options_.max_outage, runtime_.now()));
+    const Duration delegation = std::min(options_.max_outage, get_remaining_delegation(last_grant_serial_));
+    history_.start_group(members, serial_, get_granter_expiry(delegation, runtime_.now()));
     sent_fences_.clear();
   }
   selected_members_ = std::move(members);
@@ -352,7 +417,15 @@ void LeaseGroups::store_groups() {
   record.set_longest_delegation_ms(to_wire_milliseconds(
       std::max(options_.max_outage, has_earlier_leases ? earlier_delegation_ : Duration())));
   record.set_deployment_id(options_.deployment_id);
+  record.set_disk_id(options_.disk_id);
   *record.mutable_roster() = planned_roster_;
+  *record.mutable_predecessor_relays() = {predecessor_.get_relays().begin(), predecessor_.get_relays().end()};
+  for (const std::string& identity : departed_relays_) {
+    if (!roster_.is_admitted(identity) &&
+        !std::ranges::binary_search(planned_roster_.admitted_relays(), identity)) {
+      record.add_departed_relays(identity);
+    }
+  }
   *record.mutable_direct_overrides() = direct_overrides_.make_list();
   // The next process continues with the last group. Equal groups are stored once, so that a controller that
   // restarts repeatedly does not grow the record.

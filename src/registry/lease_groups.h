@@ -7,7 +7,8 @@
 #include "base/metrics.h"
 #include "protocol/direct_overrides.h"
 #include "registry/group_history.h"
-#include "registry/lost_relay_guard.h"
+#include "registry/peer_rosters.h"
+#include "registry/predecessor_guard.h"
 #include "registry/registry.h"
 #include "registry/relay_list.h"
 #include "registry/roster.h"
@@ -63,8 +64,12 @@ class LeaseGroups {
   void update(const Conditions& conditions);
 
   [[nodiscard]] bool is_fenced(std::uint64_t serial) const { return history_.is_fenced(serial); }
-  // True once no delegation of this controller's earlier processes can be renewed.
-  [[nodiscard]] bool is_restart_complete() const { return is_delegating_ && is_fenced(first_serial_ - 1); }
+  // True once no lease of this controller's earlier processes can be renewed.
+  [[nodiscard]] bool is_restart_complete() const {
+    return is_delegating_ && is_fenced(first_serial_ - 1) && predecessor_.have_leases_ended(runtime_.now());
+  }
+  // See StoredGroups.
+  [[nodiscard]] const std::string& get_refusal() const { return stored_groups_.get_refusal(); }
   // Names the relays whose silence delays writes or new relays. Empty if there is none.
   [[nodiscard]] std::vector<std::string> describe_waits() const;
 
@@ -77,6 +82,9 @@ class LeaseGroups {
   void load_groups(const wire::StoredLeaseGroups& record);
   void on_stored();
   void remove_relay(const std::string& identity);
+  void apply_peer_rosters(TimePoint read_time);
+  [[nodiscard]] GroupMembers list_silent_members(const GroupHistory::Group& group) const;
+  [[nodiscard]] bool is_fence_blocked(const GroupHistory::Group& group) const;
   void advance_serial();
   void plan_roster(bool has_earlier_grants);
   [[nodiscard]] EndpointsByIdentity list_member_candidates() const;
@@ -113,7 +121,11 @@ class LeaseGroups {
   std::uint64_t min_serial_ = 0;
 
   Roster roster_;
-  LostRelayGuard lost_relay_guard_{options_.lease};
+  // The relays of a silent roster may hold the only copies of a direct force-black, and neither a timeout nor
+  // a closed connection disproves that. An administrator or a majority of controllers must give them up.
+  bool may_replace_roster_ = false;
+  std::vector<std::string> departed_relays_;  // See StoredLeaseGroups.
+  PredecessorGuard predecessor_;
   wire::StoredRoster planned_roster_;  // It becomes roster_ once it is in the store.
   bool is_roster_plan_due_ = true;
   std::uint64_t last_grant_serial_ = 0;  // No grant has a higher one.
@@ -123,6 +135,7 @@ class LeaseGroups {
   std::map<std::string, SentFence> sent_fences_;  // By member, on its current connection.
 
   StoredGroups stored_groups_;
+  PeerRosters peer_rosters_;
   PeriodicTimer serial_timer_;
 };
 

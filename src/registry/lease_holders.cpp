@@ -4,6 +4,7 @@
 
 #include "protocol/relay_identity.h"
 #include "registry/guarded_store_call.h"
+#include "registry/peer_rosters.h"
 #include "registry/store_format.h"
 
 namespace privacy_relay::registry {
@@ -42,12 +43,7 @@ void LeaseHolders::apply_rosters(const store::StoreResult& result) {
   revision_ = result.revision;
   addresses_.emplace();
   std::map<std::string, std::size_t> roster_counts;
-  for (const std::vector<store::StoreEntry>& range : result.ranges) {
-    wire::StoredLeaseGroups record;
-    if (range.empty() || !record.ParseFromString(range.front().value) ||
-        record.deployment_id() != options_.deployment_id) {
-      continue;
-    }
+  for (const wire::StoredLeaseGroups& record : parse_group_records(result, options_.deployment_id)) {
     for (const std::string& identity : record.roster().admitted_relays()) {
       if (++roster_counts[identity] > result.ranges.size() / 2) {
         addresses_->insert(get_relay_address(identity));

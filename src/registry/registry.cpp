@@ -125,7 +125,12 @@ class Registry::Implementation : public ControllerLinks::Observer {
   friend class Registry;
 
   [[nodiscard]] const std::string& get_alarm() const {
-    return log_.get_alarm().empty() ? membership_guard_.get_refusal() : log_.get_alarm();
+    return log_.get_alarm().empty() ? get_refusal() : log_.get_alarm();
+  }
+
+  // Why this process must not act as the controller with its index.
+  [[nodiscard]] const std::string& get_refusal() const {
+    return groups_.get_refusal().empty() ? membership_guard_.get_refusal() : groups_.get_refusal();
   }
 
   [[nodiscard]] std::vector<std::string> describe_waits() const {
@@ -236,7 +241,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
     const bool may_be_rolled_back = request.highest_revision() > log_.get_revision() ||
                                     (!log_.get_alarm().empty() && log_.has_unverified_positions());
-    if (log_.is_ready() && restart_guard_.can_grant() && membership_guard_.get_refusal().empty() &&
+    if (log_.is_ready() && restart_guard_.can_grant() && get_refusal().empty() &&
         (!may_be_rolled_back || (leases_.has_lease(connection) && log_.get_alarm().empty()))) {
       leases_.grant_lease(connection, request, log_.get_position());
     }

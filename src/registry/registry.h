@@ -28,6 +28,8 @@ struct RegistryOptions {
   LocalRecord* local_record = nullptr;  // Optional. It must outlive the registry.
   // The earlier address of this controller, at which an operator has stopped it for good.
   std::string replaced_address;
+  // Every earlier process with this ID has exited. With 0, that is assumed of all earlier processes.
+  std::uint64_t disk_id = 0;
 };
 
 struct RegistryStatus {
@@ -73,8 +75,9 @@ class Registry {
   void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
                        FaceResultCallback on_result);
 
-  // Lets new relays join although no earlier one answers, once the earlier leases have ended. Returns false,
-  // and does nothing, if an admitted relay answers or the roster has not been read.
+  // Lets new relays join although no earlier one answers, once the earlier leases have ended. They need this
+  // from a majority of controllers. Returns false, and does nothing, if an admitted relay answers or the
+  // roster has not been read.
   [[nodiscard]] bool forget_lost_relays();
 
   [[nodiscard]] RegistryStatus get_status() const;

@@ -19,7 +19,7 @@ class Roster {
     RelaySet active_relays;  // Those that request a lease, or whose lease from this process has not ended.
     bool has_earlier_leases = true;         // Of this controller's earlier processes.
     bool has_responsive_relay = false;      // Among the admitted ones.
-    bool have_delegations_expired = false;  // And LostRelayGuard allows a new roster.
+    bool have_delegations_expired = false;  // And the silent relays were given up.
   };
 
   // Must be called once, with the previous process's roster. Its versions are all below `first_version`.

@@ -21,6 +21,7 @@ wire::StoredLeaseGroups merge_records(const wire::StoredLeaseGroups& known,
   }
   *merged.mutable_direct_overrides() = stored.direct_overrides();
   merged.MergeFrom(known);
+  merged.clear_departed_relays();  // A relay of either list may have returned to the other process.
   merged.set_start_count(std::max(known.start_count(), stored.start_count()));
   merged.set_longest_group_lease_ms(
       std::max(known.longest_group_lease_ms(), stored.longest_group_lease_ms()));
@@ -73,6 +74,19 @@ void StoredGroups::set_record(wire::StoredLeaseGroups record) {
   }
 }
 
+void StoredGroups::check_record() {
+  if (!is_stored() || std::exchange(is_checking_, true)) {
+    return;
+  }
+  execute_guarded(
+      store_, lifetime_, {.conditions = {{key_, key_revision_}}}, [this](const store::StoreResult& result) {
+        is_checking_ = false;
+        if (result.error.empty() && !result.conditions_held && !std::exchange(is_writing_, true)) {
+          write_value();
+        }
+      });
+}
+
 // A read is a transaction that creates the record unless there is one, so it goes through consensus. The
 // condition of each later one keeps a delayed write from replacing a newer record.
 void StoredGroups::write_value() {
@@ -102,6 +116,13 @@ void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t wri
     if (!stored.ParseFromString(entry.value)) {
       spdlog::critical("the store key {} does not hold StoredLeaseGroups; this controller confirms no write",
                        key_);
+      return;
+    }
+    if (record_ && stored.start_count() > record_->start_count() && stored.disk_id() != 0 &&
+        stored.disk_id() != record_->disk_id()) {
+      refusal_ =
+          "a later process with another state_directory has replaced this controller; stop one of them";
+      spdlog::critical("registry alarm: {}", refusal_);
       return;
     }
     load_record(stored);

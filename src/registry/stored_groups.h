@@ -30,6 +30,10 @@ class StoredGroups {
   void set_store_verified(bool is_verified);
   // Writes `record`, and retries until it is stored or replaced. Requires that `on_read` has been invoked.
   void set_record(wire::StoredLeaseGroups record);
+  // Reads the record again if another process has written it.
+  void check_record();
+  // Not empty once a later process with another disk has written the record. Nothing is written after that.
+  [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
   // True if the store has the record of the last set_record(), and no other write of this process can commit.
   [[nodiscard]] bool is_stored() const { return record_ && !is_writing_ && !needs_read_; }
 
@@ -51,6 +55,8 @@ class StoredGroups {
   bool is_store_verified_ = false;
   bool needs_read_ = true;  // key_revision_ may be from another store.
   bool is_writing_ = false;
+  bool is_checking_ = false;
+  std::string refusal_;
   std::unique_ptr<Timer> retry_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -5,7 +5,7 @@ force-black succeeds on the relays. The relays are killed and replaced by relays
 and the failed nodes return. The creator must be black on the new relays. If those wait for an administrator,
 the documented steps must start them.
 --outage=partition: no node is down, but a partition resets every connection between a relay and a controller.
---control: the outage ends 10 s before the relays are replaced.
+--control: the outage ends 10 s before the relays are replaced, so force-black is not repeated.
 """
 
 import json
@@ -26,7 +26,7 @@ from harness.variant import Variant
 VARIANTS = [
     Variant(seconds=90),
     Variant("--control", seconds=55),
-    Variant("--outage=partition", seconds=45, xfail="strict"),
+    Variant("--outage=partition", seconds=90),
     Variant("--outage=partition --control", seconds=55),
 ]
 
@@ -93,6 +93,8 @@ def main():
             require_condition("admin forget-relays" in status, f"status does not explain the wait: {status}")
             print("the new relays wait for an administrator")
             cluster.run_command("admin", "force-black", 1).check_returncode()
+            cluster.run_command("admin", "forget-relays").check_returncode()
+        if IS_CONTROL:
             cluster.run_command("admin", "forget-relays").check_returncode()
         cluster.wait_until_ready(MAX_OUTAGE_MS / 1000 + 40)
         print(f"new relays ready after {get_time() - start_time:.0f} s")

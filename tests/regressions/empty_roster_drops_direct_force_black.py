@@ -22,7 +22,7 @@ from harness.outcome import require_condition
 from harness.streams import sample_stream
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=80, xfail="strict")]
+VARIANTS = [Variant(seconds=80)]
 
 
 def main():

@@ -21,7 +21,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=75), Variant("--same-address", seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=75), Variant("--same-address", seconds=75)]
 
 
 def main():

@@ -16,7 +16,7 @@ from harness.faces import register_face
 from harness.operations import start_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=55, xfail="strict")]
+VARIANTS = [Variant(seconds=35)]
 
 
 def main():

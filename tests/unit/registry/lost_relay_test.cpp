@@ -18,19 +18,59 @@ class LostRelayTest : public RegistryTest {
   void expect_wait_for_administrator(const SubscribingRelay& relay) {
     EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 400s));
     EXPECT_THAT(get_status(0).waits, testing::Contains(testing::HasSubstr("forget-relays")));
-    EXPECT_TRUE(controllers[0].registry->forget_lost_relays());
+    forget_lost_relays();
     EXPECT_TRUE(network.run_until([&] { return relay.has_lease(); }, 5s));
     EXPECT_FALSE(controllers[0].registry->forget_lost_relays());
+    network.run_for(10s);
+    EXPECT_THAT(get_status(2).waits, testing::IsEmpty());
   }
 };
 
-TEST_F(LostRelayTest, CrashThatTheControllersSawNeedsNoAdministrator) {
+// A partition that resets connections looks the same.
+TEST_F(LostRelayTest, CrashThatTheControllersSawNeedsAnAdministrator) {
+  expect_wait_for_administrator(replace_relays());
+}
+
+TEST_F(LostRelayTest, ControllerWithAnEmptyRosterDoesNotOverruleTheOthers) {
+  for (SubscribingRelay& relay : relays) {
+    relay.leave_cluster(network);
+  }
+  network.run_for(2s);
   controllers[2].kill();
-  const SubscribingRelay& relay = replace_relays();
-  controllers[2].start();
-  EXPECT_TRUE(network.run_until([&] { return relay.has_lease(); }, 190s));
+  std::ranges::for_each(relays, &SubscribingRelay::start);
   network.run_for(10s);
-  EXPECT_THAT(get_status(2).waits, testing::IsEmpty());
+  controllers[0].kill();
+  controllers[1].kill();
+  const SubscribingRelay& relay = replace_relays();
+  start_controllers();
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 400s));
+}
+
+TEST_F(LostRelayTest, RestartsDoNotRepeatTheWaitOfWrites) {
+  std::ranges::for_each(relays, &SubscribingRelay::kill);
+  for (int count = 0; count < 3; ++count) {
+    network.run_for(55s);
+    kill_controllers();
+    start_controllers();
+  }
+  EXPECT_FALSE(network.run_until([&] { return get_status(0).is_ready && get_status(0).waits.empty(); }, 14s));
+  EXPECT_TRUE(network.run_until([&] { return get_status(0).waits.empty(); }, 30s));
+}
+
+TEST_F(LostRelayTest, ReturningControllerLearnsOfDeparturesButNotOfCrashes) {
+  for (const bool is_crash : {false, true}) {
+    controllers[2].kill();
+    for (int count = 0; count < 3; ++count) {
+      add_relay();
+      network.run_for(10s);
+      SubscribingRelay& oldest_relay = relays[relays.size() - 4];
+      is_crash ? oldest_relay.kill() : oldest_relay.leave_cluster(network);
+      network.run_for(10s);
+    }
+    controllers[2].start();
+    network.run_for(6s);
+    EXPECT_EQ(get_status(2).waits.empty(), !is_crash);
+  }
 }
 
 TEST_F(LostRelayTest, LossWithoutControllersNeedsAnAdministrator) {

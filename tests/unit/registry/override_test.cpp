@@ -269,7 +269,9 @@ TEST_F(OverrideTest, NewRelayJoinsAfterTheLongestOutageIfEveryEarlierOneIsLost) 
   add_relays(2, {});
   std::ranges::for_each(relays, &SubscribingRelay::kill);
   const SubscribingRelay& relay = start_relay({}, make_directory_options("relay-2"));
-  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 179s));
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 1s));
+  forget_lost_relays();
+  EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 178s));
   EXPECT_TRUE(network.run_until([&] { return relay.has_lease(); }, 3s));
 }
 
@@ -277,7 +279,9 @@ TEST_F(OverrideTest, RelayThatJoinsAfterTheLongestOutageCanBeFencedWithinOneLeas
   add_relays(3, {});
   std::ranges::for_each(relays, &SubscribingRelay::kill);
   SubscribingRelay& relay = start_relay({kAlice}, make_directory_options("relay-3"));
-  ASSERT_TRUE(network.run_until([&] { return relay.has_lease(); }, 182s));
+  network.run_for(1s);
+  forget_lost_relays();
+  ASSERT_TRUE(network.run_until([&] { return relay.has_lease(); }, 181s));
   network.run_for(kLease);
   relay.kill();
   EXPECT_EQ(change_override(0, {alice_black_, true}), Outcome::kStored);

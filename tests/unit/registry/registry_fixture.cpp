@@ -186,6 +186,11 @@ void RegistryCluster::start_controllers() {
   std::ranges::for_each(controllers, &RegistryController::start);
 }
 
+void RegistryCluster::forget_lost_relays() {
+  EXPECT_TRUE(controllers[0].registry->forget_lost_relays());
+  EXPECT_TRUE(controllers[1].registry->forget_lost_relays());
+}
+
 bool RegistryCluster::keeps_all_leases(Duration duration) {
   const auto is_black = [](const SubscribingRelay& relay) {
     return relay.is_alive() && (!relay.has_lease() || relay.is_lease_ending());

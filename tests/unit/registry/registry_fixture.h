@@ -114,6 +114,8 @@ class RegistryCluster {
   void partition_from_controllers(const SubscribingRelay& relay);
   void kill_controllers();
   void start_controllers();
+  // On a majority of the controllers.
+  void forget_lost_relays();
   // Runs for `duration`. Returns false as soon as a live relay's lease is ending.
   [[nodiscard]] bool keeps_all_leases(Duration duration);
   void restart_controller(std::size_t index);
