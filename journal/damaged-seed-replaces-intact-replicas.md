@@ -28,12 +28,14 @@ With a million records of 512 bytes, on five busy cores, a rejoin took 17 and 23
 `test_store_snapshot.py` for each build). A member whose own database is damaged in a live key now waits for an operator, because one comparison cannot say which
 side is wrong. The supervisor depends on a second file format of etcd 3.4.
 
-## What remains
+## Running members
 
-I expected a leader whose file changes while it runs to serve the deleted face. It returns a record that cannot be decrypted, which `status` names. By reading,
-it serves the face after etcd has rebuilt its index, as at a change of CA. A member that joins with an empty or much older disk has nothing to compare.
-A periodic `HashKV` vote would shorten the first case; only an authenticated digest that controllers check would close both. Neither has been tried.
+I expected a leader whose file changes while it runs to serve the deleted face. It returned a record that could not be decrypted, for as long as it led. `VoterMonitor` now compares
+`HashKV` of the three members at one revision. A member that differs twice from both others stops and goes through the join above, so a false alarm costs only a rejoin. In the
+regression case, `face get` reported the deletion after 3.8 s. Each member's etcd hashes about 12 MiB a second on average for this, and less for a database under 12 MiB.
+
+Until the next comparison, a member that joins with an empty disk still copies the damage. That takes two faulty disks at once; the intact member then keeps its replica and waits for an operator.
 
 ## Tests
 
-`tests/regressions/damaged_seed_replaces_intact_replicas.py`. Its variant `--running` is the expected failure for what remains. `etcd_database_fuzzer` covers the reader.
+`tests/regressions/damaged_seed_replaces_intact_replicas.py`. Its variant `--running` damages a running leader. `etcd_database_fuzzer` covers the reader.

@@ -74,7 +74,7 @@ The first bootstrap uses the same path with an empty seed. It takes 1.2 s, and e
 ## Cost
 
 Every restart copies the whole database, even when the disk was current, and the other two members have no spare
-meanwhile. If a second member restarts while one is down, the store stops until all three run, where plain etcd would
+meanwhile. If a second member [crashes](store-stops-after-restart.md) while one is down, the store stops until all three run, where plain etcd would
 continue. That is the price of not knowing whether a disk is current. Running streams do not depend on the store.
 
 ## Random faults

@@ -30,6 +30,23 @@ store_supervisor::MemberOptions load_member_options(const StoreFlags& flags) {
           .erasure_period = std::chrono::seconds(flags.erasure_period_seconds)};
 }
 
+void add_stop_token_routes(HttpServer& server, store_supervisor::StopTokens& tokens) {
+  for (const char* method : {"PUT", "DELETE"}) {
+    server.add_route(method, "/v1/stop-tokens/{token}", [&tokens](const HttpRequest& request) {
+      if (request.peer_role != Role::kStore) {
+        return make_error_response(403, "stop tokens require the store certificate");
+      }
+      const std::string& token = request.path_parameters.at("token");
+      if (request.method == "PUT") {
+        tokens.add_token(token);
+      } else if (!tokens.consume_token(token)) {
+        return make_error_response(404, "this member does not hold that stop token");
+      }
+      return HttpResponse{.body = "{}"};
+    });
+  }
+}
+
 void run_store(const StoreFlags& flags) {
   const store_supervisor::MemberOptions options = load_member_options(flags);
   Node node({.role = Role::kStore,
@@ -37,11 +54,13 @@ void run_store(const StoreFlags& flags) {
              .key_directory = options.key_directory,
              .http_listen_address = options.bind_addresses.http_address,
              .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
-  store_supervisor::StoreSupervisor supervisor(node.create_loop(), node.create_loop(), options,
-                                               node.get_metrics());
+  store_supervisor::StoreSupervisor supervisor(node.create_loop(), node.create_loop(), node.create_loop(),
+                                               options, node.get_metrics());
   node.get_http_server().add_route("GET", "/v1/status", [&](const HttpRequest&) {
     return HttpResponse{.body = store_supervisor::encode_member_status(supervisor.get_status())};
   });
+  add_stop_token_routes(node.get_http_server(), supervisor.get_stop_tokens());
+  const PeriodicTimer status_timer(node.get_loop(), 500ms, [&] { supervisor.expire_status(); });
   node.set_readiness_check([&] {
     const store_supervisor::MemberStatus status = supervisor.get_status();
     return status.state == store_supervisor::MemberState::kVoting && status.has_leader;

@@ -35,6 +35,9 @@ class EtcdStore : public Store {
         maintenance_timer_(loop, kMaintenancePeriod, [this] {
           expire_queued_requests();
           start_watches();
+          if (!in_flight_.empty() && loop_.now() - in_flight_.front().start_time > kMaintenancePeriod) {
+            monitor_.probe_all_members();
+          }
         }) {}
 
   void execute(StoreTransaction transaction, std::function<void(StoreResult)> on_result) override {

@@ -26,20 +26,34 @@ void encode_keys(const StoreRange& range, etcd::RangeRequest& request) {
   request.set_range_end(range.end_key);
 }
 
+HttpCall make_grpc_call(const std::string& address, const char* method_path,
+                        const google::protobuf::MessageLite& request, Duration timeout) {
+  std::string body = encode_prefix(request.ByteSizeLong());
+  request.AppendToString(&body);
+  return {.method = "POST",
+          .address = address,
+          .target = method_path,
+          .body = std::move(body),
+          .headers = {{"content-type", "application/grpc"}, {"te", "trailers"}},
+          .timeout = timeout,
+          .uses_http2 = true};
+}
+
 // A failed call has no message, and its cause is in a header or trailer.
-etcd::TxnResponse decode_response(const HttpResult& result) {
+template <typename Response>
+Response decode_response(const HttpResult& result) {
   if (!result.error.empty()) {
     throw std::runtime_error(result.error);
   }
   const std::string& body = result.response.body;
-  etcd::TxnResponse response;
+  Response response;
   if (result.response.status != 200 || body.size() < kPrefixBytes ||
       !body.starts_with(encode_prefix(body.size() - kPrefixBytes)) ||
       !response.ParseFromArray(body.data() + kPrefixBytes, static_cast<int>(body.size() - kPrefixBytes))) {
     const auto cause = result.response.headers.find("grpc-message");
     throw std::runtime_error(cause != result.response.headers.end() && !cause->second.empty()
                                  ? cause->second
-                                 : fmt::format("HTTP status {} and {} bytes that are not a TxnResponse",
+                                 : fmt::format("HTTP status {} and {} bytes that are not a gRPC response",
                                                result.response.status, body.size()));
   }
   return response;
@@ -71,19 +85,22 @@ HttpCall make_transaction_call(const std::string& address, const StoreTransactio
     read.set_revision(range.revision);
     *request.add_failure()->mutable_request_range() = read;
   }
-  std::string body = encode_prefix(request.ByteSizeLong());
-  request.AppendToString(&body);
-  return {.method = "POST",
-          .address = address,
-          .target = "/etcdserverpb.KV/Txn",
-          .body = std::move(body),
-          .headers = {{"content-type", "application/grpc"}, {"te", "trailers"}},
-          .timeout = timeout,
-          .uses_http2 = true};
+  return make_grpc_call(address, "/etcdserverpb.KV/Txn", request, timeout);
+}
+
+HttpCall make_hash_call(const std::string& address, std::int64_t revision, Duration timeout) {
+  etcd::HashKVRequest request;
+  request.set_revision(revision);
+  return make_grpc_call(address, "/etcdserverpb.Maintenance/HashKV", request, timeout);
+}
+
+DatabaseHash decode_hash_result(const HttpResult& result) {
+  const auto response = decode_response<etcd::HashKVResponse>(result);
+  return {response.compact_revision(), response.hash()};
 }
 
 StoreResult decode_transaction_result(const HttpResult& result, std::size_t read_count) {
-  etcd::TxnResponse response = decode_response(result);
+  auto response = decode_response<etcd::TxnResponse>(result);
   StoreResult decoded{.conditions_held = response.succeeded(), .revision = response.header().revision()};
   for (etcd::ResponseOp& operation : *response.mutable_responses()) {
     if (!operation.has_response_range()) {

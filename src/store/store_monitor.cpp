@@ -1,5 +1,7 @@
 #include "store/store_monitor.h"
 
+#include <nlohmann/json.hpp>
+
 #include "store/etcd_gateway.h"
 
 namespace privacy_relay::store {
@@ -18,6 +20,9 @@ StoreMonitor::StoreMonitor(EventLoop& loop, Store& store, const std::vector<Stor
       store_(store),
       probe_key_(std::move(probe_key)),
       is_writable_gauge_(metrics.add_gauge("store_is_writable", "1 while this controller's writes succeed.")),
+      stores_(stores),
+      supervisor_details_(stores.size()),
+      stall_detector_(stores.size()),
       client_(loop, Role::kStore),
       probe_timer_(loop, kProbePeriod, [this] { send_probes(); }) {
   for (const StoreAddresses& addresses : stores) {
@@ -28,6 +33,11 @@ StoreMonitor::StoreMonitor(EventLoop& loop, Store& store, const std::vector<Stor
 
 StoreHealth StoreMonitor::get_health() const {
   StoreHealth health{.members = members_};
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    if (!members_[index].error.empty() && !supervisor_details_[index].empty()) {
+      health.members[index].error = supervisor_details_[index];
+    }
+  }
   if (!last_write_time_ || loop_.now() - *last_write_time_ > kMaxWriteAge) {
     health.write_error = last_write_error_.empty() ? "the store does not answer" : last_write_error_;
   }
@@ -37,18 +47,39 @@ StoreHealth StoreMonitor::get_health() const {
 void StoreMonitor::send_probes() {
   is_writable_gauge_.Set(get_health().write_error.empty() ? 1 : 0);
   send_write_probe();
-  for (StoreMemberHealth& member : members_) {
-    client_.send(make_status_call(member.address, kMemberTimeout), [&member](const HttpResult& result) {
-      try {
-        const EtcdStatus status = decode_status(result);
-        member.is_leader = status.is_leader();
-        member.error = status.is_learner ? "it is still copying the data" : status.errors;
-      } catch (const std::exception& error) {
-        member.is_leader = false;
-        member.error = error.what();
-      }
-    });
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    client_.send(make_status_call(members_[index].address, kMemberTimeout),
+                 [this, index](const HttpResult& result) { handle_status(index, result); });
   }
+}
+
+void StoreMonitor::handle_status(std::size_t index, const HttpResult& result) {
+  StoreMemberHealth& member = members_[index];
+  EtcdStatus status;
+  try {
+    status = decode_status(result);
+    member.error = status.is_learner ? "it is still copying the data" : status.errors;
+    supervisor_details_[index].clear();
+  } catch (const std::exception& error) {
+    member.error = error.what();
+    request_supervisor_detail(index);
+  }
+  stall_detector_.set_status(index, status, loop_.now());
+  member.is_leader = status.is_leader() && !stall_detector_.is_stalled(index);
+  if (member.error.empty() && stall_detector_.is_stalled(index)) {
+    member.error = kStallDescription;
+  }
+}
+
+void StoreMonitor::request_supervisor_detail(std::size_t index) {
+  client_.send({.address = stores_[index].http_address, .target = "/v1/status", .timeout = kMemberTimeout},
+               [this, index](const HttpResult& result) {
+                 try {
+                   supervisor_details_[index] = decode_json_response(result).at("detail");
+                 } catch (const std::exception&) {
+                   supervisor_details_[index].clear();
+                 }
+               });
 }
 
 void StoreMonitor::send_write_probe() {

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "config/config.h"
 #include "http/http_client.h"
+#include "store/stall_detector.h"
 #include "store/store.h"
 
 namespace privacy_relay::store {
@@ -33,6 +34,8 @@ class StoreMonitor {
 
  private:
   void send_probes();
+  void handle_status(std::size_t index, const HttpResult& result);
+  void request_supervisor_detail(std::size_t index);
   void send_write_probe();
 
   EventLoop& loop_;
@@ -40,6 +43,9 @@ class StoreMonitor {
   std::string probe_key_;
   prometheus::Gauge& is_writable_gauge_;
   std::vector<StoreMemberHealth> members_;
+  std::vector<StoreAddresses> stores_;
+  std::vector<std::string> supervisor_details_;  // By member: why its etcd does not run, or empty.
+  StallDetector stall_detector_;
   std::optional<TimePoint> last_write_time_;
   std::string last_write_error_;
   bool is_write_pending_ = false;

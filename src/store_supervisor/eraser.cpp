@@ -4,13 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstdlib>
 #include <ctime>
 #include <stdexcept>
 
 #include "store_supervisor/file_shredder.h"
 #include "store_supervisor/member_directory.h"
+#include "store_supervisor/stoppable_sleep.h"
 
 namespace privacy_relay::store_supervisor {
 namespace {
@@ -27,15 +27,6 @@ constexpr Duration kPurgeTimeout = 90s;
 constexpr std::size_t kLogSegmentBytes = 64'000'000;
 constexpr std::size_t kCatchUpEntryCount = 5000;
 constexpr std::size_t kConcurrentWriteCount = 8;
-
-void sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
-  if (stop_token.stop_requested()) {
-    throw std::runtime_error("the member stops voting");
-  }
-}
 
 std::vector<fs::path> list_files(const fs::path& directory, const auto& is_selected) {
   std::vector<fs::path> paths;
@@ -105,7 +96,7 @@ void Eraser::run_round(const std::stop_token& stop_token) {
   link_replica_files(replica_path_);
 
   client_.compact_history(options_.index, revision);
-  // etcd answers no request while it defragments, and controllers use only the leader.
+  // etcd answers no request while it defragments, and controllers use the leader.
   client_.hand_over_leadership(options_.index);
   client_.defragment_database(options_.index);
   rotate_log(stop_token);

@@ -1,12 +1,12 @@
 #include "store_supervisor/member_client.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
 #include "http/send_calls.h"
-#include "store/etcd_transaction.h"
 
 namespace privacy_relay::store_supervisor {
 namespace {
@@ -26,6 +26,15 @@ std::vector<EtcdMember> decode_members(const json& response) {
                        .is_learner = member.value("isLearner", false)});
   }
   return members;
+}
+
+// `page` is in Prometheus's text format.
+bool parse_metric(const std::string& page, const std::string& name, double& value) {
+  const std::string prefix = "\n" + name + " ";
+  const std::size_t offset = page.find(prefix);
+  const std::size_t begin = offset + prefix.size();
+  return offset != std::string::npos &&
+         absl::SimpleAtod(page.substr(begin, page.find('\n', begin) - begin), &value);
 }
 
 }  // namespace
@@ -55,6 +64,29 @@ std::optional<store::EtcdStatus> MemberClient::get_etcd_status(std::size_t index
   return result.response.status == 200 ? std::optional(store::decode_status(result)) : std::nullopt;
 }
 
+std::optional<SyncTotals> MemberClient::get_sync_totals(std::size_t index) {
+  const HttpCall call{
+      .address = stores_[index].client_address, .target = "/metrics", .timeout = kStatusTimeout};
+  const std::string page = send_calls(loop_, client_, {call})[0].response.body;
+  SyncTotals totals;
+  const bool is_valid = parse_metric(page, "etcd_disk_wal_fsync_duration_seconds_count", totals.count) &&
+                        parse_metric(page, "etcd_disk_wal_fsync_duration_seconds_sum", totals.seconds);
+  return is_valid ? std::optional(totals) : std::nullopt;
+}
+
+store::DatabaseHash MemberClient::hash_database(std::size_t index, std::int64_t revision) {
+  const HttpCall call = store::make_hash_call(stores_[index].client_address, revision, kTransactionTimeout);
+  return store::decode_hash_result(send_calls(loop_, grpc_client_, {call})[0]);
+}
+
+bool MemberClient::send_stop_token(std::size_t index, const std::string& method, const std::string& token) {
+  const HttpCall call{.method = method,
+                      .address = stores_[index].http_address,
+                      .target = "/v1/stop-tokens/" + token,
+                      .timeout = kStatusTimeout};
+  return send_calls(loop_, client_, {call})[0].response.status == 200;
+}
+
 std::vector<EtcdMember> MemberClient::list_members(std::size_t index) {
   return decode_members(call_etcd(index, "cluster/member/list", json::object()));
 }
@@ -82,12 +114,17 @@ void MemberClient::hand_over_leadership(std::size_t index) {
   }
   const std::vector<std::optional<MemberStatus>> statuses = get_supervisor_statuses();
   for (std::size_t other = 0; other < statuses.size(); ++other) {
-    if (other != index && statuses[other] && statuses[other]->state == MemberState::kVoting) {
-      call_etcd(index, "maintenance/transfer-leadership",
-                {{"targetID", get_etcd_status(other).value().member_id}});
+    if (other != index && statuses[other] && statuses[other]->state == MemberState::kVoting &&
+        statuses[other]->has_leader) {
+      transfer_leadership(index, other);
       return;
     }
   }
+}
+
+void MemberClient::transfer_leadership(std::size_t leader_index, std::size_t target_index) {
+  call_etcd(leader_index, "maintenance/transfer-leadership",
+            {{"targetID", get_etcd_status(target_index).value().member_id}});
 }
 
 std::int64_t MemberClient::execute_transactions(std::size_t index, const store::StoreTransaction& transaction,

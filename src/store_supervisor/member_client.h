@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "http/http_client.h"
 #include "store/etcd_gateway.h"
+#include "store/etcd_transaction.h"
 #include "store/store.h"
 #include "store_supervisor/member_status.h"
 
@@ -21,6 +22,12 @@ struct EtcdMember {
   bool is_learner = false;
 };
 
+// The syncs of a member's write-ahead log since its etcd started.
+struct SyncTotals {
+  double count = 0;
+  double seconds = 0;
+};
+
 // Blocking calls to the supervisors and the etcd servers of the store, by member index. They run `loop`.
 // Membership calls throw std::exception on failure; a change may then still take effect.
 class MemberClient {
@@ -31,6 +38,11 @@ class MemberClient {
   [[nodiscard]] std::vector<std::optional<MemberStatus>> get_supervisor_statuses();
   // etcd answers only once it has caught up with the cluster after its start.
   [[nodiscard]] std::optional<store::EtcdStatus> get_etcd_status(std::size_t index);
+  [[nodiscard]] std::optional<SyncTotals> get_sync_totals(std::size_t index);
+  // Throws std::exception on failure.
+  [[nodiscard]] store::DatabaseHash hash_database(std::size_t index, std::int64_t revision);
+  // PUT adds `token` to the StopTokens of member `index`, and DELETE consumes it. Returns true on success.
+  bool send_stop_token(std::size_t index, const std::string& method, const std::string& token);
 
   [[nodiscard]] std::vector<EtcdMember> list_members(std::size_t index);
   // Returns all members, the new one included.
@@ -40,6 +52,7 @@ class MemberClient {
   void update_peer_url(std::size_t index, std::uint64_t member_id, const std::string& peer_url);
   // Makes another voter the leader, if member `index` leads and there is one.
   void hand_over_leadership(std::size_t index);
+  void transfer_leadership(std::size_t leader_index, std::size_t target_index);
 
   // Sends `count` copies of `transaction` at once, and returns the store's revision after one of them.
   std::int64_t execute_transactions(std::size_t index, const store::StoreTransaction& transaction,

@@ -28,6 +28,7 @@ constexpr Duration kLeaderTimeout = 1500ms;
 constexpr Duration kContactTimeout = 3s;
 // A seed with a majority of voters waits this long for the rest, because its restart pauses a store of two.
 constexpr Duration kLastVoterTimeout = 5s;
+constexpr Duration kMaxStatusAge = 5s;
 // Each recovery skips more terms than the elections after the previous one can have used. It also skips a
 // random number, so that two recoveries from copies of the same disks share no term.
 constexpr std::uint64_t kRecoveryTermStride = std::uint64_t{1} << 32U;
@@ -57,10 +58,11 @@ std::string format_initial_cluster(const std::vector<EtcdMember>& members, const
 
 }  // namespace
 
-StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, MemberOptions options,
-                                 const Metrics& metrics)
+StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, EventLoop& monitor_loop,
+                                 MemberOptions options, const Metrics& metrics)
     : loop_(loop),
       eraser_loop_(eraser_loop),
+      monitor_loop_(monitor_loop),
       options_(std::move(options)),
       directory_(options_.data_directory),
       client_(loop, options_.stores),
@@ -99,10 +101,16 @@ void StoreSupervisor::run() {
         failure_counter_.Increment();
         spdlog::warn("waiting again: {}", error.what());
       }
+      const bool was_voting = get_status().state == MemberState::kVoting;
+      stop_tokens_.set_voting(false);
       etcd_.stop();
       eraser_.reset();
+      monitor_.reset();
       // Not kWaiting, which promises a session with a log that has been read.
       publish_status({.state = MemberState::kJoining, .detail = error.what()});
+      if (is_stop_requested_ && was_voting) {
+        deposit_stop_token();
+      }
       std::this_thread::sleep_for(is_stop_requested_ ? 0s : retry_delay);
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
@@ -112,6 +120,17 @@ void StoreSupervisor::run() {
 MemberStatus StoreSupervisor::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;
+}
+
+void StoreSupervisor::expire_status() {
+  const std::scoped_lock lock(mutex_);
+  if (status_.has_leader && read_boot_clock() > status_time_ + kMaxStatusAge) {
+    status_.is_leader = false;
+    status_.has_leader = false;
+    status_.detail = "its supervisor is blocked; its disk may have stalled";
+    is_leader_gauge_.Set(0);
+    has_leader_gauge_.Set(0);
+  }
 }
 
 std::filesystem::path StoreSupervisor::wait_and_start() {
@@ -124,6 +143,13 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
   for (std::uint64_t term = 0;;) {
     publish_status(status);
     const Statuses statuses = client_.get_supervisor_statuses();
+    if (replicas.size() == 1 && consume_stop_token(statuses, replicas[0])) {
+      spdlog::info("another member confirms that this disk is current; restarting etcd with it");
+      publish_status({.state = MemberState::kVoting});
+      recoveries_ = replicas[0].history.recoveries;
+      etcd_.start(replicas[0].path, true);
+      return replicas[0].path;
+    }
     if (const std::optional<std::size_t> contact_index = find_contact(statuses)) {
       return join_cluster(*contact_index, statuses, replicas);
     }
@@ -157,6 +183,39 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
     reserve_term(std::max(term, highest_reserved_term), status);
     sleep_while_running(kRecoveryPollPeriod);
   }
+}
+
+std::vector<std::size_t> StoreSupervisor::list_other_voters(const Statuses& statuses) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (index != options_.index && statuses[index] && statuses[index]->state == MemberState::kVoting) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// A token outlasts a rejoin. Among three members, both others then know that its identity is removed. The log
+// must end in the current term, because the token does not cover a vote in an undecided election.
+void StoreSupervisor::deposit_stop_token() {
+  try {
+    const std::vector<std::size_t> voter_indexes = list_other_voters(client_.get_supervisor_statuses());
+    if (options_.stores.size() != 3 || voter_indexes.empty()) {
+      return;
+    }
+    const LogSummary log = directory_.read_replicas().at(0).log;
+    if (log.last_position.term == log.current_term) {
+      client_.send_stop_token(voter_indexes[0], "PUT", make_stop_token(options_.index, log));
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("the next start needs both other members: {}", error.what());
+  }
+}
+
+bool StoreSupervisor::consume_stop_token(const Statuses& statuses, const Replica& replica) {
+  const std::vector<std::size_t> voter_indexes = list_other_voters(statuses);
+  return voter_indexes.size() == 1 &&
+         client_.send_stop_token(voter_indexes[0], "DELETE", make_stop_token(options_.index, replica.log));
 }
 
 // A member that cannot write stays in its session, so that the others can recover with its agreement.
@@ -376,8 +435,16 @@ void StoreSupervisor::remove_failed_learner(const std::vector<EtcdMember>& membe
 
 void StoreSupervisor::monitor_voter(const std::filesystem::path& replica_path) {
   eraser_.emplace(eraser_loop_, options_, replica_path);
+  const VoterMonitor& monitor = monitor_.emplace(monitor_loop_, options_);
+  stop_tokens_.set_voting(true);
   last_leader_time_ = loop_.now();
   for (TimePoint next_reload_time;;) {
+    // The join compares each key, and keeps the replica if one differs.
+    if (monitor.is_database_damaged()) {
+      hand_over_leadership();
+      throw std::runtime_error(
+          "its database differs from that of the majority, so one of the disks is faulty");
+    }
     poll_etcd(MemberState::kVoting, replica_path);
     sleep_while_running(kVoterPollPeriod);
     if (loop_.now() >= next_reload_time) {
@@ -402,10 +469,12 @@ std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
                                                             const std::filesystem::path& replica_path) {
   const std::optional<store::EtcdStatus> status = client_.get_etcd_status(options_.index);
   const std::int64_t erasure_time = eraser_ ? eraser_->get_erasure_time() : read_erasure_time(replica_path);
-  const bool has_leader = status && status->leader_id != 0;
+  const bool is_stalled = monitor_ && monitor_->is_stalled();
+  const bool has_leader = status && status->leader_id != 0 && !is_stalled;
   publish_status({.state = state,
-                  .is_leader = status && status->is_leader(),
+                  .is_leader = status && status->is_leader() && !is_stalled,
                   .has_leader = has_leader,
+                  .detail = is_stalled ? store::kStallDescription : "",
                   .erasure_time = erasure_time,
                   .is_erasing = eraser_ && eraser_->is_erasing(),
                   .history = {.recoveries = recoveries_}});
@@ -457,6 +526,7 @@ void StoreSupervisor::publish_status(MemberStatus status) {
     spdlog::info("waiting: {}", status.detail);
   }
   status_ = std::move(status);
+  status_time_ = read_boot_clock();
 }
 
 }  // namespace privacy_relay::store_supervisor

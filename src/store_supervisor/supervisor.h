@@ -2,7 +2,8 @@
 //
 // A member never votes with data that it found on disk at startup. It either *joins* as a new member
 // through a quorum of the others, or, once all members are stopped and its log is the most recent,
-// *seeds* a one-member cluster that the others join.
+// *seeds* a one-member cluster that the others join. The exception is a disk that a stop token proves
+// current.
 #pragma once
 
 #include <atomic>
@@ -18,14 +19,18 @@
 #include "store_supervisor/member_client.h"
 #include "store_supervisor/member_directory.h"
 #include "store_supervisor/member_status.h"
+#include "store_supervisor/stop_tokens.h"
+#include "store_supervisor/voter_monitor.h"
 
 namespace privacy_relay::store_supervisor {
 
-// run() blocks one thread, which owns `loop`; another runs `eraser_loop`. The other methods are thread-safe.
+// run() blocks one thread, which owns `loop`; two others run `eraser_loop` and `monitor_loop`. The other
+// methods are thread-safe.
 class StoreSupervisor {
  public:
   // Throws std::runtime_error if no supported etcd is installed or the data directory is unusable.
-  StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, MemberOptions options, const Metrics& metrics);
+  StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, EventLoop& monitor_loop, MemberOptions options,
+                  const Metrics& metrics);
 
   // Returns after request_stop(), with etcd stopped.
   void run();
@@ -33,6 +38,9 @@ class StoreSupervisor {
   void set_partitioned(bool is_partitioned) { etcd_.set_partitioned(is_partitioned); }
 
   [[nodiscard]] MemberStatus get_status() const;
+  // Must be called periodically, because run() blocks on a frozen file system with its last status published.
+  void expire_status();
+  [[nodiscard]] StopTokens& get_stop_tokens() { return stop_tokens_; }
 
  private:
   using Statuses = std::vector<std::optional<MemberStatus>>;
@@ -57,6 +65,10 @@ class StoreSupervisor {
   // Polls the local etcd and publishes its status. Throws if only a full recovery can restore a quorum.
   std::optional<store::EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
   void hand_over_leadership();
+  void deposit_stop_token();
+  // Returns true if the others have no quorum, and one of them confirms that `replica` is current.
+  [[nodiscard]] bool consume_stop_token(const Statuses& statuses, const Replica& replica);
+  [[nodiscard]] std::vector<std::size_t> list_other_voters(const Statuses& statuses) const;
 
   void restart_etcd(const std::filesystem::path& replica_path);
   // Throws if a stop was requested or etcd has exited.
@@ -65,13 +77,16 @@ class StoreSupervisor {
 
   EventLoop& loop_;
   EventLoop& eraser_loop_;
+  EventLoop& monitor_loop_;
   MemberOptions options_;
   MemberDirectory directory_;
   MemberClient client_;
   LocalEtcd etcd_;
   std::vector<Recovery> recoveries_;  // Of the running replica.
   TimePoint last_leader_time_;
-  std::optional<Eraser> eraser_;  // While voting.
+  std::optional<Eraser> eraser_;         // While voting.
+  std::optional<VoterMonitor> monitor_;  // While voting.
+  StopTokens stop_tokens_;
   std::atomic<bool> is_stop_requested_ = false;
 
   prometheus::Gauge& has_leader_gauge_;
@@ -83,8 +98,9 @@ class StoreSupervisor {
   prometheus::Counter& seed_counter_;
   prometheus::Counter& failure_counter_;
 
-  mutable std::mutex mutex_;  // Guards `status_`.
+  mutable std::mutex mutex_;  // Guards the following members.
   MemberStatus status_{.state = MemberState::kJoining};
+  TimePoint status_time_;
 };
 
 }  // namespace privacy_relay::store_supervisor

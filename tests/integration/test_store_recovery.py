@@ -1,5 +1,6 @@
 """No restart and no empty or old disk may lose a write that the store acknowledged."""
 import contextlib
+import shutil
 import socket
 import subprocess
 import time
@@ -137,6 +138,28 @@ def test_two_members_restart_while_the_third_runs(store):
     kill_members(store.stores[:2])
     for member in store.stores[:2]:
         member.start()
+    assert_value_everywhere(store, "deleted")
+
+
+@pytest.mark.parametrize("old_disk", ["before_stop", "earlier_stop"])
+def test_stop_token_admits_no_old_disk(store, old_disk, tmp_path):
+    member_a, member_b, member_c = store.stores
+    member_c.pause()
+    write_value(member_b, KEY, "registered")
+    if old_disk == "before_stop":
+        copy_disk(member_b, tmp_path / "old")
+    else:
+        member_b.drain()
+        shutil.copytree(member_b.data_directory, tmp_path / "old")
+        member_b.start()
+    write_value(member_b, KEY, "deleted")
+    member_b.drain()
+    replace_disk(member_b, tmp_path / "old")
+    shutil.rmtree(tmp_path / "old")
+    member_b.start()
+    assert_unavailable([member_b])
+    assert get_status(member_b)["state"] == "waiting"
+    member_c.resume()
     assert_value_everywhere(store, "deleted")
 
 

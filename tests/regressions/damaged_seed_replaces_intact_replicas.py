@@ -34,7 +34,7 @@ VARIANTS = [
     Variant(seconds=60),
     Variant("--case=override", seconds=60),
     Variant("--case=value", seconds=70),
-    Variant("--running", seconds=40, xfail="intermittent"),
+    Variant("--running", seconds=25),
 ]
 
 

@@ -22,7 +22,7 @@ from harness.processes import set_parent_death_signal
 from harness.store import find_etcd_process_id, find_store_member
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30, core_count=2)]
 
 
 SYNC_DELAY_MICROSECONDS = get_option("sync-delay-microseconds", 450_000)

@@ -21,7 +21,7 @@ from harness.store import find_etcd_process_id, find_store_member
 from harness.variant import Variant
 from harness.volumes import mount_volume
 
-VARIANTS = [Variant(seconds=55, xfail="intermittent")]
+VARIANTS = [Variant(seconds=55)]
 
 
 def mount_store_disks(cluster):

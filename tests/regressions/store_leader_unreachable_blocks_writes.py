@@ -17,7 +17,7 @@ from harness.outcome import require_success
 from harness.store import describe_stores, find_store_leader
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():
