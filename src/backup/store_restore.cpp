@@ -1,6 +1,7 @@
 #include "backup/store_restore.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <random>
@@ -27,6 +28,9 @@ constexpr std::size_t kCreatorsPerTransaction = 500;
 constexpr std::uint64_t kRevisionsPerSecond = std::uint64_t{1} << 20U;
 // Likewise the term, which is the high 24 bits of a stream ID, moves to the minutes since this day.
 constexpr sys_days kTermEpoch = 2026y / January / 1;
+// If the clock is behind the last restore of a backup, that history's length is unknown. This allows for 9e10
+// writes and 1,440 elections.
+constexpr hours kClockErrorMargin{24};
 constexpr std::size_t kMaxControllerCount = 9;
 // For elections and starts of controllers that no record has.
 constexpr std::uint64_t kTermMargin = 1000;
@@ -44,14 +48,16 @@ class Restore {
   RestoreSummary run() {
     read_content();
     read_records();
+    skip_earlier_restore();
     raise_term(changes_.progress.term);
     if (needs_load_) {
       load_backup();
     }
-    const auto unix_seconds = static_cast<std::uint64_t>(options_.time.time_since_epoch() / 1s);
+    const auto unix_seconds = static_cast<std::uint64_t>(time_.time_since_epoch() / 1s);
     summary_.new_revision =
         (std::max(get_known_revision() / kRevisionsPerSecond + 1, unix_seconds) + 1) * kRevisionsPerSecond;
     replay_writes();
+    mark_backup();
     finish_restore();
     return summary_;
   }
@@ -124,11 +130,35 @@ class Restore {
     }
   }
 
+  // Without complete records, only the marker beside the backup knows the earlier restores from it.
+  void skip_earlier_restore() {
+    if (options_.backup_path.empty() || summary_.incompleteness.empty()) {
+      return;
+    }
+    const RevisionMarker marker(std::filesystem::absolute(options_.backup_path));
+    // A restore's revision is that of the second after its time.
+    const sys_seconds earlier_time = sys_seconds(seconds(marker.get_revision() / kRevisionsPerSecond)) - 1s;
+    if (time_ < earlier_time) {
+      time_ = earlier_time + kClockErrorMargin;
+    }
+  }
+
+  void mark_backup() const {
+    try {
+      if (!options_.backup_path.empty()) {
+        RevisionMarker(std::filesystem::absolute(options_.backup_path))
+            .raise_position(registry::make_position(summary_.new_revision, history_id_));
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot record the restore beside the backup: {}", error.what());
+    }
+  }
+
   void raise_term(std::uint64_t known_term) {
     wire::LeaderRecord leader;
     leader.ParseFromString(read_entry(kLeaderKey).value);
     const auto minute_count =
-        static_cast<std::uint64_t>(std::max<std::int64_t>((options_.time - kTermEpoch) / 1min, 0));
+        static_cast<std::uint64_t>(std::max<std::int64_t>((time_ - kTermEpoch) / 1min, 0));
     summary_.new_term =
         std::max({summary_.new_term, std::max(known_term, leader.term()) + kTermMargin, minute_count});
   }
@@ -278,6 +308,7 @@ class Restore {
   const TransactionExecutor& execute_;
   registry::RecordCipher& cipher_;
   const RestoreOptions& options_;
+  sys_seconds time_ = floor<seconds>(options_.time);
   store::StoreEntry head_;
   std::uint64_t history_id_ = generate_history_id();
   registry::StoreHistory content_;  // Of the backup if needs_load_, and otherwise of the store.

@@ -19,7 +19,7 @@ from harness.processes import run_tool
 from harness.recovery import finish_restore, prepare_restore
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict"), Variant("--control", seconds=20)]
+VARIANTS = [Variant(seconds=20), Variant("--control", seconds=20)]
 
 
 def restore_without_records(cluster, backup_path, clock_offset_seconds):
