@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "http/http_connection.h"
 #include "http/router.h"
@@ -12,18 +13,16 @@
 namespace privacy_relay {
 namespace {
 
-// Handlers keep requests that await a deferred reply, also after their clients have disconnected.
+// Handlers keep requests that await a deferred reply, also after their clients have disconnected. The limit
+// is for each route, so that face requests cannot block health checks or overrides.
 constexpr std::size_t kMaxPendingRequestBytes = std::size_t{64} << 20U;
 constexpr std::size_t kPendingRequestOverheadBytes = std::size_t{4} << 10U;
 
 // One request that awaits its response.
 class PendingReply {
  public:
-  PendingReply(std::weak_ptr<HttpConnection> connection, std::shared_ptr<std::size_t> pending_bytes,
-               std::size_t byte_count)
-      : connection_(std::move(connection)),
-        pending_bytes_(std::move(pending_bytes)),
-        byte_count_(byte_count) {
+  PendingReply(HttpReply reply, std::shared_ptr<std::size_t> pending_bytes, std::size_t byte_count)
+      : reply_(std::move(reply)), pending_bytes_(std::move(pending_bytes)), byte_count_(byte_count) {
     *pending_bytes_ += byte_count_;
   }
   PendingReply(const PendingReply&) = delete;
@@ -34,13 +33,11 @@ class PendingReply {
 
   void send(const HttpResponse& response) {
     *pending_bytes_ -= std::exchange(byte_count_, 0);
-    if (const auto connection = std::exchange(connection_, {}).lock()) {
-      connection->send_response(response);
-    }
+    reply_(response);
   }
 
  private:
-  std::weak_ptr<HttpConnection> connection_;
+  HttpReply reply_;
   std::shared_ptr<std::size_t> pending_bytes_;
   std::size_t byte_count_;
 };
@@ -66,18 +63,16 @@ class HttpServer::Implementation {
         [this, id] { connections_.erase(id); });
   }
 
-  void handle_request(const std::shared_ptr<HttpConnection>& connection, HttpRequest& request) {
-    const auto pending = std::make_shared<PendingReply>(connection, pending_bytes_,
-                                                        kPendingRequestOverheadBytes + request.body.size());
-    if (*pending_bytes_ > kMaxPendingRequestBytes) {
-      pending->send(make_error_response(503, "too many requests are in progress"));
-    } else {
-      router.dispatch(request, [pending](const HttpResponse& response) { pending->send(response); });
-    }
+  void handle_request(const std::shared_ptr<HttpConnection>& connection, HttpRequest& request) const {
+    router.dispatch(request, [shared_connection = std::make_shared<std::weak_ptr<HttpConnection>>(
+                                  connection)](const HttpResponse& response) {
+      if (const auto open_connection = std::exchange(*shared_connection, {}).lock()) {
+        open_connection->send_response(response);
+      }
+    });
   }
 
   EventLoop& loop_;
-  std::shared_ptr<std::size_t> pending_bytes_ = std::make_shared<std::size_t>(0);
   std::uint64_t last_connection_id_ = 0;
   std::map<std::uint64_t, std::shared_ptr<HttpConnection>> connections_;
   std::unique_ptr<Listener> listener_;
@@ -121,7 +116,25 @@ void HttpServer::add_route(const std::string& method, const std::string& pattern
 
 void HttpServer::add_deferred_route(const std::string& method, const std::string& pattern,
                                     DeferredHandler handler) {
-  implementation_->router.add_route(method, pattern, std::move(handler));
+  implementation_->router.add_route(
+      method, pattern,
+      [pattern, handler = std::move(handler), pending_bytes = std::make_shared<std::size_t>(0)](
+          const HttpRequest& request, const HttpReply& reply) {
+        const auto pending = std::make_shared<PendingReply>(
+            reply, pending_bytes, kPendingRequestOverheadBytes + request.body.size());
+        if (*pending_bytes > kMaxPendingRequestBytes) {
+          pending->send(
+              make_error_response(503, fmt::format("too many requests are in progress: over {} MiB for {} {}",
+                                                   kMaxPendingRequestBytes >> 20U, request.method, pattern)));
+          return;
+        }
+        try {
+          handler(request, [pending](const HttpResponse& response) { pending->send(response); });
+        } catch (const std::exception& error) {
+          spdlog::error("the handler of {} {} failed: {}", request.method, pattern, error.what());
+          pending->send(make_error_response(500, "internal error; see the node's log"));
+        }
+      });
 }
 
 }  // namespace privacy_relay

@@ -3,7 +3,6 @@
 #include <absl/strings/str_split.h>
 #include <event2/http.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <optional>
@@ -56,13 +55,7 @@ void Router::dispatch(HttpRequest& request, const HttpReply& reply) const {
       continue;
     }
     request.path_parameters = std::move(*parameters);
-    try {
-      route.handler(request, reply);
-    } catch (const std::exception& error) {
-      spdlog::error("the handler of {} {} failed: {}", request.method, fmt::join(route.segments, "/"),
-                    error.what());
-      reply(make_error_response(500, "internal error; see the node's log"));
-    }
+    route.handler(request, reply);
     return;
   }
   if (allowed_methods.empty()) {

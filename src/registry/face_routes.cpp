@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "security/tokens.h"
 
@@ -194,7 +195,12 @@ class FaceRoutes {
     std::vector<FaceWrite> writes = parse_import(request.body, get_request_id(request), find_format_error_);
     const auto progress = std::make_shared<ImportProgress>(ImportProgress{reply, writes.size()});
     progress->reply_if_complete();
+    std::set<CreatorId> creators;
     for (FaceWrite& write : writes) {
+      if (!creators.insert(write.creator).second) {
+        progress->add_result({.status = FaceStatus::kConflict});
+        continue;
+      }
       registry_.write_face(std::move(write),
                            [progress](const FaceResult& result) { progress->add_result(result); });
     }
@@ -244,6 +250,11 @@ class FaceRoutes {
   [[nodiscard]] CreatorId authorize_creator(const HttpRequest& request) const {
     const CreatorId creator = parse_creator(request.path_parameters.at("creator"));
     authorize_action(request, Action::kFace, creator);
+    // It would count toward the route's limit of waiting requests, which all creators share.
+    if (request.method != "PUT" && request.body.size() > kMaxReferenceBytes) {
+      throw RequestError(413, fmt::format("the unused body has {} bytes, expected at most {}",
+                                          request.body.size(), kMaxReferenceBytes));
+    }
     return creator;
   }
 

@@ -275,8 +275,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
       case MessageType::kForwardedWrite:
         return handle_proto<wire::ForwardedWrite>(message, [&](const auto& write) {
           requests_.add_request(RequestQueue::Kind::kForwardedWrite,
-                                {CreatorId{write.creator_id()}, write.reference(),
-                                 FaceVersion{write.expected_version()}, write.request_id()},
+                                {.creator = CreatorId{write.creator_id()},
+                                 .reference = write.reference(),
+                                 .expected_version = FaceVersion{write.expected_version()},
+                                 .request_id = write.request_id(),
+                                 .is_probably_new = write.is_import()},
                                 [](const FaceResult&) {});
         });
       case MessageType::kConfirmation:
@@ -321,6 +324,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     forwarded.set_reference(write.reference);
     forwarded.set_expected_version(to_integer(write.expected_version));
     forwarded.set_request_id(write.request_id);
+    forwarded.set_is_import(write.is_probably_new);
     peers_.send(link_index, MessageType::kForwardedWrite, forwarded);
     return true;
   }

@@ -10,6 +10,8 @@ namespace privacy_relay::registry {
 namespace {
 
 constexpr std::size_t kMaxRequestCount = 16'384;
+// Beyond that, so that face requests cannot stop admissions.
+constexpr std::size_t kReservedLoadCount = 4096;
 // Of each kind, so that one creator's token cannot fill the queue.
 constexpr std::size_t kMaxRequestsPerCreator = 64;
 // These limits bound the time that encoding one transaction blocks the event loop.
@@ -81,10 +83,9 @@ RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
 }
 
 void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on_result) {
-  const std::optional<std::string> error =
-      kind == Kind::kOverrideWrite || (kind == Kind::kRead && write.creator == kOverridesRecordId)
-          ? std::nullopt
-          : find_write_error(write);
+  const bool is_override = write.creator == kOverridesRecordId && kind != Kind::kWrite && kind != Kind::kLoad;
+  const std::optional<std::string> error = is_override ? std::nullopt : find_write_error(write);
+  const std::size_t max_count = kMaxRequestCount + (kind == Kind::kLoad ? kReservedLoadCount : 0);
   Request request{.kind = kind,
                   .fingerprint = compute_fingerprint(write),
                   .on_result = std::move(on_result),
@@ -93,9 +94,9 @@ void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on
   request.write = std::move(write);
   if (error) {
     complete_request(request, {.status = FaceStatus::kInvalid, .error = *error});
-  } else if (requests_.size() >= kMaxRequestCount) {
-    complete_request(request, make_unavailable_result(
-                                  fmt::format("{} registry requests are already waiting", kMaxRequestCount)));
+  } else if (requests_.size() >= max_count && !is_override) {
+    complete_request(
+        request, make_unavailable_result(fmt::format("{} registry requests are already waiting", max_count)));
   } else if (std::size_t& count = request_counts_[{request.write.creator, kind}];
              count >= kMaxRequestsPerCreator) {
     complete_request(
@@ -104,7 +105,7 @@ void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on
   } else {
     ++count;
     cache_.pin_creator(request.write.creator);
-    requests_.push_back(std::move(request));
+    requests_.insert(is_override ? requests_.begin() : requests_.end(), std::move(request));
   }
   callbacks_.on_ready();
 }
@@ -226,7 +227,7 @@ bool RequestQueue::await_barrier(Request& request) {
 
 // Returns true while another controller is expected to commit the write.
 bool RequestQueue::await_forwarded_write(Request& request) {
-  if (!request.forward_time && request.kind == Kind::kWrite && !request.write.is_probably_new &&
+  if (!request.forward_time && request.kind != Kind::kForwardedWrite &&
       callbacks_.forward_write(request.write)) {
     request.forward_time = runtime_.now();
   }

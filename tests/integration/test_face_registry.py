@@ -157,6 +157,13 @@ def test_import_adds_only_creators_that_were_never_written(shared_cluster):
     assert read_face(shared_cluster.controllers[2], 399) == FIRST_FACE
 
 
+def test_import_skips_a_repeated_creator(shared_cluster):
+    faces = [{"creator_id": "500", "reference_base64": base64.b64encode(FIRST_FACE).decode()}] * 100
+    response = shared_cluster.controllers[0].send_request(
+        "POST", "/v1/faces/import", {"faces": faces}, token=shared_cluster.issue_token("admin"))
+    assert response.json() == {"imported_count": 1, "skipped_count": 99}
+
+
 @pytest.mark.parametrize("creator, is_versioned, expected_status", [(6, True, 409), (7, False, 307)])
 def test_delayed_write_cannot_undo_a_later_deletion(shared_cluster, creator, is_versioned, expected_status):
     controller = shared_cluster.controllers[0]

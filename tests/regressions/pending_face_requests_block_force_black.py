@@ -17,7 +17,7 @@ from harness.load import Load
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=20, core_count=2)]
 
 
 CREATORS = range(1, 6)

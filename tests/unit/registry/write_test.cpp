@@ -230,5 +230,19 @@ TEST_F(RegistryTest, RequestsOfOneCreatorCannotFillTheQueue) {
   EXPECT_EQ(execute_read(0, kAlice).status, FaceStatus::kOk);
 }
 
+TEST_F(RegistryTest, FullQueueRefusesNoOverrideOrLoad) {
+  replace_face(0, kAlice, make_reference("alice"));
+  for (std::uint64_t index = 0; index < 16'384; ++index) {
+    std::ignore = start_write(0, {CreatorId{100 + index}, make_reference("face"), FaceVersion{}, "id"});
+  }
+  const PendingResult refused = start_write(0, {kBob, make_reference("bob"), FaceVersion{}, "id"});
+  bool is_loaded = false;
+  controllers[0].registry->load_face(kAlice, [&](bool result) { is_loaded = result; });
+  EXPECT_EQ(change_override(0, {{wire::OVERRIDE_CREATOR_BLACK, "1"}}),
+            controller::Overrides::Outcome::kStored);
+  EXPECT_TRUE(is_loaded);
+  EXPECT_EQ(wait_for_result(refused).status, FaceStatus::kUnavailable);
+}
+
 }  // namespace
 }  // namespace privacy_relay::registry
