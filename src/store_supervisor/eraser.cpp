@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -34,6 +35,12 @@ std::vector<fs::path> list_files(const fs::path& directory, const auto& is_selec
   return paths;
 }
 
+std::optional<std::uint64_t> find_database_inode(const fs::path& replica_path) {
+  struct stat status {};
+  return stat((replica_path / "member" / "snap" / "db").c_str(), &status) == 0 ? std::optional(status.st_ino)
+                                                                               : std::nullopt;
+}
+
 }  // namespace
 
 Eraser::Eraser(EventLoop& loop, MemberOptions options, fs::path replica_path)
@@ -42,6 +49,7 @@ Eraser::Eraser(EventLoop& loop, MemberOptions options, fs::path replica_path)
       replica_path_(std::move(replica_path)),
       client_(loop, options_.stores),
       erasure_time_(read_erasure_time(replica_path_)),
+      database_inode_(find_database_inode(replica_path_)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void Eraser::run(const std::stop_token& stop_token) {
@@ -52,6 +60,7 @@ void Eraser::run(const std::stop_token& stop_token) {
       delay = kPollPeriod;
       link_replica_files(replica_path_);
       shred_deleted_files(replica_path_);
+      detect_snapshot();
       // A time in the future, after a step of the wall clock, is due too.
       const bool is_due = std::abs(std::time(nullptr) - erasure_time_) >= options_.erasure_period.count();
       if (is_due && try_lock_erasure(stop_token)) {
@@ -64,6 +73,18 @@ void Eraser::run(const std::stop_token& stop_token) {
     }
     is_erasing_ = false;
   }
+}
+
+// The snapshot includes the leader's free pages, whose last erasure may be a whole period old.
+bool Eraser::detect_snapshot() {
+  const std::optional<std::uint64_t> inode = find_database_inode(replica_path_);
+  if (inode == database_inode_) {
+    return false;
+  }
+  erasure_time_ = std::min<std::int64_t>(erasure_time_, std::time(nullptr) - options_.erasure_period.count());
+  write_erasure_time(replica_path_, erasure_time_);
+  database_inode_ = inode;
+  return true;
 }
 
 // The flag is published before the others' flags are read, so two members cannot both find none.
@@ -99,6 +120,7 @@ void Eraser::run_round(const std::stop_token& stop_token) {
   // etcd answers no request while it defragments, and controllers use the leader.
   client_.hand_over_leadership(options_.index);
   client_.defragment_database(options_.index);
+  database_inode_ = find_database_inode(replica_path_);
   rotate_log(stop_token);
   is_erasing_ = false;
 
@@ -113,6 +135,9 @@ void Eraser::run_round(const std::stop_token& stop_token) {
     }
   }
   shred_deleted_files(replica_path_);
+  if (detect_snapshot()) {
+    return;
+  }
   write_erasure_time(replica_path_, start_time);
   erasure_time_ = start_time;
   spdlog::info("erased the values that were deleted before Unix time {}", start_time);

@@ -27,6 +27,8 @@ class Eraser {
   void run(const std::stop_token& stop_token);
   void run_round(const std::stop_token& stop_token);
   [[nodiscard]] bool try_lock_erasure(const std::stop_token& stop_token);
+  // Makes a round due and returns true if etcd has replaced its database with a snapshot of the leader's.
+  bool detect_snapshot();
   void rotate_log(const std::stop_token& stop_token);
 
   EventLoop& loop_;
@@ -34,6 +36,7 @@ class Eraser {
   std::filesystem::path replica_path_;
   MemberClient client_;
   std::atomic<std::int64_t> erasure_time_;
+  std::optional<std::uint64_t> database_inode_;
   std::atomic<bool> is_erasing_ = false;
   std::jthread thread_;
 };

@@ -241,8 +241,11 @@ std::optional<SeedDecision> StoreSupervisor::agree_on_seed(const Statuses& statu
   for (const std::optional<MemberStatus>& member : statuses) {
     if (!member || member->state != MemberState::kWaiting) {
       status.observed_session_ids.clear();
-      status.detail = fmt::format("no quorum to join, and member {} is {}", members.size(),
-                                  member ? "not waiting" : "unreachable");
+      const auto absent = std::ranges::find_if_not(statuses, &std::optional<MemberStatus>::has_value);
+      status.detail =
+          absent != statuses.end()
+              ? fmt::format("no quorum to join, and member {} is unreachable", absent - statuses.begin())
+              : fmt::format("no quorum to join, and member {} is not waiting", members.size());
       return std::nullopt;
     }
     members.push_back(*member);

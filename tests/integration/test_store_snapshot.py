@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import wait_until
-from store_members import STORE_ONLY, call_etcd, encode_text, kill_members, replace_disk
+from store_members import STORE_ONLY, call_etcd, encode_text, get_status, kill_members, replace_disk
 
 RECORD_COUNT = int(os.environ.get("STORE_RECORD_COUNT", 2_000))
 BATCH_SIZE = 1_000
@@ -58,3 +58,15 @@ def test_members_recover_from_a_snapshot(start_cluster):
     kill_members(cluster.stores)
     replace_disk(next(other for other in cluster.stores if other is not member))
     restart_members("restart of all", cluster.stores)
+
+
+def test_voter_that_receives_a_snapshot_erases_again(start_cluster):
+    cluster = start_cluster(**STORE_ONLY)
+    leader = cluster.find_leader("store")
+    follower = next(member for member in cluster.stores if member is not leader)
+    erasure_time = get_status(follower)["erasure_time"]
+    follower.pause()
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        list(executor.map(append_entries, [leader] * WRITER_COUNT))
+    follower.resume()
+    wait_until(lambda: get_status(follower)["erasure_time"] < erasure_time, 60)
