@@ -7,6 +7,6 @@
   once instead of within 1 s.
 - **Rejected, on paper.** An alarm: nothing is lost, so an operator would have nothing to repair. Terms from the wall clock: one wrong clock would use up the 24 bits.
 - **Cost.** One more sync of the change record for each election, in the background.
-- **What remains.** A controller that has lost its change record, or was down during the removed term, can win that very term if it starts first. An
-  independent model test found the second; `lagging_controller_reuses_stream_ids` is an expected failure. A fix, not built, needs the terms of a majority before the first grant.
-- **Test.** The regression case `rollback_reuses_stream_ids_without_alarm`.
+- **A second path.** A controller that had lost its change record, or was down during the removed term, won that very term if it started first. An independent model test
+  found it. Each controller now sends its recorded term when it connects, and a leader whose term is not above that of a new peer is elected again. Relays need two controllers before they take streams.
+- **Tests.** The regression cases `rollback_reuses_stream_ids_without_alarm` and `lagging_controller_reuses_stream_ids`.

@@ -28,7 +28,8 @@ class Controller::Implementation {
                           .face_key = options.face_key,
                           .local_record = options.local_record,
                           .replaced_address = options.replaced_address,
-                          .disk_id = options.disk_id},
+                          .disk_id = options.disk_id,
+                          .recorded_term = options.recorded_term},
         registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
@@ -83,6 +84,7 @@ class Controller::Implementation {
             })),
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
+    registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
   }
 
   // The leader answers its waiting clients through sessions and the placement service.
@@ -122,7 +124,7 @@ class Controller::Implementation {
                   leader_ = std::make_unique<Leader>(leader_context_, term, dispatches_per_frame_, metrics_);
                 },
             .on_deposed = [this] { leader_.reset(); },
-            .can_lead = [this] { return !health_.is_isolated(); },
+            .can_lead = [this] { return !health_.is_isolated() && !registry_.has_local_alarm(); },
             .has_relay = [this] { return health_.has_contact(); },
             .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
             .get_admitted_frames_per_second = [this] { return leader_->get_installed_frames_per_second(); }};

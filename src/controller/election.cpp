@@ -40,6 +40,14 @@ void Election::observe_term(std::uint64_t term) {
   }
 }
 
+void Election::observe_earlier_term(std::uint64_t term) {
+  if (term >= last_own_term_) {
+    step_down();
+    last_own_term_ = term;
+    highest_term_ = std::max(highest_term_, term);
+  }
+}
+
 bool Election::may_be_replaced() const {
   return is_leader_ && controller_count_ > 1 && confirmation_time_ < runtime_.now() - kTakeoverTimeout;
 }

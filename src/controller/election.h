@@ -37,6 +37,9 @@ class Election {
 
   // Reports a term that a relay has seen. A leader with a lower one is deposed.
   void observe_term(std::uint64_t term);
+  // Reports a term that another controller knew before it had contact with this process. After a rollback of
+  // the store, this one may have won it a second time, so it leads only in a higher term.
+  void observe_earlier_term(std::uint64_t term);
   // Leaves the election permanently. `on_done` runs once the store has answered, or at once for a follower.
   void resign(std::function<void()> on_done);
 

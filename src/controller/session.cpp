@@ -34,15 +34,19 @@ Session::Session(const SessionContext& context, std::uint64_t id, std::unique_pt
 }
 
 void Session::send(MessageType type, const Buffer& body) {
-  if (close_timer_) {
-    return;
+  if (!close_timer_ &&
+      !close_if_overflowing(relay_ != nullptr ? kMaxNodeQueuedBytes : kMaxClientQueuedBytes)) {
+    connection_->send(type, {}, body);
   }
-  if (connection_->get_queued_bytes() > (relay_ != nullptr ? kMaxNodeQueuedBytes : kMaxClientQueuedBytes)) {
-    context_.send_overflow_counter.Increment();
-    close("the peer has stopped reading");
-    return;
+}
+
+bool Session::close_if_overflowing(std::size_t max_queued_bytes) {
+  if (connection_->get_queued_bytes() <= max_queued_bytes) {
+    return false;
   }
-  connection_->send(type, {}, body);
+  context_.send_overflow_counter.Increment();
+  close("the peer has stopped reading");
+  return true;
 }
 
 void Session::close(const std::string& reason) {
@@ -72,13 +76,19 @@ void Session::on_message(Connection& connection, const Message& message) {
   if (close_timer_) {
     return;
   }
-  last_message_at_ = context_.runtime.now();
-  if (get_message_group(message.type) == MessageGroup::kRegistry) {
-    context_.registry.on_message(connection, message);
-    return;
-  }
   if (message.type == MessageType::kError) {
     context_.rejected_message_counter.Increment();
+    return;
+  }
+  last_message_at_ = context_.runtime.now();
+  // Registry messages and forwarded requests are answered without send().
+  if (close_if_overflowing(kMaxNodeQueuedBytes)) {
+    return;
+  }
+  if (get_message_group(message.type) == MessageGroup::kRegistry) {
+    if (!context_.registry.on_message(connection, message)) {
+      close("malformed or unauthorized registry message");
+    }
     return;
   }
   const Role role = connection.get_peer_role();

@@ -55,6 +55,7 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
   [[nodiscard]] bool may_read_requests();
+  [[nodiscard]] bool close_if_overflowing(std::size_t max_queued_bytes);
   void release_replaced_streams(const wire::RelayLoad& load);
   void record_ends(const wire::StreamEnds& ends);
   void unregister_node();

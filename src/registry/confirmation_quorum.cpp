@@ -7,6 +7,7 @@ namespace privacy_relay::registry {
 void ConfirmationQuorum::set_confirmation(std::size_t controller_index, wire::Confirmation confirmation) {
   ControllerState& controller = controllers_[controller_index];
   controller.has_reported = controller.has_reported || confirmation.is_confirming();
+  controller.is_confirming = confirmation.is_confirming();
   controller.has_sent_positions = true;
   controller.deferred_confirmation = std::move(confirmation);
 }

@@ -25,11 +25,13 @@ class ConfirmationQuorum {
   [[nodiscard]] bool has_majority_reported() const;
   // True once a majority of controllers has reported its positions, which cover every acknowledged write.
   [[nodiscard]] bool has_majority_positions() const;
+  [[nodiscard]] bool is_confirming(std::size_t index) const { return controllers_[index].is_confirming; }
   [[nodiscard]] bool is_confirmed_by_majority(CreatorId creator, FaceVersion version) const;
 
  private:
   struct ControllerState {
     std::optional<wire::Confirmation> deferred_confirmation;
+    bool is_confirming = false;
     bool has_reported = false;
     bool has_sent_positions = false;
     std::uint64_t confirmed_revision = 0;

@@ -21,9 +21,10 @@ constexpr std::size_t kMaxRecordsPerRequest = 256;
 // Record responses are optional, so they are dropped for a controller that has stopped reading.
 constexpr std::size_t kMaxQueuedResponseBytes = std::size_t{4} << 20U;
 
-Message make_hello(std::size_t controller_index) {
+Message make_hello(const RegistryOptions& options) {
   wire::RegistryHello hello;
-  hello.set_controller_index(static_cast<std::uint32_t>(controller_index));
+  hello.set_controller_index(static_cast<std::uint32_t>(options.controller_index));
+  hello.set_recorded_term(options.recorded_term);
   return {MessageType::kRegistryHello, serialize_proto(hello)};
 }
 
@@ -52,7 +53,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
             [this](const auto& list) { add_direct_overrides(list); }, metrics),
         leases_(runtime, cache_, groups_, options.lease, metrics),
         peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
-               make_hello(options.controller_index)),
+               make_hello(options)),
         log_(runtime, store, cache_, options.controller_index, options.face_key, options.local_record,
              {.on_progress = [this] { schedule_step(); },
               .on_gap = [this](std::uint64_t revision) { leases_.reload_faces(revision); },
@@ -86,21 +87,24 @@ class Registry::Implementation : public ControllerLinks::Observer {
     cache_.request_record(kOverridesRecordId);
   }
 
-  void on_message(Connection& connection, const Message& message) {
+  bool on_message(Connection& connection, const Message& message) {
     const Role role = connection.get_peer_role();
     if (role != Role::kRelay && role != Role::kController) {
       rejected_message_counter_.Increment();
       send_error(connection, wire::UNAUTHORIZED,
                  "registry messages require a relay or controller certificate");
-      return;
+      return false;
     }
     if (!(role == Role::kRelay ? handle_relay_message(connection, message)
                                : handle_peer_message(connection, message))) {
       rejected_message_counter_.Increment();
       send_malformed_error(connection, message);
-    } else if (message.type != MessageType::kLeaseRequest) {
+      return false;
+    }
+    if (message.type != MessageType::kLeaseRequest) {
       schedule_step();
     }
+    return true;
   }
 
   void on_closed(Connection& connection) {
@@ -258,6 +262,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
                             hello->controller_index() != controller_index_;
       if (is_valid) {
         peer_indices_[&connection] = hello->controller_index();
+        if (known_peer_indices_.insert(hello->controller_index()).second && on_peer_term_) {
+          on_peer_term_(hello->recorded_term());
+        }
       }
       return is_valid;
     }
@@ -465,6 +472,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::function<void()> on_override_change_;
   ControllerLinks peers_;                                             // Outgoing connections.
   absl::flat_hash_map<const Connection*, std::size_t> peer_indices_;  // Incoming connections.
+  std::set<std::size_t> known_peer_indices_;                          // They have connected before.
+  std::function<void(std::uint64_t)> on_peer_term_;
   ChangeLog log_;
   RestartGuard restart_guard_;
   MembershipGuard membership_guard_;
@@ -489,8 +498,8 @@ Registry::Registry(Runtime& runtime, store::Store& store, const RegistryOptions&
 
 Registry::~Registry() = default;
 
-void Registry::on_message(Connection& connection, const Message& message) {
-  implementation_->on_message(connection, message);
+bool Registry::on_message(Connection& connection, const Message& message) {
+  return implementation_->on_message(connection, message);
 }
 
 void Registry::on_closed(Connection& connection) {
@@ -542,6 +551,17 @@ void Registry::write_overrides(const wire::OverrideList& list, FaceVersion expec
 
 bool Registry::forget_lost_relays() {
   return implementation_->forget_lost_relays();
+}
+
+void Registry::set_term_observer(std::function<void(std::uint64_t)> on_term) {
+  implementation_->on_peer_term_ = std::move(on_term);
+}
+
+bool Registry::has_local_alarm() const {
+  return !implementation_->get_alarm().empty() &&
+         std::ranges::any_of(implementation_->peer_indices_, [this](const auto& peer) {
+           return implementation_->quorum_.is_confirming(peer.second);
+         });
 }
 
 RegistryStatus Registry::get_status() const {

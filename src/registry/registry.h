@@ -30,6 +30,7 @@ struct RegistryOptions {
   std::string replaced_address;
   // Every earlier process with this ID has exited. With 0, that is assumed of all earlier processes.
   std::uint64_t disk_id = 0;
+  std::uint64_t recorded_term = 0;  // See RegistryHello.
 };
 
 struct RegistryStatus {
@@ -50,7 +51,8 @@ class Registry {
   ~Registry();
 
   // Takes every MessageGroup::kRegistry message of an accepted connection, and checks the peer's role.
-  void on_message(Connection& connection, const Message& message);
+  // Returns false if it has refused the message; the caller should then close the connection.
+  bool on_message(Connection& connection, const Message& message);
   // Must be called before any accepted connection is destroyed. Ignores unknown connections.
   void on_closed(Connection& connection);
 
@@ -80,6 +82,10 @@ class Registry {
   // roster has not been read.
   [[nodiscard]] bool forget_lost_relays();
 
+  // `on_term` gets the recorded_term of each other controller's first connection.
+  void set_term_observer(std::function<void(std::uint64_t)> on_term);
+  // True if this controller has an alarm while another one confirms writes.
+  [[nodiscard]] bool has_local_alarm() const;
   [[nodiscard]] RegistryStatus get_status() const;
 
  private:

@@ -21,7 +21,7 @@ from harness.processes import FORK, start_process
 from harness.tcp_proxy import route_store_through_proxies
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50, core_count=3)]
+VARIANTS = [Variant(seconds=15, core_count=3)]
 
 
 WRITER_COUNT, WRITE_RATE = get_option("writer-count", 8), get_option("write-rate", 1200.0)

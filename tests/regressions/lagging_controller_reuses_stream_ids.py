@@ -16,7 +16,7 @@ from harness.faces import register_face
 from harness.operations import erase_state, start_nodes
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30)]
 
 
 def main():

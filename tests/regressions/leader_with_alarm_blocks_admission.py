@@ -16,7 +16,7 @@ from harness.environment import IS_CONTROL
 from harness.faces import register_face
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, xfail="intermittent")]
+VARIANTS = [Variant(seconds=20)]
 
 
 def main():

@@ -17,7 +17,7 @@ from harness.outcome import require_condition
 from harness.variant import Variant
 from harness.wire import ADMIT_REQUEST, LEASE_REQUEST, WireConnection, encode_message
 
-VARIANTS = [Variant(seconds=15, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=15, core_count=2)]
 
 
 def main():
