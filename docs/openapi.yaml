@@ -484,6 +484,7 @@ components:
       properties:
         is_leader: {type: boolean}
         term: {type: integer}
+        store_error: {type: string, description: Empty while the store answers this controller}
         is_admitting: {type: boolean}
         healthy_worker_count: {type: integer}
         quarantined_worker_count: {type: integer}

@@ -16,4 +16,4 @@ Found by an independent model test of the page in a browser. Each case took miss
 
 Cost: Forget takes up to a second, and fails without a leader or the store.
 
-Tests: the last seven of `tests/integration/test_status_page.py`, and `tests/regressions/page_*.py`.
+Tests: the last seven of `tests/integration/test_status_page.py`, and `page_*.py` and `forget_succeeds_without_leader.py` in `tests/regressions`.

@@ -93,6 +93,7 @@ class Controller::Implementation {
   [[nodiscard]] ControllerStatus get_status() {
     ControllerStatus status;
     status.term = election_.get_term();
+    status.store_error = election_.get_store_error();
     status.worker_count = health_.get_membership().workers.size();
     status.healthy_worker_count = health_.count_workers(wire::WORKER_HEALTHY);
     status.quarantined_worker_count = health_.count_workers(wire::WORKER_QUARANTINED);

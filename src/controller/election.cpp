@@ -116,6 +116,7 @@ store::StoreTransaction Election::create_swap(std::uint64_t term) const {
 }
 
 void Election::handle_result(const store::StoreResult& result, bool is_write, TimePoint request_time) {
+  store_error_ = result.error;
   if (!result.error.empty()) {
     last_read_at_.reset();
     return;

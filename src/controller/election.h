@@ -54,6 +54,8 @@ class Election {
   // True if the leader had no relay at its last renewal. is_sole_leader() does not count such a renewal.
   [[nodiscard]] bool is_leader_without_relay() const { return record_.has_no_relay(); }
 
+  // Of the last round; empty if the store answered.
+  [[nodiscard]] const std::string& get_store_error() const { return store_error_; }
   // The highest term known.
   [[nodiscard]] std::uint64_t get_term() const { return highest_term_; }
   // The other controller that the store last named as the leader.
@@ -79,6 +81,7 @@ class Election {
 
   wire::LeaderRecord record_;
   std::int64_t record_revision_ = 0;
+  std::string store_error_;
   // For how long the term has not been renewed, counting only time in which the store was responsive.
   Duration unchanged_duration_{};
   std::optional<TimePoint> last_read_at_;  // Empty until a read succeeds, and again after an error.

@@ -16,6 +16,7 @@ struct ControllerStatus {
   bool is_leader = false;
   bool is_admitting = false;
   std::uint64_t term = 0;
+  std::string store_error;  // Empty if the store answered this controller's last periodic request.
   std::size_t healthy_worker_count = 0;
   std::size_t quarantined_worker_count = 0;
   std::size_t worker_count = 0;

@@ -30,6 +30,7 @@ HttpResponse describe_status(Controller& controller, const HttpRequest& /*reques
   const registry::RegistryStatus registry = controller.get_registry().get_status();
   return make_json_response({{"is_leader", status.is_leader},
                              {"term", status.term},
+                             {"store_error", status.store_error},
                              {"is_admitting", status.is_admitting},
                              {"healthy_worker_count", status.healthy_worker_count},
                              {"quarantined_worker_count", status.quarantined_worker_count},

@@ -18,6 +18,7 @@ struct ControllerHealth {
   bool is_registry_ready = false;
   std::string registry_alarm;
   std::vector<std::string> registry_waits;
+  std::string store_error;
 };
 
 // What one controller knows. Only the leader's has streams and capacity.

@@ -25,6 +25,7 @@ void decode_status(const HttpResult& result, ControllerHealth& controller) {
     controller.is_registry_ready = status.at("registry").at("is_ready");
     controller.registry_alarm = status.at("registry").at("alarm");
     controller.registry_waits = status.at("registry").value("waits", std::vector<std::string>());
+    controller.store_error = status.value("store_error", "");
   } catch (const nlohmann::json::exception& error) {
     controller.error = error.what();
   }

@@ -69,6 +69,9 @@ void diagnose_controllers(const ClusterView& view, Findings& findings) {
           {Severity::kFailing, fmt::format("{} has a registry alarm: {}.", name, controller.registry_alarm)});
     } else if (!controller.is_registry_ready) {
       findings.push_back({Severity::kDegraded, name + " has not read the store yet."});
+    } else if (!controller.store_error.empty() && view.store.write_error.empty()) {
+      findings.push_back(
+          {Severity::kDegraded, fmt::format("{} cannot reach the store: {}.", name, controller.store_error)});
     } else {
       for (const std::string& wait : controller.registry_waits) {
         findings.push_back({Severity::kDegraded, fmt::format("{}: {}.", name, wait)});
