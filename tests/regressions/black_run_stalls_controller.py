@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.variant import Variant
 from harness.wire import PUBLISH_MOVED, admit_stream, open_publisher
 
-VARIANTS = [Variant(seconds=25, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=25, core_count=2)]
 
 
 GAP, REQUEST_COUNT = 10 if IS_CONTROL else get_option("gap", 1 << 20), get_option("request-count", 16)

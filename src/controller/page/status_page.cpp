@@ -76,7 +76,12 @@ class StatusPage::PictureRequest : public SubscriptionHandler {
   }
 
  private:
-  void on_frame(const OutputFrame& frame) override { finish_request(make_picture_response(frame)); }
+  void on_frame(const OutputFrame& frame) override {
+    // One message can deliver a long run of black frames before the timer ends the subscription.
+    if (!std::exchange(has_frame_, true)) {
+      finish_request(make_picture_response(frame));
+    }
+  }
 
   void on_protocol_violation(const OutputFrame& /*frame*/, SequenceNumber /*expected*/) override {}
 
@@ -95,6 +100,7 @@ class StatusPage::PictureRequest : public SubscriptionHandler {
   HttpReply reply_;
   std::unique_ptr<Subscription> subscription_;
   std::unique_ptr<Timer> timer_;
+  bool has_frame_ = false;
 };
 
 StatusPage::StatusPage(HttpServer& server, Runtime& runtime,
