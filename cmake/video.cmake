@@ -26,7 +26,9 @@ pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavcodec libavfilter libavfor
 file(GLOB codec_sources CONFIGURE_DEPENDS src/codec/*.cpp)
 list(FILTER codec_sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(codec STATIC ${codec_sources})
-target_link_libraries(codec PUBLIC picture PkgConfig::libav)
+# The same variant that libavformat links, because the two share a socket.
+find_library(srt_library srt-gnutls REQUIRED)
+target_link_libraries(codec PUBLIC picture PkgConfig::libav ${srt_library})
 add_executable(privacy-relay-codec src/codec/main.cpp)
 target_link_libraries(privacy-relay-codec PRIVATE codec)
 if(BUILD_TESTING)
@@ -50,7 +52,10 @@ add_library(yunet_detector MODULE src/yunet_detector/yunet_detector.cpp src/yune
 target_compile_definitions(yunet_detector PRIVATE ONNX_ML ONNX_NAMESPACE=onnx)
 target_link_libraries(yunet_detector PRIVATE inference ${onnx_library} protobuf fmt::fmt OpenSSL::Crypto)
 
-set(components privacy-relay-codec yunet_detector)
+add_library(enrollment_detector MODULE src/dlib_detector/enrollment_detector.cpp)
+target_link_libraries(enrollment_detector PRIVATE inference)
+
+set(components privacy-relay-codec yunet_detector enrollment_detector)
 # Further arguments are compiler options. journal/video.md has the gains of -O3 and of AVX2.
 macro(add_dlib_detector name)
   add_library(${name} MODULE src/dlib_detector/dlib_detector.cpp)

@@ -7,8 +7,8 @@ of `subscribe`.
 
 Only the codec applies `InputTimeline`. `PictureWriter` raises each timestamp to its predecessor plus 1 ms, and keeps its time offset.
 
-## Status
+## Fix
 
-Open; no fix has been tried. A fix could reset that offset when a timestamp does not increase.
+A timestamp that does not increase resets the offset, so its picture follows by one nominal duration.
 
-`tests/regressions/backward_picture_timestamp_compresses_output.py` is an expected failure.
+The test is `tests/regressions/backward_picture_timestamp_compresses_output.py`.

@@ -18,7 +18,8 @@ Printing the chosen box was rejected as the fix: scripts register faces, and nob
 **Cost.** Full-length and off-center portraits must be cropped. A registration runs the detector 14 times instead of twice. Of 120
 generated portraits of three people, `yunet` now refuses 1 and `dlib` none; LFW was not available. Stored faces are unchanged, so a bystander who was enrolled earlier stays enrolled.
 
-A large, central, frontal face beside a profile that `dlib` misses is still enrolled. Nothing in such a photograph says that
-the profile is its subject.
+**Profiles and cut-off faces.** A large, central bystander was still enrolled beside those. With `dlib`, registration now also runs dlib's MMOD network, which is in the
+recognition model's package. It found 5 of 5 profiles, but only 2 of 4 faces that an edge halves, so a second search has a mirrored border that completes them. `yunet`
+does both searches itself. With `dlib` this takes several seconds and one more model file. A creator who faces away still cannot be found.
 
 **Test.** `tests/integration/test_video_enrollment.py`, which failed with both detectors before.

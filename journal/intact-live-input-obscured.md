@@ -8,8 +8,8 @@ MediaMTX also puts its first decoding times 1 ms apart, so the first normal step
 **Fix.** For those containers with B-frames, gaps are sought in the presentation times of decoded frames. Steps of up to 2 ms
 do not enter the mean. Trusting any decoding time that differs from its presentation time failed: guessed ones do too.
 
-**Cost.** With those containers a gap is seen in display order, so a B-frame before a lost reference frame is damaged and not obscured,
-unless the decoder reports the loss. Holding every picture for the reorder depth would prevent that, and was not built.
+**Cost.** With those containers a gap is seen in display order, so a B-frame before a lost reference frame was damaged and not obscured.
+Such B-frames now wait for the next other frame, and a gap obscures them too. That delays them by up to their run's length.
 
 **Test.** `tests/regressions/intact_live_input_obscured.py`, `test_first_decoding_times_that_are_1_ms_apart_are_no_loss` and
-`test_lost_frames`, whose case for reordered H.264 in Matroska is an expected failure.
+`test_lost_frames`, whose case for reordered H.264 in Matroska failed without that wait.

@@ -7,8 +7,9 @@ of with 1 after 10 s.
 
 libsrt's idle timeout of 5 s precedes the product's, and the demuxer takes every `EIO` of an SRT input for the sender's disconnection.
 
-## Status
+## Fix
 
-Open; no fix has been tried. A fix could treat `EIO` after several silent seconds as an error.
+The end is an error if no packet has arrived for libsrt's idle timeout. The time comes from libsrt's packet counter, because libav delivers each packet one latency
+later. A sender that pauses for 5 s and then closes is reported too.
 
-`tests/regressions/silent_srt_peer_succeeds.py` is an expected failure.
+The test is `tests/regressions/silent_srt_peer_succeeds.py`.

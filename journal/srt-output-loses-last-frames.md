@@ -7,8 +7,9 @@ Found by an independent model test of the connectors, in 5 of 5 runs. The peer r
 
 `Encoder::finish` closes the socket at once, and the receiver evidently discards the packets that are not yet due.
 
-## Status
+## Fix
 
-Open; no fix has been tried. A fix could keep the socket open for the negotiated latency, which libav may not expose.
+The codec waits for the last acknowledgment, and then for the negotiated latency plus 0.3 s. libav exposes neither, so the codec links libsrt, and reads the socket
+from the first member of libav's private context, which it validates. `linger` would wait only for the acknowledgment.
 
-`tests/regressions/srt_output_loses_last_frames.py` is an expected failure.
+The test is `tests/regressions/srt_output_loses_last_frames.py`.

@@ -7,8 +7,9 @@ pipe, and exited with 0.
 
 The demuxer takes every `AVERROR_EOF` for a complete input.
 
-## Status
+## Fix
 
-Open; no fix has been tried. A fix could fail if the last packet was short or the index has unread samples.
+The end is an error if the last packet was short, if the last sample of an MP4 index lies beyond the input, or if libav has logged a premature end of Matroska.
+A live sender may still disconnect at any byte. MPEG-TS and raw streams declare no length, so their truncation cannot be seen.
 
-`tests/regressions/truncated_file_succeeds.py` is an expected failure.
+The tests are `tests/regressions/truncated_file_succeeds.py` and `test_truncated_file_is_an_error`.

@@ -40,7 +40,7 @@ def start_servers(cluster: LocalCluster) -> dict[int, int]:
     """Return the free port that replaces each port of the example."""
     with contextlib.ExitStack() as stack:
         ports = {port: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                 for port in (1935, 1936, 1937, 8888, 8890)}
+                 for port in (1935, 1936, 1937, 8554, 8888, 8890)}
     cluster.environment["PATH"] = f"{BINARY.parent}:{os.environ['PATH']}"
     subprocess.run("openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=localhost -keyout ingest.key "
                    "-out ingest.crt".split(), cwd=cluster.directory, check=True, capture_output=True)

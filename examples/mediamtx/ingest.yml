@@ -4,10 +4,11 @@ rtmpsAddress: :1937
 rtmpEncryption: optional
 rtmpServerCert: ingest.crt
 rtmpServerKey: ingest.key
-# These two are unencrypted, so keep them on loopback. Even with a passphrase, SRT sends the password in the clear.
+# These three are unencrypted, so keep them on loopback. Even with a passphrase, SRT sends the password in the clear.
 rtmpAddress: 127.0.0.1:1935
 srtAddress: 127.0.0.1:8890
-rtsp: false
+rtspAddress: 127.0.0.1:8554
+rtspTransports: [tcp]
 hls: false
 webrtc: false
 api: true
@@ -33,14 +34,14 @@ authInternalUsers:
 
 paths:
   ~^in/(0|[1-9][0-9]*)$:
-    # RTMP has the least delay, but libav reads only H.264 from it. `publish` is restarted after a signal. If it
-    # fails, as when the cluster refuses the stream, the phone is disconnected.
+    # Only RTSP delivers H.264 without waiting for an IDR frame, which intra refresh and an open GOP lack.
+    # `publish` is restarted after a signal. If it fails, as when the cluster refuses the stream, the phone is disconnected.
     # MediaMTX expands $NAME, and leaves $''NAME to the shell, which keeps the password off the command lines.
     runOnReady: |
       sh -c '
         export input="srt://127.0.0.1:8890/?streamid=read:in/$G1:bridge:$''MTX_AUTHINTERNALUSERS_0_PASS"
         if curl --silent --unix-socket ingest.sock localhost/v3/paths/get/in/$G1 | grep --quiet H264; then
-          input="rtmp://127.0.0.1:1935/in/$G1?user=bridge&pass=$''MTX_AUTHINTERNALUSERS_0_PASS"
+          input="rtsp://bridge:$''MTX_AUTHINTERNALUSERS_0_PASS@127.0.0.1:8554/in/$G1"
         fi
         while privacy-relay publish --creator $G1 --input env:input || [ $''? -gt 128 ]; do sleep 0.2; done
         curl --silent --unix-socket ingest.sock --request POST \

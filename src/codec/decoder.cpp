@@ -1,6 +1,7 @@
 #include "codec/decoder.h"
 
 #include <cstring>
+#include <deque>
 #include <filesystem>
 
 #include "codec/damage_tracker.h"
@@ -17,6 +18,9 @@ namespace privacy_relay {
 namespace {
 
 using PictureHandler = std::function<void(const Buffer&)>;
+
+// The longest run of B-frames that x264 and x265 produce.
+constexpr std::size_t kMaxBFrameCount = 16;
 
 CodecContext open_decoder(const AVStream& stream) {
   const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
@@ -43,13 +47,13 @@ std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AV
 class StreamDecoder {
  public:
   StreamDecoder(const Demuxer& demuxer, const AVPacket& first_packet, FrameConverter& converter,
-                InputTimeline::Time duration, bool is_file_input)
+                InputTimeline::Time duration, InputTimeline::Time min_duration, bool is_file_input)
       : stream_(demuxer.get_stream()),
         converter_(converter),
         duration_(duration),
         is_file_input_(is_file_input),
         has_decoding_times_(demuxer.has_decoding_times()),
-        timeline_(duration),
+        timeline_(duration, min_duration),
         decoder_(open_decoder(stream_)),
         orientation_(stream_, first_packet) {
     if (decoder_->codec_id == AV_CODEC_ID_HEVC && demuxer.is_transport_stream()) {
@@ -89,15 +93,35 @@ class StreamDecoder {
         const Buffer picture =
             converter_.convert_frame(*frame_, matrix, {.timestamp = *timestamp, .duration = duration_});
         if (std::exchange(was_intact_, damage_.is_intact()) && !damage_.is_intact()) {
-          fmt::print(stderr, "the input is damaged at {:.2f} s, and is obscured until an intact key frame\n",
-                     to_seconds(*timestamp));
+          write_log_line(
+              fmt::format("the input is damaged at {:.2f} s, and is obscured until an intact key frame",
+                          to_seconds(*timestamp)));
         }
-        on_picture(damage_.is_intact() ? picture : apply_mask(picture.view(), {}));
+        held_pictures_.push_back({picture, damage_.is_intact()});
+        const bool may_hide_loss =
+            !is_file_input_ && !are_packet_times_ordered() && frame_->pict_type == AV_PICTURE_TYPE_B;
+        release_pictures(may_hide_loss ? kMaxBFrameCount : 0, on_picture);
       }
+    }
+    if (packet.size == 0) {
+      release_pictures(0, on_picture);
     }
   }
 
  private:
+  struct HeldPicture {
+    Buffer picture;
+    bool is_intact;
+  };
+
+  // Without decoding times, a lost frame shows only after the B-frames that refer to it, so those are held.
+  void release_pictures(std::size_t held_count, const PictureHandler& on_picture) {
+    for (; held_pictures_.size() > held_count; held_pictures_.pop_front()) {
+      const auto& [picture, is_intact] = held_pictures_.front();
+      on_picture(is_intact ? picture : apply_mask(picture.view(), {}));
+    }
+  }
+
   [[nodiscard]] bool are_packet_times_ordered() const {
     return has_decoding_times_ || decoder_->has_b_frames == 0;
   }
@@ -108,6 +132,9 @@ class StreamDecoder {
         gaps_.add_packet(static_cast<double>(time) * av_q2d(stream_.time_base), is_key,
                          decoder_->has_b_frames > 0)) {
       damage_.record_damage();
+      for (HeldPicture& held : held_pictures_) {
+        held.is_intact = false;
+      }
     }
   }
 
@@ -148,6 +175,7 @@ class StreamDecoder {
   LibavFrame frame_{av_frame_alloc()};
   FrameGapDetector gaps_{to_seconds(duration_)};
   DamageTracker damage_;
+  std::deque<HeldPicture> held_pictures_;
   bool was_intact_ = true;
 };
 
@@ -183,7 +211,8 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
   std::ignore = take_damage_report();  // No packet of `demuxer` has been read yet.
   const LibavPacket packet(av_packet_alloc());
   check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
-  StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate), is_file(options.url));
+  StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate),
+                        get_frame_duration(options.max_frames_per_second), is_file(options.url));
   do {
     decoder.decode_packet(*packet, on_picture);
   } while (demuxer.read_packet(*packet));

@@ -13,7 +13,7 @@ class Demuxer {
   // The input's bytes, or null for RTSP and RTP. Use them only in place of read_header().
   [[nodiscard]] AVIOContext* get_byte_stream() const { return input_->pb; }
   void read_header();
-  // Reads ahead for up to 5 s of the input. Returns the index of its main video stream and its frame rate.
+  // Consumes the input. Returns the index of its main video stream and its highest frame rate.
   [[nodiscard]] std::pair<int, double> analyze_streams();
   // The default is the stream of the first video packet.
   void select_stream(int index) { stream_index_ = index; }
@@ -34,10 +34,19 @@ class Demuxer {
   [[nodiscard]] AVStream& get_stream() const { return *input_->streams[stream_index_]; }
 
  private:
+  [[nodiscard]] double measure_peak_rate(const AVStream& stream);
+  // True if the container declares more data than the input had. Requires that the input has ended.
+  [[nodiscard]] bool is_truncated() const;
+  // Throws if `stream`, which has delivered a packet, has replaced the input's video.
+  void require_same_video(const AVStream& stream);
+
   std::string url_;
   Endpoint endpoint_;
   std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>> input_{avformat_alloc_context()};
   int stream_index_ = -1;
+  bool is_last_packet_incomplete_ = false;
+  // In MPEG-TS, the selected stream once it has had a packet, and before that the first video stream.
+  int program_video_index_ = -1;
 };
 
 }  // namespace privacy_relay

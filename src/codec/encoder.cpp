@@ -151,7 +151,7 @@ void Encoder::encode_silence_until(std::chrono::microseconds timestamp) {
 void Encoder::finish() {
   encode_frame(video_, nullptr);
   check_status(endpoint_.call_with_timeout(av_write_trailer, output_.get()), "finish the output");
-  check_status(endpoint_.close_stream(), "close the output");
+  endpoint_.finish_output();
 }
 
 void Encoder::encode_frame(const Track& track, const AVFrame* frame) {

@@ -38,11 +38,35 @@ AVIOContext* Endpoint::open_stream(int mode) {
                           {"multiple_requests", mode == AVIO_FLAG_READ ? "1" : "0"}};
   check_status(avio_open2(&stream_, url_.c_str(), mode, &interrupt_callback_, options.get()),
                mode == AVIO_FLAG_READ ? "open the input" : "open the output");
+  if (url_.starts_with("srt:")) {
+    srt_.emplace(*stream_);
+  }
   return stream_;
+}
+
+void Endpoint::finish_output() {
+  if (srt_) {
+    srt_->wait_for_delivery(kTimeout);
+  }
+  check_status(close_stream(), "close the output");
+}
+
+// RTMP and SRT report the sender's disconnection as EIO, and have no other way to end.
+bool Endpoint::is_end_status(int status) const {
+  return url_.starts_with("rtmp") || srt_ ? status == AVERROR_EOF || status == AVERROR(EIO)
+                                          : status == AVERROR_EOF && !is_input_cut_off();
+}
+
+bool Endpoint::is_input_cut_off() const {
+  return stream_ != nullptr &&
+         (stream_->error < 0 || (stream_->eof_reached != 0 && is_last_chunk_outstanding()));
 }
 
 int Endpoint::check_timeout(void* endpoint) {
   Endpoint& self = *static_cast<Endpoint*>(endpoint);
+  if (self.srt_) {
+    self.srt_->record_arrivals();
+  }
   if (self.stream_ != nullptr && self.stream_->bytes_read != self.received_byte_count_) {
     self.received_byte_count_ = self.stream_->bytes_read;
     self.deadline_ = Clock::now() + kTimeout;

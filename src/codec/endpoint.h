@@ -1,10 +1,11 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <utility>
 
-#include "codec/libav.h"
+#include "codec/srt_connection.h"
 
 namespace privacy_relay {
 
@@ -27,13 +28,24 @@ class Endpoint {
   void configure_context(AVFormatContext& context);
   // `mode` is AVIO_FLAG_READ or AVIO_FLAG_WRITE. This object owns the result. Throws std::runtime_error.
   [[nodiscard]] AVIOContext* open_stream(int mode);
-  int close_stream() { return call_with_timeout(avio_close, std::exchange(stream_, nullptr)); }
+  int close_stream() {
+    srt_.reset();
+    return call_with_timeout(avio_close, std::exchange(stream_, nullptr));
+  }
+  // Closes an output once its peer has received everything. Throws std::runtime_error.
+  void finish_output();
+
+  // True if `status` is how this protocol reports that the sender has ended.
+  [[nodiscard]] bool is_end_status(int status) const;
+  // True if the connection has ended before the last byte of the input.
+  [[nodiscard]] bool is_input_cut_off() const;
 
   // Returns the status of a blocking libav function, or ETIMEDOUT once a network peer has been silent for
   // kTimeout.
   int call_with_timeout(auto function, auto... arguments) {
     deadline_ = Clock::now() + kTimeout;
     const int status = function(arguments...);
+    has_timed_out_ |= status < 0 && srt_ && stream_->write_flag == 0 && srt_->has_idle_timeout_expired();
     return has_timed_out_ ? AVERROR(ETIMEDOUT) : status;
   }
 
@@ -45,6 +57,7 @@ class Endpoint {
   std::string ca_path_;
   AVIOInterruptCB interrupt_callback_;
   AVIOContext* stream_ = nullptr;
+  std::optional<SrtConnection> srt_;
   Clock::time_point deadline_ = Clock::time_point::max();
   std::int64_t received_byte_count_ = 0;
   bool has_timed_out_ = false;

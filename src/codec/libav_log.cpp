@@ -1,5 +1,8 @@
 #include "codec/libav_log.h"
 
+#include <poll.h>
+#include <srt/srt.h>
+
 #include <algorithm>
 #include <atomic>
 #include <sstream>
@@ -22,6 +25,8 @@ constexpr auto kMetadataNames = std::to_array<std::string_view>({"SEI", "APP fie
 // libav's callback has no context parameter.
 std::string secret_text;
 std::atomic<bool> has_damage_report = false;
+std::atomic<bool> is_file_truncated = false;
+std::atomic<bool> is_inside_chunked_response = false;
 
 // Returns all of `url` but its scheme, host and port.
 std::string get_secret_text(std::string url) {
@@ -41,10 +46,28 @@ bool is_secret(std::string_view word) {
   return word.find("://") != std::string_view::npos;  // A redirection has secrets of its own.
 }
 
+void write_redacted_line(std::string line, const char* message) {
+  std::istringstream words(message);
+  for (std::string word; words >> word;) {
+    line += " " + (is_secret(word) ? "[redacted]" : word);
+  }
+  write_log_line(line);
+}
+
+void handle_srt_message(void* /*context*/, int /*level*/, const char* /*file*/, int /*line*/,
+                        const char* /*area*/, const char* message) {
+  write_redacted_line("libsrt:", message);
+}
+
 void handle_message(void* /*context*/, int level, const char* format, va_list arguments) {
   const auto is_in_format = [text = std::string_view(format)](std::string_view part) {
     return text.find(part) != std::string_view::npos;
   };
+  if (level == AV_LOG_TRACE && is_in_format("Chunked encoding data size")) {
+    is_inside_chunked_response = va_arg(arguments, std::uint64_t) != 0;
+  } else if (is_in_format("File ended prematurely")) {
+    is_file_truncated = true;
+  }
   const bool is_error = level <= AV_LOG_ERROR;
   if (is_error ? std::ranges::none_of(kMetadataNames, is_in_format)
                : std::ranges::any_of(kLossMessages, is_in_format)) {
@@ -53,12 +76,7 @@ void handle_message(void* /*context*/, int level, const char* format, va_list ar
   if (is_error) {
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
-    std::istringstream words(message.data());
-    std::string line = "libav:";
-    for (std::string word; words >> word;) {
-      line += " " + (is_secret(word) ? "[redacted]" : word);
-    }
-    std::fprintf(stderr, "%s\n", line.c_str());
+    write_redacted_line("libav:", message.data());
   }
 }
 
@@ -67,10 +85,26 @@ void handle_message(void* /*context*/, int level, const char* format, va_list ar
 void install_log_handler(const std::string& url) {
   secret_text = is_network_url(url) ? get_secret_text(url) : "";
   av_log_set_callback(handle_message);
+  srt_setloghandler(nullptr, handle_srt_message);
 }
 
 bool take_damage_report() {
   return has_damage_report.exchange(false);
+}
+
+bool has_truncation_report() {
+  return is_file_truncated;
+}
+
+bool is_last_chunk_outstanding() {
+  return is_inside_chunked_response;
+}
+
+void write_log_line(std::string_view line, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&request, 1, static_cast<int>(timeout.count())) == 1) {
+    std::fputs(fmt::format("{}\n", line).c_str(), stderr);
+  }
 }
 
 }  // namespace privacy_relay

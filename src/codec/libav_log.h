@@ -1,6 +1,7 @@
 // libav's log, which may quote a URL's secrets, and which is its only report of some kinds of data loss.
 #pragma once
 
+#include <chrono>
 #include <string>
 
 namespace privacy_relay {
@@ -11,5 +12,12 @@ void install_log_handler(const std::string& url);
 
 // True if libav has logged lost or invalid data since the previous call.
 [[nodiscard]] bool take_damage_report();
+// True if libav has logged that a Matroska file ends inside an element.
+[[nodiscard]] bool has_truncation_report();
+// True from the first chunk of an HTTP response until its last.
+[[nodiscard]] bool is_last_chunk_outstanding();
+
+// Drops `line` if standard error is not writable within `timeout`, so that a log cannot stall the video.
+void write_log_line(std::string_view line, std::chrono::milliseconds timeout = {});
 
 }  // namespace privacy_relay

@@ -11,6 +11,7 @@
 #include "base/environment_reference.h"
 #include "codec/decoder.h"
 #include "codec/encoder.h"
+#include "codec/libav_log.h"
 
 namespace privacy_relay {
 namespace {
@@ -77,7 +78,8 @@ int main(int argument_count, char** arguments) {
     privacy_relay::run_command({arguments + 1, arguments + argument_count});
     return 0;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "privacy-relay-codec: {}\n", error.what());
+    privacy_relay::write_log_line(fmt::format("privacy-relay-codec: {}", error.what()),
+                                  std::chrono::seconds(1));
     return 1;
   }
 }

@@ -59,7 +59,7 @@ const PrivacyRelayDetector& Detector::load_plugin(const std::string& name) {
 }
 
 Detector::Detector(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory)
-    : plugin_(&plugin), instance_(nullptr, plugin.destroy_instance) {
+    : plugin_(&plugin), instance_(nullptr, plugin.destroy_instance), model_directory_(model_directory) {
   if (plugin.abi_version != PRIVACY_RELAY_DETECTOR_ABI_VERSION) {
     throw std::runtime_error(fmt::format("the detector plugin has abi_version {}, expected {}",
                                          plugin.abi_version, int{PRIVACY_RELAY_DETECTOR_ABI_VERSION}));
@@ -159,6 +159,13 @@ FaceDescription Detector::describe_only_face(ByteView picture) {
         quality.width, quality.sharpness, kMinEnrollmentQuality.width, kMinEnrollmentQuality.sharpness));
   }
   return std::move(faces.front());
+}
+
+std::optional<Detector> Detector::create_enrollment_detector() const {
+  if (!model_.version_name.starts_with("dlib-hog")) {
+    return std::nullopt;
+  }
+  return Detector(load_plugin(get_component_path("enrollment_detector.so")), model_directory_);
 }
 
 std::string Detector::enroll_face(ByteView picture) {

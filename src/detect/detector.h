@@ -42,10 +42,14 @@ class Detector {
   // Returns the reference face of the person in `picture`. Throws as describe_only_face() and
   // require_main_face() do.
   [[nodiscard]] std::string enroll_face(ByteView picture);
+  // Returns a slow detector for the profiles and partial faces that "dlib" misses, or nullopt for any other
+  // plugin. Throws as the constructor does.
+  [[nodiscard]] std::optional<Detector> create_enrollment_detector() const;
 
  private:
   const PrivacyRelayDetector* plugin_;
   std::unique_ptr<void, void (*)(void*)> instance_;
+  std::filesystem::path model_directory_;
   FaceModel model_;
 };
 

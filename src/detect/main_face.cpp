@@ -16,6 +16,8 @@ constexpr int kRotationStepDegrees = 30;
 // The face has this width in the rotated copies, so a detector also finds a somewhat smaller one.
 constexpr double kCopyFaceWidth = 120;
 constexpr double kMaxCopySide = 1600;
+// Half of a face of three times kCopyFaceWidth.
+constexpr int kMirrorMargin = 180;
 
 // Returns true if `picture`, rotated by `degrees`, has another face that could be its subject.
 bool has_competing_face(Detector& detector, const PictureView& picture, const Box& face, int degrees) {
@@ -32,6 +34,41 @@ bool has_competing_face(Detector& detector, const PictureView& picture, const Bo
     // A profile has no outline, but neither has a false box, and rotated copies have many of those.
     const std::optional<FaceDescription> other = detector.describe_face(copy.view(), box);
     return !other || other->outline.get_area() > 0 || (degrees == 0 && box.get_area() > face.get_area());
+  };
+  const std::optional<std::vector<Box>> boxes = detector.detect_faces(copy.view());
+  return !boxes || std::ranges::any_of(*boxes, is_competing);
+}
+
+// Writes `source` to the center of `destination`, and its mirror images around it.
+void reflect_picture(const PictureView& source, const MutablePictureView& destination) {
+  const auto reflect_index = [](int index, int size) {
+    return std::clamp(index < 0 ? -1 - index : std::min(index, 2 * size - 1 - index), 0, size - 1);
+  };
+  for (std::size_t index = 0; index < source.planes.size(); ++index) {
+    const auto& input = source.planes[index];
+    const auto& output = destination.planes[index];
+    for (int y = 0; y < output.height; ++y) {
+      const auto row = input.get_row(reflect_index(y - (output.height - input.height) / 2, input.height));
+      for (int x = 0; x < output.width; ++x) {
+        output.get_row(y)[x] = row[reflect_index(x - (output.width - input.width) / 2, input.width)];
+      }
+    }
+  }
+}
+
+// Returns true if `picture` has another face of about the size of `face` or more. A mirrored border of
+// `margin` pixels, which is even, completes a face that an edge cuts off.
+bool has_large_second_face(Detector& detector, const PictureView& picture, const Box& face, int margin) {
+  const PictureSize size = picture.get_size();
+  const Buffer copy = create_picture({.size = {size.width + 2 * margin, size.height + 2 * margin}},
+                                     std::bind_front(reflect_picture, picture));
+  const auto is_competing = [&](const Box& box) {
+    const Box visible = intersect_boxes({box.left - margin, box.top - margin, box.width, box.height},
+                                        {0, 0, size.width, size.height});
+    // The mirror image of `face` lies almost entirely in the border.
+    return 2 * box.get_area() > face.get_area() && 4 * visible.get_area() > box.get_area() &&
+           !contains_box(get_head_box(face),
+                         {visible.left + visible.width / 2, visible.top + visible.height / 2, 1, 1});
   };
   const std::optional<std::vector<Box>> boxes = detector.detect_faces(copy.view());
   return !boxes || std::ranges::any_of(*boxes, is_competing);
@@ -56,13 +93,19 @@ void require_main_face(Detector& detector, ByteView photograph, const FaceDescri
   const auto scale_side = [factor](int side) { return 2 * static_cast<int>(std::ceil(side * factor / 2)); };
   const PictureSize scaled_size{scale_side(size.width), scale_side(size.height)};
   const Buffer scaled = create_picture({.size = scaled_size}, std::bind_front(scale_picture, picture));
-  for (int degrees = 0; degrees < 360; degrees += kRotationStepDegrees) {
-    if (has_competing_face(detector, view_picture(scaled.view()), scale_box(face.face, size, scaled_size),
-                           degrees)) {
-      throw std::runtime_error(
-          "the photograph shows a second face, which is tilted or turned away, expected exactly 1; crop the "
-          "photograph to the creator, who must face the camera with an upright head");
-    }
+  const PictureView copy = view_picture(scaled.view());
+  const Box box = scale_box(face.face, size, scaled_size);
+  std::optional<Detector> enrollment_detector = detector.create_enrollment_detector();
+  Detector& profile_detector = enrollment_detector ? *enrollment_detector : detector;
+  bool has_second_face = false;
+  for (int degrees = 0; degrees < 360 && !has_second_face; degrees += kRotationStepDegrees) {
+    has_second_face = has_competing_face(detector, copy, box, degrees);
+  }
+  if (has_second_face || has_large_second_face(profile_detector, copy, box, 0) ||
+      has_large_second_face(profile_detector, copy, box, kMirrorMargin)) {
+    throw std::runtime_error(
+        "the photograph shows a second face, which is tilted, turned away or cut off, expected exactly 1; "
+        "crop the photograph to the creator, who must face the camera with an upright head");
   }
 }
 

@@ -36,6 +36,9 @@ void PictureWriter::write_frame(const OutputFrame& frame) {
   }
   size_ = header->size;
   write_waiting_black_frames();
+  if (header->timestamp <= std::exchange(previous_input_time_, header->timestamp)) {
+    time_offset_.reset();
+  }
   time_offset_ = time_offset_.value_or(get_next_nominal_time() - header->timestamp);
   write_picture(Buffer::copy_from(frame.payload.view()), header->timestamp + *time_offset_);
 }

@@ -9,7 +9,7 @@ namespace privacy_relay {
 
 // Writes one picture for each output frame of a picture stream. The timestamps start at 0, increase, and keep
 // the publisher's intervals. A black frame has no timestamp, so it follows its predecessor by one nominal
-// duration.
+// duration. So does a picture whose timestamp does not increase.
 class PictureWriter {
  public:
   PictureWriter(std::ostream& output, double frames_per_second);
@@ -37,6 +37,7 @@ class PictureWriter {
   StreamId stream_{};
   std::optional<PictureSize> size_;
   std::optional<Time> last_time_;
+  Time previous_input_time_{};
   std::optional<Time> time_offset_;  // From the publisher's timestamps to the written ones.
   std::uint64_t waiting_black_count_ = 0;
 };

@@ -65,8 +65,8 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
     cluster = start_cluster(**get_video_options())
     clip.write_clip(tmp_path / "h264.mp4", "close", 3 * FRAME_RATE, FRAME_RATE, height=360)
     run_ffmpeg("-i", tmp_path / "h264.mp4", "-c:v", encoder, "-tune", "zerolatency", tmp_path / "clip.mp4")
-    rtmp_port, rtmps_port, srt_port, viewer_port, hls_port = find_free_ports(5)
-    ingest_ports = {1935: rtmp_port, 1937: rtmps_port, 8890: srt_port}
+    rtmp_port, rtmps_port, srt_port, rtsp_port, viewer_port, hls_port = find_free_ports(6)
+    ingest_ports = {1935: rtmp_port, 1937: rtmps_port, 8890: srt_port, 8554: rtsp_port}
     with (run_mediamtx(cluster, "ingest", ingest_ports, ["first", "phone"]),
           run_mediamtx(cluster, "viewers", {1936: viewer_port, 8888: hls_port}, ["second"])):
         ingest_url = f"rtmp://127.0.0.1:{rtmp_port}/in/42"
@@ -81,6 +81,7 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
         refused = [start_viewer(cluster, ingest_url, "anonymous.flv"),
                    start_viewer(cluster, f"{ingest_url}?user=creator-42&pass=phone", "creator.flv"),
                    start_viewer(cluster, f"{srt_url}read:in/42", "srt.ts"),
+                   start_viewer(cluster, f"rtsp://127.0.0.1:{rtsp_port}/in/42", "rtsp.ts"),
                    start_viewer(cluster, viewer_url.replace("live", "in"), "input.flv"),
                    start_viewer(cluster, viewer_url.replace("/42", "/042"), "alias.flv"),
                    start_ffmpeg(cluster, *sender, "flv", viewer_url.replace("/42", "/43"))]

@@ -1,4 +1,6 @@
 """privacy-relay-codec alone: files, orientation, sizes, colors and timestamps."""
+import fcntl
+import os
 import select
 import struct
 import subprocess
@@ -237,3 +239,50 @@ def test_variable_frame_rate_keeps_its_timestamps(tmp_path, extension):
     times = [float(packet["pts_time"]) for packet in probe_video(output_path)["packets"]]
     assert [time - times[0] for time in times] == pytest.approx(
         [index / 25 for index in [*range(20), *range(45, 50)]], abs=0.001)
+
+
+@pytest.mark.parametrize("extension", ["mp4", "mkv", "ts", "flv"])
+def test_file_is_declared_with_its_highest_rate(tmp_path, extension):
+    path = tmp_path / f"in.{extension}"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=64x48:rate=20:duration=12", "-vf",
+               "select='gte(t,8)+not(mod(n,2))'", "-fps_mode", "vfr", "-c:v", "libx264", "-bf", 0, path)
+    assert [picture.duration for picture in decode_pictures(path)] == [50_000] * 160
+
+
+@pytest.mark.parametrize("extension", ["mp4", "mkv", "flv"])
+def test_truncated_file_is_an_error(tmp_path, extension):
+    path = tmp_path / f"in.{extension}"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=10:duration=2", "-f", "lavfi", "-i", "sine=duration=2",
+               "-c:v", "libx264", "-c:a", "aac", "-movflags", "faststart", path)
+    content = path.read_bytes()
+    assert len(decode_pictures(path)) == len(parse_pictures(run_codec(*DECODE_PIPE, input=content))) == 20
+    packets = [packet for packet in probe_video(path)["packets"] if packet["codec_type"] == "video"]
+    offset = int(packets[10]["pos"])
+    # FLV declares only the length of each frame.
+    for length in [offset + 30] if extension == "flv" else [offset, offset + 30]:
+        path.write_bytes(content[:length])
+        assert "cannot read the input" in get_codec_error("decode", f"file:{path}", 720, 30)
+        assert "cannot read the input" in get_codec_error(*DECODE_PIPE, input=content[:length])
+
+
+@pytest.mark.parametrize("options, duration", [
+    (["-mpegts_start_pid", 512], 1), (["-mpegts_start_pid", 512], 8),
+    pytest.param(["-c:v", "mpeg2video"], 2, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=True, reason="libav ignores a new codec for the same PID"))])
+def test_replaced_video_of_a_transport_stream_is_an_error(tmp_path, options, duration):
+    source = ["-f", "lavfi", "-i", f"testsrc2=rate=25:duration={duration}", "-c:v", "libx264", "-f", "mpegts"]
+    content = run_ffmpeg(*source, "-") + run_ffmpeg(*source, *options, "-")
+    (tmp_path / "in.ts").write_bytes(content)
+    assert "video has changed" in get_codec_error("decode", f"file:{tmp_path}/in.ts", 720, 30)
+    assert "video has changed" in get_codec_error(*DECODE_PIPE, input=content)
+
+
+def test_full_log_pipe_does_not_block_the_decoder():
+    content = run_ffmpeg("-f", "lavfi", "-i", "testsrc2=duration=2", "-c:v", "libx264", "-f", "mpegts", "-")
+    content = content[:188 * 100] + content[188 * 105:]
+    reader, writer = os.pipe()
+    with open(reader, "rb") as log, open(writer, "wb", buffering=0) as log_input:
+        expected_output = run_codec(*DECODE_PIPE, input=content, stderr=log_input)
+        assert b"damaged" in log.read1(65536)
+        log_input.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        assert run_codec(*DECODE_PIPE, input=content, stderr=log_input, timeout=20) == expected_output

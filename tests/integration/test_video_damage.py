@@ -146,14 +146,12 @@ def decode_without_frames(path, *index_ranges, container="mpegts"):
 
 @pytest.mark.parametrize("encoder", ENCODERS)
 @pytest.mark.parametrize("container", ["mpegts", "matroska"])
-def test_lost_frames(request, tmp_path, encoder, container):
+def test_lost_frames(tmp_path, encoder, container):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, encoder)
     intact_pictures = decode_pictures(path)
     pictures = decode_without_frames(path, container=container)
     assert classify_pictures(pictures, intact_pictures) == "i" * FRAME_COUNT
-    if (encoder, container) == ("h264_reordered", "matroska"):
-        request.applymarker(pytest.mark.xfail(reason="a B-frame precedes the gap of its reference"))
     for indexes in (5, 5), (9, 9), (7, 10), (12, 12), (5, 16), (3, 18):
         pictures = decode_without_frames(path, indexes, container=container)
         classes = classify_pictures(pictures, intact_pictures)

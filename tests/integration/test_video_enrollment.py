@@ -30,6 +30,9 @@ def test_bystander_is_not_enrolled_if_the_creator_is_missed(start_cluster, detec
     for creator, bystander in [(("collins", 200, 60, 180), ("hopper", 130, 0, 520)),
                                (("collins", 200, 180, 180), ("hopper", 130, 0, 520)),
                                (("profile", 220, 0, 440), ("hopper", 150, 0, 800)),
+                               (("profile", 200, 15, 180), ("hopper", 130, 0, 520)),
+                               (("collins", 400, 0, 0), ("hopper", 120, 0, 540)),
+                               (("hopper", 300, 0, 960), ("collins", 130, 0, 450)),
                                (("profile", 220, 0, 200), ("hopper", 85, 0, 500))]:
         result = register_faces(cluster, creator, bystander)
         assert result.returncode == 1 and "photograph" in result.stderr, (creator, result.stderr)
@@ -38,10 +41,3 @@ def test_bystander_is_not_enrolled_if_the_creator_is_missed(start_cluster, detec
         assert result.returncode == 0, result.stderr
     for name in "collins.jpg", "hopper.jpg":
         cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / name)
-
-
-@requires_model
-@pytest.mark.xfail(raises=AssertionError, reason="dlib misses this profile")
-def test_large_central_face_beside_a_profile_is_not_enrolled(start_cluster):
-    cluster = start_cluster(**get_video_options(model_directory=MODEL_DIRECTORY))
-    assert register_faces(cluster, ("profile", 200, 15, 180), ("hopper", 130, 0, 520)).returncode == 1

@@ -12,7 +12,7 @@ from harness.environment import IS_CONTROL, WORK_DIRECTORY
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 
-VARIANTS = [Variant(seconds=15, core_count=3, min_core_count=3, xfail="strict")]
+VARIANTS = [Variant(seconds=15, core_count=3, min_core_count=3)]
 
 
 FRAME_RATE = 8

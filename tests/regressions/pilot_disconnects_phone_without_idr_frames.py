@@ -16,7 +16,7 @@ from harness.processes import start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4)]
 
 
 def check_phone():

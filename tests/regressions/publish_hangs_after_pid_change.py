@@ -17,7 +17,7 @@ from harness.processes import run_program, start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=35, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=35, core_count=4, min_core_count=4)]
 
 
 FRAME_RATE = 8

@@ -17,7 +17,7 @@ from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
 VARIANTS = [
-    Variant(seconds=20, core_count=4, min_core_count=4, xfail="strict"),
+    Variant(seconds=20, core_count=4, min_core_count=4),
     Variant("--control", seconds=25, core_count=4, min_core_count=4),
 ]
 

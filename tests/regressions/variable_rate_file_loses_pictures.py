@@ -12,7 +12,7 @@ from harness.processes import run_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster, start_video_stream
 
-VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4)]
 
 
 def check_frame_count():

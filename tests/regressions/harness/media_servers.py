@@ -25,6 +25,7 @@ class MediaServers:
             1935: find_free_port(),
             1936: find_free_port(),
             1937: find_free_port(),
+            8554: find_free_port(),
             8888: find_free_port(),
             8890: find_free_port(socket.SOCK_DGRAM),
         }

@@ -45,8 +45,10 @@ TEST(PictureWriterTest, LateJoinStartsAtZeroAndBlackFramesKeepTheirSlots) {
 }
 
 TEST(PictureWriterTest, TimestampsIncreaseWhateverThePublisherSends) {
-  EXPECT_THAT(write_frames({create_gray_frame(9s), create_gray_frame(9s), create_gray_frame(0s)}),
-              ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(1ms, 4, 128), FieldsAre(2ms, 4, 128)));
+  EXPECT_THAT(write_frames({create_gray_frame(9s), create_gray_frame(9s), create_gray_frame(0s),
+                            create_gray_frame(1us), create_gray_frame(50ms)}),
+              ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(40ms, 4, 128), FieldsAre(80ms, 4, 128),
+                          FieldsAre(81ms, 4, 128), FieldsAre(130ms, 4, 128)));
 }
 
 TEST(PictureWriterTest, NextStreamContinuesTheTimestamps) {
