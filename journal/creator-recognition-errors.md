@@ -12,5 +12,7 @@
 No threshold removes false matches: at 0.35 there are still 8 in 31 million, and only 14% of true pairs match. No model can tell the
 creator from a photograph of the creator.
 
+[stranger-in-ellipse-is-not-held.md](stranger-in-ellipse-is-not-held.md) has two later gaps of the first fix.
+
 **Test.** `StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrames`. `test_face_inside_the_creators_ellipse_is_covered` and
 `tests/regressions/creator_hidden.py` are expected failures. A false match has no test, because the project has no such pair of photographs.

@@ -1,5 +1,8 @@
 #include "detect/region_history.h"
 
+#include <functional>
+#include <utility>
+
 namespace privacy_relay {
 namespace {
 
@@ -7,6 +10,9 @@ namespace {
 constexpr std::size_t kPicturesPerGeneration = 16'384;
 // For each stream. It exceeds kHeldPictureCount by the pictures of a long burst.
 constexpr std::size_t kMaxPictureCount = 256;
+// Of two boxes of one face: in successive pictures, and from two workers for one picture.
+constexpr double kMinTrackOverlap = 0.5;
+constexpr double kMinDuplicateOverlap = 0.8;
 
 }  // namespace
 
@@ -33,45 +39,70 @@ void RegionHistory::expect_boxes(StreamId stream, SequenceNumber sequence) {
   }
 }
 
-void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
-                                 std::vector<Box> boxes, std::vector<Box> strangers) {
-  get_pictures(stream)[sequence] = {false, size, std::move(boxes), std::move(strangers)};
+void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes,
+                                 bool is_confirmed) {
+  Picture& picture = get_pictures(stream)[sequence];
+  picture = {is_confirmed ? State::kConfirmed : picture.state, std::move(boxes)};
 }
 
 bool RegionHistory::has_pending_picture(StreamId stream, SequenceNumber sequence) {
   const auto [begin, end] = find_held_pictures(stream, sequence);
-  return std::any_of(begin, end, [](const auto& entry) { return entry.second.is_pending; });
+  return std::any_of(begin, end, [](const auto& entry) { return entry.second.state == State::kPending; });
 }
 
 void RegionHistory::abandon_pending_pictures(StreamId stream, SequenceNumber sequence) {
-  std::erase_if(get_pictures(stream),
-                [sequence](const auto& entry) { return entry.first <= sequence && entry.second.is_pending; });
+  for (auto [entry, end] = find_held_pictures(stream, sequence); entry != end; ++entry) {
+    if (entry->second.state == State::kPending) {
+      entry->second.state = State::kAbandoned;
+    }
+  }
 }
 
 std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, SequenceNumber sequence,
                                                                PictureSize size) {
   const auto [begin, end] = find_held_pictures(stream, sequence);
-  if (std::distance(begin, end) != kHeldPictureCount + 1 || has_pending_picture(stream, sequence)) {
+  if (std::distance(begin, end) != kHeldPictureCount + 1) {
     return std::nullopt;
   }
-  return collect_boxes(stream, sequence, size, &PictureBoxes::boxes);
-}
-
-std::vector<Box> RegionHistory::collect_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
-                                              std::vector<Box> PictureBoxes::*member) {
-  const auto [begin, end] = find_held_pictures(stream, sequence);
   std::vector<Box> held_boxes;
   for (auto entry = begin; entry != end; ++entry) {
-    for (const Box& box : entry->second.*member) {
-      held_boxes.push_back(scale_box(box, entry->second.size, size));
+    const std::optional<PictureBoxes>& boxes = entry->second.boxes;
+    if (entry->second.state != State::kConfirmed || !boxes) {
+      return std::nullopt;
+    }
+    for (const Box& cover : boxes->covers) {
+      held_boxes.push_back(scale_box(cover, boxes->size, size));
     }
   }
   return held_boxes;
 }
 
 std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNumber sequence,
-                                                    PictureSize size) {
-  return collect_boxes(stream, sequence, size, &PictureBoxes::strangers);
+                                                    PictureSize size, const Box& creator_face) {
+  std::vector<Box> held_boxes;
+  for (auto [entry, end] = find_held_pictures(stream, sequence); entry != end; ++entry) {
+    const std::optional<PictureBoxes>& boxes = entry->second.boxes;
+    if (!boxes || boxes->strangers.empty()) {
+      continue;
+    }
+    const auto get_overlap = std::bind_front(compute_overlap, scale_box(creator_face, size, boxes->size));
+    const Box nearest_face = std::ranges::max(boxes->strangers, {}, get_overlap);
+    const bool is_creator = !boxes->has_creator && get_overlap(nearest_face) >= kMinTrackOverlap;
+    for (const Box& face : boxes->strangers) {
+      if (!is_creator || compute_overlap(face, nearest_face) < kMinDuplicateOverlap) {
+        held_boxes.push_back(scale_box(face, boxes->size, size));
+      }
+    }
+  }
+  return held_boxes;
+}
+
+bool RegionHistory::has_unknown_strangers(StreamId stream, SequenceNumber sequence) {
+  const auto [begin, end] = find_held_pictures(stream, sequence);
+  const auto known_count = std::count_if(begin, end, [](const auto& entry) {
+    return entry.second.boxes || entry.second.state == State::kAbandoned;
+  });
+  return std::cmp_less_equal(known_count, std::min(to_integer(sequence), kHeldPictureCount));
 }
 
 }  // namespace privacy_relay

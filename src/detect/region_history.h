@@ -17,13 +17,19 @@ class RegionHistory {
  public:
   static constexpr std::uint64_t kHeldPictureCount = 10;
 
+  struct PictureBoxes {
+    PictureSize size;
+    std::vector<Box> covers;
+    std::vector<Box> strangers;  // The faces that may be in front of the creator's.
+    bool has_creator = false;    // If false, one of `strangers` may be the creator's own face.
+  };
+
   // Marks the picture as pending.
   void expect_boxes(StreamId stream, SequenceNumber sequence);
-  // `strangers` are the faces in front of the creator's.
-  void record_boxes(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> boxes,
-                    std::vector<Box> strangers);
+  // The picture stays pending unless `is_confirmed`, which says that no face is missing.
+  void record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes, bool is_confirmed);
 
-  // The next four refer to the picture `sequence` and the kHeldPictureCount pictures before it.
+  // The next five refer to the picture `sequence` and the kHeldPictureCount pictures before it.
 
   [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
   // Afterwards none is pending, so that no later picture waits for them.
@@ -32,25 +38,25 @@ class RegionHistory {
   // relay or an earlier stream had it.
   [[nodiscard]] std::optional<std::vector<Box>> list_held_boxes(StreamId stream, SequenceNumber sequence,
                                                                 PictureSize size);
-  // Returns the strangers of those that are known, at `size`.
+  // Returns the strangers of those that are known, at `size`, without earlier positions of `creator_face`.
   [[nodiscard]] std::vector<Box> list_held_strangers(StreamId stream, SequenceNumber sequence,
-                                                     PictureSize size);
+                                                     PictureSize size, const Box& creator_face);
+  // True if this relay has not dispatched one of them, or one still awaits its boxes, so that a stranger may
+  // have been found in it.
+  [[nodiscard]] bool has_unknown_strangers(StreamId stream, SequenceNumber sequence);
 
  private:
-  struct PictureBoxes {
-    bool is_pending = true;
-    PictureSize size;
-    std::vector<Box> boxes;
-    std::vector<Box> strangers;
+  enum class State : std::uint8_t { kPending, kAbandoned, kConfirmed };
+  struct Picture {
+    State state = State::kPending;
+    std::optional<PictureBoxes> boxes;
   };
-  using Pictures = std::map<SequenceNumber, PictureBoxes>;
+  using Pictures = std::map<SequenceNumber, Picture>;
   using Streams = absl::flat_hash_map<StreamId, Pictures>;
 
   [[nodiscard]] Pictures& get_pictures(StreamId stream);
   [[nodiscard]] std::pair<Pictures::iterator, Pictures::iterator> find_held_pictures(StreamId stream,
                                                                                      SequenceNumber sequence);
-  [[nodiscard]] std::vector<Box> collect_boxes(StreamId stream, SequenceNumber sequence, PictureSize size,
-                                               std::vector<Box> PictureBoxes::*member);
 
   // A stream that has no picture during a whole generation is dropped.
   Streams current_generation_;

@@ -43,7 +43,7 @@ std::vector<Box> list_agreed_outlines(const std::vector<std::optional<FaceDescri
 std::vector<Box> list_strangers_in_front(const Mask& mask) {
   std::vector<Box> strangers;
   std::ranges::copy_if(mask.strangers, std::back_inserter(strangers), [&](const Box& face) {
-    return !mask.creator_outlines.empty() &&
+    return mask.creator_outlines.empty() ||
            2 * intersect_boxes(face, mask.creator_outlines.front()).get_area() > face.get_area();
   });
   return strangers;
@@ -127,25 +127,33 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
 
 std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& verification,
                                                            TimePoint /*now*/, bool is_near_deadline) {
-  if (!has_quorum(verification) || (verification.recognition && !verification.recognition->is_done)) {
+  // Near the deadline, an unfinished recognition only hides the creator.
+  if (!has_quorum(verification) ||
+      (verification.recognition && !verification.recognition->is_done && !is_near_deadline)) {
     return std::nullopt;
   }
   Binding binding = verification.binding;
   const ByteView input = verification.input.view();
   const PictureSize size = view_picture(input).get_size();
-  Mask mask = compute_mask(verification);
+  auto [mask, creator_face] = compute_mask(verification);
   // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
-  if (policy_ == MaskingPolicy::kCreatorOnly || has_own_canary(verification)) {
-    history_->record_boxes(binding.stream, binding.sequence, size, mask.hidden_boxes,
-                           list_strangers_in_front(mask));
+  history_->record_boxes(
+      binding.stream, binding.sequence,
+      {size, mask.hidden_boxes, list_strangers_in_front(mask), !mask.creator_outlines.empty()},
+      policy_ == MaskingPolicy::kCreatorOnly || has_own_canary(verification));
+  const bool needs_history = policy_ == MaskingPolicy::kStrangers || !mask.creator_outlines.empty();
+  if (needs_history && !is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
+    return std::nullopt;
   }
-  std::ranges::copy(history_->list_held_strangers(binding.stream, binding.sequence, size),
+  if (history_->has_unknown_strangers(binding.stream, binding.sequence)) {
+    mask.creator_outlines.clear();
+  }
+  if (needs_history) {
+    history_->abandon_pending_pictures(binding.stream, binding.sequence);
+  }
+  std::ranges::copy(history_->list_held_strangers(binding.stream, binding.sequence, size, creator_face),
                     std::back_inserter(mask.strangers));
   if (policy_ == MaskingPolicy::kStrangers) {
-    if (!is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
-      return std::nullopt;
-    }
-    history_->abandon_pending_pictures(binding.stream, binding.sequence);
     std::optional<std::vector<Box>> held_boxes =
         history_->list_held_boxes(binding.stream, binding.sequence, size);
     mask.shows_scene = mask.shows_scene && held_boxes;
@@ -212,7 +220,7 @@ std::optional<FaceDescription> RegionVerifier::find_creator(const Verification& 
                           view_picture(verification.payload.view()).crop(scene_box));
 }
 
-Mask RegionVerifier::compute_mask(const Verification& verification) const {
+std::pair<Mask, Box> RegionVerifier::compute_mask(const Verification& verification) const {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
   const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
   const auto scale_to_input = [&](const Box& box) { return scale_box(box, scene.get_size(), size); };
@@ -225,7 +233,7 @@ Mask RegionVerifier::compute_mask(const Verification& verification) const {
   // Cooperating workers can return the creator's embedding for any box, so the relay's own result must agree
   // too.
   Regions own_regions;
-  if (verification.recognition && verification.recognition->result) {
+  if (verification.recognition && verification.recognition->is_done && verification.recognition->result) {
     own_regions.candidates.push_back(*verification.recognition->result);
   }
   creators.push_back(find_creator(verification, own_regions));
@@ -250,7 +258,7 @@ Mask RegionVerifier::compute_mask(const Verification& verification) const {
       }
     }
   }
-  return mask;
+  return {mask, creators.front() ? scale_to_input(creators.front().value().face) : Box{}};
 }
 
 }  // namespace privacy_relay::verify

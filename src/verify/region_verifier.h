@@ -52,8 +52,8 @@ class RegionVerifier final : public Verifier {
                                                     const Buffer& output) const;
   [[nodiscard]] std::optional<FaceDescription> find_creator(const Verification& verification,
                                                             const Regions& regions) const;
-  // The result has the covers of only this picture.
-  [[nodiscard]] Mask compute_mask(const Verification& verification) const;
+  // Returns a mask with the covers of only this picture, and the creator's face if the mask shows it.
+  [[nodiscard]] std::pair<Mask, Box> compute_mask(const Verification& verification) const;
 
   FaceModel model_;
   TransformVersion version_;

@@ -47,6 +47,7 @@ class RegionVerifierTest : public testing::Test {
 
   void use_policy(MaskingPolicy policy) {
     verifier.emplace(detector, VideoConfig{.policy = policy});
+    frame_count = 0;
     prepare_frame();
     for (int count = 0; policy == MaskingPolicy::kStrangers && count < 10; ++count) {
       EXPECT_FALSE(complete_frame(omit_stranger(), omit_stranger())[2])
@@ -55,7 +56,7 @@ class RegionVerifierTest : public testing::Test {
   }
 
   void prepare_frame() {
-    verification = verifier->prepare_frame(StreamId{3}, SequenceNumber{++frame_count}, input, face, 99);
+    verification = verifier->prepare_frame(StreamId{3}, SequenceNumber{frame_count++}, input, face, 99);
   }
 
   // The regions that a correct worker returns for the current payload.
@@ -131,6 +132,16 @@ class RegionVerifierTest : public testing::Test {
   std::uint64_t frame_count = 0;
 };
 
+TEST_F(RegionVerifierTest, LateRecognitionHidesTheCreatorInsteadOfBlankingTheFrame) {
+  EXPECT_TRUE(submit_results(find_correct_regions(), find_correct_regions()));
+  const auto unfinished_job = std::make_shared<RecognitionJob>();
+  unfinished_job->result = verification.recognition->result;
+  verification.recognition = unfinished_job;
+  EXPECT_FALSE(verifier->release_frame(verification, {}, false));
+  EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
+              ElementsAre(false, false, false));
+}
+
 TEST_F(RegionVerifierTest, WorkersReceiveOnlyTheReducedSceneAndTheBand) {
   EXPECT_EQ(validate_picture(verification.payload.view()).value().size, (PictureSize{640, 480}));
 }
@@ -189,9 +200,11 @@ TEST_F(RegionVerifierTest, SceneIsObscuredForTenFramesAfterOneThatFailedOrWasOnA
     prepare_frame();
     EXPECT_FALSE(submit_results(omit_stranger(), omit_stranger()));
     EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
-                ElementsAre(true, false, false));
+                ElementsAre(false, false, false));
     for (int index = 2; index <= 11; ++index) {
-      EXPECT_EQ(complete_frame(omit_stranger(), omit_stranger())[2], index == 11) << index;
+      EXPECT_THAT(complete_frame(omit_stranger(), omit_stranger()),
+                  ElementsAre(skipped_count == 0 || index == 11, index == 11, index == 11))
+          << index;
     }
   }
 }
@@ -320,6 +333,17 @@ TEST_F(RegionVerifierTest, StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrame
       EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
       EXPECT_EQ(is_visible(185, 150), index == 11) << index;
     }
+  }
+}
+
+TEST_F(RegionVerifierTest, FrameWithoutAMatchHoldsItsStrangersButNotTheCreatorsFace) {
+  Regions regions = find_correct_regions();
+  regions.faces.push_back({170, 130, 40, 40});
+  regions.candidates.clear();
+  EXPECT_FALSE(complete_frame(regions, regions)[0]);
+  for (int index = 1; index <= 11; ++index) {
+    EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
+    EXPECT_EQ(is_visible(185, 150), index == 11) << index;
   }
 }
 
