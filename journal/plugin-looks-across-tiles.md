@@ -1,14 +1,25 @@
 # A plugin that looks across tiles can pass conformance
 
-**Found by** reading the check of [witness-quorum.md](witness-quorum.md#plugins-that-look-across-tiles). It is **open**.
+**Found by** reading the check of [witness-quorum.md](witness-quorum.md#plugins-that-look-across-tiles).
 
 **Cause.** The check tries four frames. A plugin may react to any other content, so no finite set of frames can decide it. Under `witness`
-such a plugin never receives a whole face, and behaves like a model that misses every face.
+such a plugin received one row, never a whole face, and behaved like a model that misses every face.
 
-| Option, none of them built | Why not |
+**Fix.** The relay checks each frame. Without a checker, a dispatch has the frame twice: intact, and below that with the decoys. A result counts only if both copies
+have the same output. A plugin's checker runs once more, on the output in its own geometry.
+
+The copy also exposes a worker that skips one tile. At a skip rate of 50% on all workers, `witness-leaks 0.5 10000 9 30` has no leak, and had 44.
+
+| Other option, none of them built | Why not |
 | --- | --- |
 | The host calls the plugin once for each tile | It enforces the rule, but the plugin still hides nothing |
-| Decoys in rows of their own, which keeps the geometry | Their positions are no longer secret, so a fault in one part of each frame leaks with every plugin |
-| One of the two workers receives the original geometry | It would turn the leak into a disagreement. But that result has no decoys between its tiles, and dispatch needs a payload and a binding for each attempt. |
+| Decoys in rows of their own | Their positions are no longer secret, so a fault in one part of each frame leaks with every plugin |
+| One of the two workers receives the original geometry | That result has no decoys, so a skipped face leaks up to eight times as often |
+| A copy in only some frames | The others leak |
 
-**Test.** `test_conformance_refuses_every_plugin_that_looks_across_tiles` is an expected failure.
+**Cost.** Without a checker, workers receive, process and return twice the tiles. A transform whose time follows the tile count has half the capacity, and must
+take under 57 ms for one copy. The simulator's service time does not depend on the size, so its scenarios do not show this.
+
+**Open.** Two copies of over about 8,200 tiles exceed the worker protocol's limit, so such frames are dispatched as before. A model that scales its whole input sees the copy at half its height.
+
+**Test.** `tests/unit/verify/cross_tile_test.cpp` and `test_face_that_spans_tiles_is_never_emitted`, whose large frame is an expected failure.

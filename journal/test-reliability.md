@@ -120,7 +120,6 @@ Four tests failed that way after changes to the registry and the leader. None of
 | Test | Failing seeds | Miss |
 | --- | --- | --- |
 | `RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams` | About 6 of 60, also on c7dc7ce | The first fault comes late, or kept streams lose frames |
-| `RareErrorsOnEveryWorkerLeaveThePoolUsable` | 4 of 40 | One black frame, or 13 healthy workers instead of 14 |
 | `GrowsWithLoadAndShrinksAfterIt` | 3 of 40 | A subset of 49 or 50 workers instead of over 50 |
 | `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
 

@@ -19,14 +19,18 @@ dispatches for each frame while the relay sends such canaries, or is idle. The s
 
 **Cost.** A third dispatch for each frame below 800 frames/s on an event loop, so the pool admits a third fewer streams there. With 20
 streams, utilization rose from 7.8 to 10.7% and the delay did not change. `witness.toml` is unchanged in three seeds: 2.002 dispatches, 2.0%
-canaries, no blank. A transform with a checker pays nothing. On a worker of one slot the canary waits for its frame, so a transform of
-75 ms yields only black; `tests/regressions/own_canary_blanks_slow_transform.py` is that expected failure.
+canaries, no blank. A transform with a checker pays nothing.
 
-**Open.** A canary cannot expose a fault that spares it: at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did
+**A regression.** An independent model test found that on a worker of one slot the canary waits for its frame, so a transform of 75 ms yielded only black. Such a
+canary now runs on another worker, but only for a frame with an [intact copy](plugin-looks-across-tiles.md), which exposes the skipped tile by itself.
+`tests/regressions/own_canary_blanks_slow_transform.py` has 4 of 60 frames black. A third vote in place of the copy would have left about 6% of the leaks, by calculation.
+In that configuration, the onset of a fault that misses both copies and no decoy is again covered only by the other worker's canary.
+
+**Open**, for frames without that copy. A canary cannot expose a fault that spares it: at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did
 before. Each further canary would only halve that. A busy relay still relies on 64 later results, which miss an onset on a fraction f of
 the workers with 0.025 f² (1 − 0.7 f)⁶⁴, at most 6 × 10⁻⁶ for each frame. The first option would remove that.
 
-**Test.** `tests/unit/dispatch/hold_canary_test.cpp`. `test_witness_stops_workers_that_skip_a_face_in_half_of_their_frames` is an
-expected failure.
+**Test.** `tests/unit/dispatch/hold_canary_test.cpp`. `test_witness_stops_workers_that_skip_a_face_in_half_of_their_frames` failed
+without the copy.
 
 The random simulations now give their steady creators two thirds of the load if the transform is opaque.

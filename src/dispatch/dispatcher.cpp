@@ -30,7 +30,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
         pool_(runtime, directory_, std::move(verifiers), *this, metrics),
         exchange_(runtime, controller_links, relay_links, node_name, directory_, pool_),
         prober_(runtime, pool_, exchange_, metrics),
-        scheduler_(runtime, pool_, metrics),
+        scheduler_(runtime, pool_, exchange_, metrics),
         maintenance_timer_(runtime, kMaintenancePeriod, [this] { run_maintenance(); }),
         maintenance_time_(runtime.now()) {}
 

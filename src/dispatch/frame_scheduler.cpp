@@ -17,8 +17,9 @@ constexpr Duration kInputSuspicionDuration = 10s;
 
 }  // namespace
 
-FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics& metrics)
-    : context_{runtime, pool, AttemptCounters(metrics)},
+FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, VerdictExchange& exchange,
+                               const Metrics& metrics)
+    : context_{runtime, pool, exchange, AttemptCounters(metrics)},
       tick_timer_(runtime.create_timer([this] { on_tick(); })) {}
 
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
@@ -189,14 +190,15 @@ void FrameScheduler::apply_own_canary(PendingFrame& frame, SentAttempt& attempt)
   FrameTable::Entry followed{&frame, &attempt};
   if (frame.followed_attempt_id) {
     followed = frames_.find_attempt(*frame.followed_attempt_id);
-    if (followed.attempt == nullptr) {
+    // A retry is on another worker.
+    if (followed.attempt == nullptr || &attempt != &frame.attempts.front()) {
       return;
     }
     followed.attempt->canary_state =
         attempt.has_vote() ? SentAttempt::CanaryState::kPassed : SentAttempt::CanaryState::kFailed;
   }
   if (followed.attempt->canary_state == SentAttempt::CanaryState::kPassed && followed.attempt->has_vote()) {
-    followed.frame->verification.record_own_canary(attempt.source.worker_incarnation);
+    followed.frame->verification.record_own_canary(followed.attempt->source.worker_incarnation);
   }
 }
 

@@ -9,7 +9,7 @@ namespace privacy_relay::dispatch {
 // Decides when each frame needs another attempt, and reports its outcome.
 class FrameScheduler {
  public:
-  FrameScheduler(Runtime& runtime, WorkerPool& pool, const Metrics& metrics);
+  FrameScheduler(Runtime& runtime, WorkerPool& pool, VerdictExchange& exchange, const Metrics& metrics);
 
   void submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input, TimePoint deadline);
   void cancel_frames(const StreamContext& stream);

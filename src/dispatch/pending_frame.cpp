@@ -40,11 +40,15 @@ void PendingFrame::start_canary(StreamContext& owner, TimePoint now) {
 }
 
 std::uint32_t PendingFrame::count_remaining_attempts() const {
-  if (attempts.size() == kMaxAttemptCount || count_attempts(&SentAttempt::is_wrong) > kMaxWrongCount) {
+  // Rare errors of several workers can coincide, so only an input that has failed before gets no last
+  // attempt.
+  const bool has_failed_before = is_canary || stream->is_input_suspect(deadline);
+  if (attempts.size() == kMaxAttemptCount ||
+      count_attempts(&SentAttempt::is_wrong) > kMaxWrongCount + (has_failed_before ? 0 : 1)) {
     return 0;
   }
-  // No other worker's result can replace that of such a canary.
-  if (followed_attempt_id) {
+  // No other worker's result can replace that of such a canary. It can only confirm that an answer was wrong.
+  if (followed_attempt_id && count_attempts(&SentAttempt::is_wrong) != 1) {
     return 0;
   }
   const std::uint32_t max_count = get_demand().quorum_size + kMaxExtraAttemptCount;

@@ -54,7 +54,8 @@ struct SentAttempt {
   Duration allowed_wait;  // The queueing time that hedge_time allows for.
   State state = State::kPending;
   CanaryState canary_state = CanaryState::kNone;
-  bool is_cold = false;      // Sent before the face was loaded.
+  bool is_cold = false;  // Sent before the face was loaded.
+  bool has_suspended_link = false;
   bool is_obsolete = false;  // Its result is no longer needed, or belongs to an earlier Verification.
 };
 

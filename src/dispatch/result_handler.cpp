@@ -87,13 +87,15 @@ void ResultHandler::handle_refusal(PendingFrame& frame, WorkerLink& link, Result
 
 void ResultHandler::mark_wrong(PendingFrame& frame, std::uint64_t worker_incarnation) {
   context_.counters.wrong_results.Increment();
+  const bool is_input_suspect = frame.stream->is_input_suspect(context_.runtime.now());
   for (SentAttempt& attempt : frame.attempts) {
     if (attempt.source.worker_incarnation == worker_incarnation && attempt.has_vote()) {
       attempt.state = State::kWrong;
+      attempt.has_suspended_link = !is_input_suspect;
     }
   }
   WorkerLink* link = context_.pool.find_link(worker_incarnation);
-  if (link != nullptr && !frame.stream->is_input_suspect(context_.runtime.now())) {
+  if (link != nullptr && !is_input_suspect) {
     link->suspend();
   }
 }
@@ -119,8 +121,17 @@ void ResultHandler::report_wrong_workers(const PendingFrame& frame) {
     WorkerLink* link =
         attempt.is_wrong() ? context_.pool.find_link(attempt.source.worker_incarnation) : nullptr;
     if (link != nullptr) {
-      link->suspend();
+      // The worker may have passed a canary since, and one error must not count twice.
+      if (!attempt.has_suspended_link) {
+        link->suspend();
+      }
       link->get_health().record_wrong_frame(frame.stream->workers.get_creator(), context_.runtime.now());
+      // Another worker has passed this canary, which rules out this relay and the creator's face as the
+      // cause.
+      if (frame.is_canary) {
+        context_.exchange.publish_verdict(*link, true);
+        context_.exchange.apply_verdicts(*link);
+      }
     }
   }
 }

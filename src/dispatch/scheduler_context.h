@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dispatch/hedge_policy.h"
-#include "dispatch/worker_pool.h"
+#include "dispatch/verdict_exchange.h"
 
 namespace privacy_relay::dispatch {
 
@@ -23,6 +23,7 @@ struct AttemptCounters {
 struct SchedulerContext {
   Runtime& runtime;
   WorkerPool& pool;
+  VerdictExchange& exchange;
   AttemptCounters counters;
   HedgeTiming timing;
   PoolWaitEstimate pool_wait;

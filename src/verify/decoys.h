@@ -17,7 +17,8 @@ static_assert(kMaxTileCount + kDecoyCount <= kMaxDispatchedTileCount);
 
 enum class DecoyOutcome : std::uint8_t {
   kCorrect,
-  // Some strangers are wrong. On another frame, the same fault may hit only real tiles.
+  // Some strangers are wrong, or the two copies of a real tile differ. On another frame, the same fault may
+  // go unnoticed.
   kSubtleFault,
   // Every stranger or only the creator is wrong, as with an echo or another reference face.
   kSystematicFault,
@@ -30,7 +31,12 @@ class Decoys {
   // `transform` and `reference` must outlive it.
   Decoys(const Transform& transform, Dimensions dimensions, std::string_view reference, std::uint64_t seed);
 
-  // Returns a frame of one row that has the tiles of `input`, in order, and the decoys between them.
+  // True if the dispatched frame begins with an unchanged copy of the input. That copy shows a transform
+  // whole faces, and a worker that misses one must miss it twice. A checker makes it unnecessary.
+  [[nodiscard]] static bool has_intact_copy(const Transform& transform, Dimensions dimensions);
+
+  // Returns a frame that has the tiles of `input`, in order, and the decoys between them. It has one row, or
+  // with an intact copy the columns of `input`, and zeros in the rest of its last row.
   [[nodiscard]] Buffer insert_into(ByteView input) const;
   // Both require that `output` has the size of the result of insert_into().
   [[nodiscard]] DecoyOutcome check_output(ByteView output) const;
@@ -50,6 +56,7 @@ class Decoys {
   const Transform& transform_;
   std::string_view reference_;
   Dimensions dimensions_;
+  std::size_t copy_tile_count_;            // 0 without an intact copy.
   std::array<Decoy, kDecoyCount> decoys_;  // In increasing order of tile_index.
 };
 

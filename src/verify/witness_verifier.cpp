@@ -23,9 +23,11 @@ Verification WitnessVerifier::prepare_frame(StreamId stream, SequenceNumber sequ
   return verification;
 }
 
-// One row, like every other frame that this verifier dispatches.
+// The shape of the other frames that this verifier dispatches.
 Dimensions WitnessVerifier::get_canary_dimensions(Dimensions dimensions) const {
-  return {static_cast<std::uint16_t>(get_tile_count(dimensions)), 1};
+  return Decoys::has_intact_copy(get_transform(), dimensions)
+             ? dimensions
+             : Dimensions{static_cast<std::uint16_t>(get_tile_count(dimensions)), 1};
 }
 
 Decoys WitnessVerifier::create_decoys(const Verification& verification) const {
@@ -52,6 +54,11 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
 // rejects every wrong result by itself, unless a subtle fault has shown that it is incomplete.
 bool WitnessVerifier::requires_own_canary(const Verification& verification) const {
   return !get_transform().has_checker() || monitor_.has_recent_fault(verification.start_index);
+}
+
+// The intact copy exposes a worker that skips one tile, which is the fault that only an own canary found.
+bool WitnessVerifier::accepts_parallel_canary(const Verification& verification) const {
+  return Decoys::has_intact_copy(get_transform(), parse_dimensions(verification.input.view()).value());
 }
 
 // The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
@@ -170,6 +177,11 @@ std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& 
   Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
   Buffer output = create_decoys(verification).remove_from(verification.votes[tally.group].output.view());
+  // In one row, a checker that looks across tiles has seen no whole face.
+  if (get_transform().has_checker() && !get_transform().is_built_in() &&
+      !get_transform().check_tiles(verification.face->reference, verification.input.view(), output.view())) {
+    return std::nullopt;
+  }
   const ChangedRegions regions = ChangedRegions::compare_tiles(verification.input.view(), output.view());
   return accept_output(binding, std::move(output), regions);
 }

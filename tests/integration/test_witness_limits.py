@@ -1,19 +1,19 @@
-"""Known leaks of `witness` with a transform that has no checker."""
+"""The limits of `witness` with a transform that has no checker."""
+import json
+import struct
 import subprocess
+import zlib
 
 import pytest
 
 from cluster import BINARY, SOURCE_DIRECTORY
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an intermittent fault can spare the canary")
 def test_witness_stops_workers_that_skip_a_face_in_half_of_their_frames():
     if not (program := BINARY.with_name("witness-leaks")).exists():
         pytest.skip("build the target witness-leaks")
     result = subprocess.run([program, "0.5", "1500", "9", "30"], capture_output=True, text=True)
-    if " leaks, " not in result.stdout:
-        raise RuntimeError(result.stderr)
-    assert " 0 leaks, " in result.stdout
+    assert " 0 leaks, " in result.stdout, result.stderr
 
 
 CROSS_TILE_PLUGIN = """
@@ -40,13 +40,23 @@ const PrivacyRelayPlugin* privacy_relay_get_plugin(void) {
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no sample of conformance has the pattern")
-def test_conformance_refuses_every_plugin_that_looks_across_tiles(tmp_path):
-    subprocess.run(["cc", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-", "-o",
-                    tmp_path / "plugin.so"], input=CROSS_TILE_PLUGIN, text=True, cwd=SOURCE_DIRECTORY,
-                   check=True)
-    result = subprocess.run([BINARY, "conformance", "plugin", tmp_path / "plugin.so"], capture_output=True,
-                            text=True)
-    if "PASS" not in result.stdout:
-        raise RuntimeError(result.stderr)
-    assert "looks across tiles" in result.stdout
+def create_frame(side, lower_text):
+    """Return a frame of side x side tiles. It has the pattern if `lower_text` is NOSE."""
+    body = struct.pack("<HH", side, side) + (b"EYES".ljust(side * 256) + lower_text).ljust(side * side * 256)
+    return b"SYN1" + struct.pack("<I", zlib.crc32(body)) + body
+
+
+@pytest.mark.parametrize("side", [4, pytest.param(91, marks=pytest.mark.xfail(
+    raises=AssertionError, reason="two copies of this frame exceed the limit of a dispatch"))])
+def test_face_that_spans_tiles_is_never_emitted(start_cluster, tmp_path, side):
+    plugin_path, input_path = tmp_path / "plugin.so", tmp_path / "input.frames"
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+                    "-o", plugin_path], input=CROSS_TILE_PLUGIN, text=True, cwd=SOURCE_DIRECTORY, check=True)
+    input_path.write_bytes(create_frame(side, b"WALL") * 10 + create_frame(side, b"NOSE") * 5)
+    cluster = start_cluster(relays=1, controllers=1, workers=3, failure_domains=3,
+                            settings=f'verifier = "witness"\ntransforms = ["{plugin_path}"]')
+    subscriber = cluster.start_command("subscribe", "--creator", 1, "--from", 0, "--format", "json",
+                                       stdout=subprocess.PIPE)
+    cluster.run_command("publish", "--creator", 1, "--fps", 5, "--input", input_path)
+    outcomes = [json.loads(line)["outcome"] for line in subscriber.communicate(timeout=30)[0].splitlines()]
+    assert "verified" in outcomes[:10] and "verified" not in outcomes[10:] and len(outcomes) == 15

@@ -21,7 +21,7 @@ from harness.summaries import format_summary
 from harness.variant import Variant
 from harness.worker_proxy import ATTEMPT_HEADER_BYTES, CANARY_ID_BIT, start_worker_proxy
 
-VARIANTS = [Variant(seconds=20, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=20, core_count=2)]
 
 
 def main():

@@ -95,11 +95,12 @@ TEST_F(DispatchTest, EmitsOnlyBlackIfEveryWorkerIsWrong) {
   EXPECT_EQ(black_reasons.front(), BlackReason::kUnverified);
 }
 
-TEST_F(DispatchTest, ExecutesFourAttemptsUnlessThreeAreWrong) {
+TEST_F(DispatchTest, ExecutesFourAttemptsUnlessThreeAreWrongForASuspectInput) {
   start_cluster(6);
   stream_frames(100);
-  for (const auto& [mode, expected_count] :
-       {std::pair{worker::FaultMode::kStall, 4}, {worker::FaultMode::kEcho, 3}}) {
+  for (const auto& [mode, expected_count] : {std::pair{worker::FaultMode::kStall, 4},
+                                             {worker::FaultMode::kEcho, 4},
+                                             {worker::FaultMode::kEcho, 3}}) {
     for (const TestWorker& worker : workers) {
       worker.worker->set_fault({.mode = mode});
     }

@@ -8,6 +8,7 @@ namespace {
 enum class Fault : std::uint8_t {
   kNone,
   kMissesStranger,  // Leaves the real stranger unprocessed and no decoy, and fails every canary.
+  kSkipsOneTile,    // The same, in only one of the two copies of that stranger.
   kEchoesOddFrames,
 };
 
@@ -33,9 +34,13 @@ class FaultyProcessor final : public worker::FrameProcessor {
     const std::string_view text = to_string_view(input);
     const std::size_t offset = text.find(std::string(16, 'b'));
     const bool is_canary = offset == std::string_view::npos;
-    if (fault_ == Fault::kMissesStranger) {
-      const std::size_t index = is_canary ? 0 : (offset - kFrameHeaderBytes) / kTileBytes;
-      std::ranges::copy(get_tile(input, index), get_tile(output, index).begin());
+    if (fault_ == Fault::kMissesStranger || fault_ == Fault::kSkipsOneTile) {
+      const std::size_t second_offset =
+          fault_ == Fault::kMissesStranger ? text.rfind(std::string(16, 'b')) : offset;
+      for (const std::size_t copy_offset : {offset, second_offset}) {
+        const std::size_t index = is_canary ? 0 : (copy_offset - kFrameHeaderBytes) / kTileBytes;
+        std::ranges::copy(get_tile(input, index), get_tile(output, index).begin());
+      }
       write_frame_header(output, parse_dimensions(input).value());
     } else if (fault_ == Fault::kEchoesOddFrames &&
                text.find(std::string(kTileBytes, 1)) != std::string_view::npos) {
@@ -80,6 +85,46 @@ TEST_F(HoldCanaryTest, NoFrameLeaksWhenAFaultBeginsOnSomeWorkers) {
     faults = {};
     network.run_for(3s);
   }
+}
+
+class SlowHoldCanaryTest : public HoldCanaryTest {
+  void configure_worker(worker::WorkerOptions& options) override {
+    HoldCanaryTest::configure_worker(options);
+    options.config = {.slot_count = 1, .service_median = 75ms, .service_p99 = 77ms};
+  }
+};
+
+TEST_F(SlowHoldCanaryTest, FramesAreVerifiedAndNoneLeaksWhenAFaultBeginsOnSomeWorkers) {
+  stream_frames(100, 200ms);
+  // The periodic canaries take an eighth of each slot.
+  const std::uint64_t initial_count = verified_count;
+  EXPECT_GT(initial_count, 75U);
+  for (int index = 0; index < 30; ++index) {
+    stream_frames(10, 200ms);
+    std::fill_n(faults.begin() + index % 4, 3, Fault::kSkipsOneTile);
+    stream_frames(1);
+    faults = {};
+    network.run_for(3s);
+  }
+  // The faults raise the quorum beyond what six slots carry.
+  EXPECT_GT(verified_count, initial_count + 50);
+}
+
+TEST_F(HoldCanaryTest, OneWrongAnswerQuarantinesItsWorker) {
+  bool has_failed = false;
+  network.set_send_interceptor([&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
+    const auto header =
+        message.type == MessageType::kResult ? parse_header<ResultHeader>(message) : std::nullopt;
+    if (header && is_canary_id(header->binding.stream) && header->attempt_id < kCanaryIdBit &&
+        !std::exchange(has_failed, true)) {
+      message.body = Buffer::copy_from(message.body.view().first(sizeof(ResultHeader)));
+    }
+    return true;
+  });
+  stream_frames(10);
+  network.set_send_interceptor(nullptr);
+  EXPECT_EQ(count_all_quarantines(*relay), 1);
+  EXPECT_GE(verified_count, 9U);
 }
 
 TEST_F(HoldCanaryTest, AdmissionCountsTheCanariesUnlessTheRelayIsBusy) {

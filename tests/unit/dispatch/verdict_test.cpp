@@ -273,7 +273,22 @@ TEST_F(VerdictTest, RareErrorsOnEveryWorkerLeaveThePoolUsable) {
   for (const TestWorker& worker : workers) {
     worker.worker->set_fault({.mode = worker::FaultMode::kBitFlip, .probability = 0.01});
   }
-  EXPECT_GE(measure_min_healthy_count(10s), 14);
+  // Each wrong canary must quarantine its worker for 1.6 s, and how many coincide is random. Nothing else may
+  // remove a worker, and none may stay out for over 2 s.
+  constexpr int kSampleCount = 1000;
+  std::deque<double> wrong_counts(2s / 10ms);
+  double healthy_count_sum = 0;
+  for (int index = 0; index < kSampleCount; ++index) {
+    const double healthy_count = measure_min_healthy_count(10ms);
+    wrong_counts.pop_front();
+    wrong_counts.push_back(0);
+    for (const TestRelay& relay : relays) {
+      wrong_counts.back() += relay.count_canaries("wrong");
+    }
+    ASSERT_GE(healthy_count, 20 - (wrong_counts.back() - wrong_counts.front()));
+    healthy_count_sum += healthy_count;
+  }
+  EXPECT_GE(healthy_count_sum / kSampleCount, 16);
   EXPECT_EQ(black_count, 0);
 }
 

@@ -16,11 +16,13 @@ class WitnessFixture : public VerifierFixture {
     prepare_frame();
   }
 
-  // Returns whether each tile of the dispatched frame is a decoy.
+  // Returns whether each tile of the dispatched frame, without its padding, is a decoy.
   [[nodiscard]] std::vector<bool> find_decoys() const {
     std::vector<bool> is_decoy;
     const std::string_view input = to_string_view(frame.input.view());
-    for (std::size_t index = 0; index < verification.payload.size() / kTileBytes; ++index) {
+    const std::size_t tile_count =
+        input.size() / kTileBytes * (transform.has_checker() ? 1 : 2) + kDecoyCount;
+    for (std::size_t index = 0; index < tile_count; ++index) {
       is_decoy.push_back(input.find(to_string_view(get_tile(verification.payload.view(), index))) ==
                          std::string_view::npos);
     }
@@ -34,11 +36,16 @@ class WitnessFixture : public VerifierFixture {
     return result;
   }
 
-  // Wrong in a way that no decoy shows.
+  // Wrong in a way that neither a decoy nor the intact copy shows.
   worker::BoundOutput compute_plausible_wrong_result() {
-    const std::vector<bool> is_decoy = find_decoys();
-    return compute_result_with_wrong_tile(std::find(is_decoy.begin(), is_decoy.end(), false) -
-                                          is_decoy.begin());
+    worker::BoundOutput result = compute_result();
+    for (std::size_t index = 0; index < verification.payload.size() / kTileBytes; ++index) {
+      if (std::ranges::equal(get_tile(verification.payload.view(), index), get_tile(frame.input.view(), 0))) {
+        get_tile(result.frame.mutable_view(), index).back() ^= 1U;
+      }
+    }
+    write_frame_header(result.frame.mutable_view(), parse_dimensions(result.frame.view()).value());
+    return result;
   }
 
   [[nodiscard]] std::uint32_t count_missing_results() const {
@@ -244,8 +251,7 @@ TEST_P(WitnessVerifierTest, ChecksEveryDecoyAndRunsTheChecker) {
   const std::vector<bool> is_decoy = find_decoys();
   ASSERT_EQ(std::count(is_decoy.begin(), is_decoy.end(), true), kDecoyCount);
   for (std::size_t index = 0; index < is_decoy.size(); ++index) {
-    EXPECT_EQ(is_rejection_of(submit_output(compute_result_with_wrong_tile(index)), kFirstWorker),
-              is_decoy[index] || transform.has_checker());
+    EXPECT_TRUE(is_rejection_of(submit_output(compute_result_with_wrong_tile(index)), kFirstWorker));
   }
 }
 
