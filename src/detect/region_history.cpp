@@ -25,24 +25,35 @@ auto RegionHistory::find_held_pictures(StreamId stream, SequenceNumber sequence)
     -> std::pair<Pictures::iterator, Pictures::iterator> {
   Pictures& pictures = get_pictures(stream);
   const SequenceNumber first{to_integer(sequence) - std::min(to_integer(sequence), kHeldPictureCount)};
-  return {pictures.lower_bound(first), pictures.upper_bound(sequence)};
+  const auto range = std::pair(pictures.lower_bound(first), pictures.upper_bound(sequence));
+  for (auto [entry, end] = range; entry != end; ++entry) {
+    if (entry->second.state == State::kPending && entry->second.pending_token.expired()) {
+      entry->second.state = State::kAbandoned;
+    }
+  }
+  return range;
 }
 
-void RegionHistory::expect_boxes(StreamId stream, SequenceNumber sequence) {
+std::shared_ptr<void> RegionHistory::expect_boxes(StreamId stream, SequenceNumber sequence) {
   if (++picture_count_ % kPicturesPerGeneration == 0) {
     previous_generation_ = std::exchange(current_generation_, {});
   }
   Pictures& pictures = get_pictures(stream);
-  pictures.try_emplace(sequence);
+  auto token = std::make_shared<bool>();
+  Picture& picture = pictures[sequence];
+  picture.state = State::kPending;
+  picture.pending_token = token;
   while (pictures.size() > kMaxPictureCount) {
     pictures.erase(pictures.begin());
   }
+  return token;
 }
 
 void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes,
                                  bool is_confirmed) {
   Picture& picture = get_pictures(stream)[sequence];
-  picture = {is_confirmed ? State::kConfirmed : picture.state, std::move(boxes)};
+  picture.state = is_confirmed ? State::kConfirmed : picture.state;
+  picture.boxes = std::move(boxes);
 }
 
 bool RegionHistory::has_pending_picture(StreamId stream, SequenceNumber sequence) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -24,8 +25,8 @@ class RegionHistory {
     bool has_creator = false;    // If false, one of `strangers` may be the creator's own face.
   };
 
-  // Marks the picture as pending.
-  void expect_boxes(StreamId stream, SequenceNumber sequence);
+  // Marks the picture as pending, at most until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> expect_boxes(StreamId stream, SequenceNumber sequence);
   // The picture stays pending unless `is_confirmed`, which says that no face is missing.
   void record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes, bool is_confirmed);
 
@@ -50,6 +51,7 @@ class RegionHistory {
   struct Picture {
     State state = State::kPending;
     std::optional<PictureBoxes> boxes;
+    std::weak_ptr<void> pending_token;
   };
   using Pictures = std::map<SequenceNumber, Picture>;
   using Streams = absl::flat_hash_map<StreamId, Pictures>;

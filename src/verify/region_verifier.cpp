@@ -93,7 +93,7 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
   verification.secret_seed = stream_secret;
-  history_->expect_boxes(stream, sequence);
+  verification.pending_token = history_->expect_boxes(stream, sequence);
   return verification;
 }
 

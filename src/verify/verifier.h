@@ -60,7 +60,8 @@ struct Verification {
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
   std::shared_ptr<const RecognitionJob>
-      recognition;  // Of the face in a picture that the first vote takes for the creator.
+      recognition;                      // Of the face in a picture that the first vote takes for the creator.
+  std::shared_ptr<void> pending_token;  // From RegionHistory::expect_boxes().
 
   // Sets Vote::has_canary. Call it once the worker has both voted and passed such a canary.
   void record_own_canary(std::uint64_t worker_incarnation) {

@@ -196,6 +196,7 @@ TEST_F(RegionVerifierTest, FrameWaitsForTheCoversOfItsPredecessor) {
 TEST_F(RegionVerifierTest, SceneIsObscuredForTenFramesAfterOneThatFailedOrWasOnAnotherRelay) {
   use_policy(MaskingPolicy::kStrangers);
   for (const int skipped_count : {0, 5}) {
+    const Verification unfinished = std::move(verification);
     frame_count += skipped_count;
     prepare_frame();
     EXPECT_FALSE(submit_results(omit_stranger(), omit_stranger()));
@@ -344,6 +345,14 @@ TEST_F(RegionVerifierTest, FrameWithoutAMatchHoldsItsStrangersButNotTheCreatorsF
   for (int index = 1; index <= 11; ++index) {
     EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
     EXPECT_EQ(is_visible(185, 150), index == 11) << index;
+  }
+}
+
+TEST_F(RegionVerifierTest, FailedFrameNeitherDelaysTheNextNorHidesItsCreator) {
+  for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
+    use_policy(policy);
+    prepare_frame();
+    EXPECT_THAT(complete_frame(omit_stranger(), omit_stranger()), ElementsAre(true, false, false));
   }
 }
 
