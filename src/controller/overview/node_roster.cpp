@@ -40,10 +40,8 @@ void NodeRoster::advance_time(bool is_leader, TimePoint now) {
         std::ranges::min_element(last_seen_times_, {}, [](const auto& entry) { return entry.second; }));
   }
   is_loaded_ = is_loaded_ && is_leader;
-  if (!is_loaded_) {
-    for (const auto& [node, on_done] : std::exchange(waiting_removals_, {})) {
-      on_done(false);
-    }
+  if (!is_leader) {
+    refuse_removals();
   }
   if (!is_leader || is_request_pending_) {
     return;
@@ -57,6 +55,12 @@ void NodeRoster::advance_time(bool is_leader, TimePoint now) {
 
 void NodeRoster::forget_node(const NodeName& node, std::function<void(bool is_stored)> on_done) {
   waiting_removals_.emplace(node, std::move(on_done));
+}
+
+void NodeRoster::refuse_removals() {
+  for (const auto& [node, on_done] : std::exchange(waiting_removals_, {})) {
+    on_done(false);
+  }
 }
 
 std::vector<MissingNode> NodeRoster::list_missing_nodes() const {
@@ -74,6 +78,7 @@ void NodeRoster::load_names() {
   store_.execute({.reads = {{.begin_key = kRosterKey}}}, [this](const store::StoreResult& result) {
     is_request_pending_ = false;
     if (!result.error.empty()) {
+      refuse_removals();
       return;
     }
     is_loaded_ = has_unsaved_changes_ = true;

@@ -39,6 +39,7 @@ class NodeRoster {
   [[nodiscard]] std::vector<MissingNode> list_missing_nodes() const;
 
  private:
+  void refuse_removals();
   void load_names();
   void save_names();
 
