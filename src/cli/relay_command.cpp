@@ -9,6 +9,7 @@
 #include "audit/recorder.h"
 #include "base/address.h"
 #include "cli/command.h"
+#include "net/loop_core.h"
 #include "node/node.h"
 #include "node/node_flags.h"
 #include "protocol/zone.h"
@@ -63,6 +64,7 @@ class RelayThread {
     std::ranges::replace(options.file_name, '/', '_');
     options.state_file = directory::open_relay_state_file(
         config.state_directory, options.file_name, options.endpoint.address(), loop_.generate_random());
+    options.max_connection_count = loop_.get_core().authenticated_clients.get_max_connection_count();
     options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {

@@ -114,6 +114,7 @@ class Publisher::Session : private ConnectionHandler {
           handle_proto<wire::PublishUpdate>(message, [this](const auto& update) { handle_update(update); });
     }
     if (is_valid) {
+      outage_start_time_ = is_epoch_confirmed_ ? std::nullopt : outage_start_time_;
       return;
     }
     const wire::Error error = parse_error(message);
@@ -124,7 +125,11 @@ class Publisher::Session : private ConnectionHandler {
     }
   }
 
-  void on_closed(Connection& connection, const std::string& /*reason*/) override {
+  void on_closed(Connection& connection, const std::string& reason) override {
+    if (&connection == connection_.get() && !is_epoch_confirmed_ &&
+        std::exchange(open_failure_, reason) != reason) {
+      handler_.on_relay_unreachable(relay_.address(), reason);
+    }
     (&connection == connection_.get() ? connection_ : previous_connection_).reset();
     schedule_update();
   }
@@ -233,6 +238,8 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void continue_move(TimePoint now) {
+    const TimePoint outage_start_time = outage_start_time_.value_or(now);
+    outage_start_time_ = outage_start_time;
     std::vector<wire::RelayEndpoint> candidates = get_other_relays();
     if (!connection_ && !candidates.empty() && standby_.is_confirmed(candidates[0].address())) {
       // Without a connection there is no relay to stay with, so the probe would only cost a round trip.
@@ -250,7 +257,8 @@ class Publisher::Session : private ConnectionHandler {
       };
       move_ = std::make_unique<RelaySearch>(
           runtime_, controllers_, grant_, standby_,
-          RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }, on_unreachable});
+          RelaySelector::Callbacks{on_selected, [this] { schedule_update(); }, on_unreachable},
+          outage_start_time);
     }
     const bool is_relay_placed = candidates.size() < get_placement_relays(grant_.placement).size();
     if (is_relay_placed && (!connection_ || silence_.get_silence(now) >= kHalfOpenTimeout)) {
@@ -354,6 +362,9 @@ class Publisher::Session : private ConnectionHandler {
   wire::Redirect redirect_ = wire::REDIRECT_NONE;
   StandbyConnection standby_;
   std::unique_ptr<RelaySearch> move_;
+  // It outlasts a search whose relay answers the probe, and then does not accept the stream.
+  std::optional<TimePoint> outage_start_time_;
+  std::string open_failure_;  // The last reported cause for that.
 
   bool is_ending_ = false;
   TimePoint end_deadline_ = TimePoint::max();

@@ -21,14 +21,15 @@ constexpr Duration kOutageTimeout = 60s;
 }  // namespace
 
 RelaySearch::RelaySearch(Runtime& runtime, ControllerSession& controllers, StreamGrant& grant,
-                         StandbyConnection& standby, const RelaySelector::Callbacks& callbacks)
+                         StandbyConnection& standby, const RelaySelector::Callbacks& callbacks,
+                         TimePoint outage_start_time)
     : runtime_(runtime),
       controllers_(controllers),
       grant_(grant),
       on_progress_(callbacks.on_progress),
       selector_(runtime, StreamId{grant.placement.stream_id()}, standby, callbacks),
       placement_time_(runtime.now()),
-      contact_time_(placement_time_),
+      contact_time_(outage_start_time),
       next_resume_time_(placement_time_),
       resume_interval_(kMinResumeInterval) {}
 

@@ -13,7 +13,8 @@ class RelaySearch {
  public:
   // It updates `grant`. callbacks.on_progress asks for a call of advance().
   RelaySearch(Runtime& runtime, ControllerSession& controllers, StreamGrant& grant,
-              StandbyConnection& standby, const RelaySelector::Callbacks& callbacks);
+              StandbyConnection& standby, const RelaySelector::Callbacks& callbacks,
+              TimePoint outage_start_time);
 
   // Call it at least every 50 ms. Returns an error if the stream cannot continue.
   [[nodiscard]] std::optional<wire::Error> advance(const std::vector<wire::RelayEndpoint>& candidates,

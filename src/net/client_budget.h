@@ -44,6 +44,7 @@ class ClientBudget {
         order_(order),
         eviction_counter_(eviction_counter) {}
 
+  [[nodiscard]] std::size_t get_max_connection_count() const { return max_connection_count_; }
   // Must not run inside a callback of a connection in this budget.
   void evict_excess() {
     while (shares_.size() > max_connection_count_ || buffered_bytes_ > max_buffered_bytes_) {

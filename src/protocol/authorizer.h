@@ -10,6 +10,15 @@ namespace privacy_relay {
 
 enum class Action : std::uint8_t { kPublish, kSubscribe, kFace, kAdmin };
 
+// The denial of a token that is valid in every other respect.
+inline constexpr std::string_view kExpiredTokenDenial = "the token has expired";
+
+// Whether a token with this result of find_denial() selects the client's quota. Any other token is arbitrary
+// text.
+[[nodiscard]] inline bool identifies_client(const std::optional<std::string>& denial) {
+  return !denial || *denial == kExpiredTokenDenial;
+}
+
 // Checks client tokens. An interface because expiry needs the wall clock, which the simulator lacks.
 class Authorizer {
  public:

@@ -45,6 +45,14 @@ ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
 
 ClientSession::~ClientSession() {
   detach_publisher(false);
+  context_.authenticated_connection_count -= is_authenticated_ ? 1 : 0;
+}
+
+void ClientSession::mark_authenticated() {
+  if (!std::exchange(is_authenticated_, true)) {
+    ++context_.authenticated_connection_count;
+    connection_->mark_authenticated();
+  }
 }
 
 void ClientSession::on_message(Connection& /*connection*/, const Message& message) {
@@ -114,7 +122,7 @@ bool ClientSession::handle_control_message(const Message& message) {
           limit_read_rate(message, context_.runtime.now());
         }
         if (!subscriptions_->empty()) {
-          connection_->mark_authenticated();
+          mark_authenticated();
         }
       });
     case MessageType::kUnsubscribe:
@@ -138,7 +146,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
                            CreatorId{stream->get_assignment().placement().creator_id()}, stream)) {
     standby_connection_number_ = stream->add_standby_connection();
     standby_stream_ = StreamId{ping.stream_id()};
-    connection_->mark_authenticated();
+    mark_authenticated();
   }
   if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()} &&
       stream->keeps_standby_connection(standby_connection_number_)) {
@@ -184,6 +192,7 @@ void ClientSession::open_publisher(const wire::PublishOpen& open) {
   read_limiter_ = RateLimiter(kReadRateFactor * assignment.frames_per_second() + kControlFramesPerSecond,
                               kReadRateFactor * assignment.bytes_per_second() + kControlBytesPerSecond,
                               kBurstAllowance, acknowledgment_time_);
+  mark_authenticated();
   connection_->set_max_message_bytes(kMaxMessageBytes);
 }
 

@@ -30,6 +30,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   [[nodiscard]] bool handle_control_message(const Message& message);
   [[nodiscard]] bool handle_input_frame(const Message& message, TimePoint now);
 
+  void mark_authenticated();
   void answer_ping(const wire::Ping& ping);
   [[nodiscard]] std::optional<std::string> find_publish_denial(const std::string& token,
                                                                const std::string& stream_token,
@@ -48,6 +49,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   std::unique_ptr<Connection> connection_;
   std::optional<SubscriptionTable> subscriptions_;  // Refers to connection_.
 
+  bool is_authenticated_ = false;
   Stream* published_stream_ = nullptr;
   // The stream whose publisher keeps this connection for a later move.
   std::optional<StreamId> standby_stream_;

@@ -16,23 +16,40 @@ constexpr double kMinBacklogBytes = 64 << 10;
 constexpr Duration kBacklogTimeout = 2s;
 constexpr double kMaxQueueSeconds = to_seconds(kBurstAllowance) + kBacklogSeconds;
 
+SequenceNumber find_black_run_end(const OutputWindow& window, SequenceNumber first_sequence) {
+  const OutputSlot* slot = window.find_emitted_slot(first_sequence);
+  while (slot != nullptr && std::holds_alternative<verify::BlackFrame>(slot->output)) {
+    slot = window.find_emitted_slot(slot->sequence + 1);
+  }
+  return slot == nullptr ? window.get_emitted_end() : slot->sequence;
+}
+
 }  // namespace
 
-std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window) {
-  std::size_t byte_count = 0;
-  if (!cursor.next_sequence) {
-    return byte_count;
+EgressCost Egress::send_frames(EgressCursor& cursor, const OutputWindow& window, bool merges_black_frames) {
+  EgressCost cost;
+  if (!cursor.next_sequence || cursor.has_failed) {
+    return cost;
   }
   SequenceNumber& next = *cursor.next_sequence;
   while (next < window.get_emitted_end() && has_queue_space()) {
     OutputFrameHeader header{
         .stream = cursor.stream, .sequence = next, .subscription_id = cursor.subscription_id};
     const OutputSlot* slot = window.find_emitted_slot(next);
-    if (slot == nullptr || slot->sequence != next) {
-      const SequenceNumber gap_end = slot == nullptr ? window.get_emitted_end() : slot->sequence;
+    SequenceNumber gap_end = slot == nullptr ? window.get_emitted_end() : slot->sequence;
+    if (merges_black_frames) {
+      const SequenceNumber run_end = find_black_run_end(window, next);
+      gap_end = run_end > next + 1 ? run_end : gap_end;
+    }
+    if (slot == nullptr || gap_end != next) {
       const std::uint64_t gap_size = to_integer(gap_end) - to_integer(next);
       if (gap_size > kMaxOutputRunFrames) {
-        is_slow_ = true;
+        cursor.has_failed = true;
+        send_failure(
+            cursor.subscription_id,
+            make_error(wire::SLOW_SUBSCRIBER,
+                       fmt::format("frame {} is {} frames behind the retained output; the limit is {}",
+                                   to_integer(next), gap_size, kMaxOutputRunFrames)));
         break;
       }
       header.frame_count = static_cast<std::uint32_t>(gap_size);
@@ -43,13 +60,14 @@ std::size_t Egress::send_frames(EgressCursor& cursor, const OutputWindow& window
       header.relay_delay_milliseconds = static_cast<std::uint16_t>(
           std::clamp<std::int64_t>((slot->emission_time - slot->arrival_time) / 1ms, 0, UINT16_MAX));
       send_frame(header, *verified);
-      byte_count += verified->get_payload().size();
+      cost.payload_bytes += verified->get_payload().size();
     } else {
       send_frame(header, std::get<verify::BlackFrame>(slot->output));
     }
     next = next + header.frame_count;
+    ++cost.message_count;
   }
-  return byte_count;
+  return cost;
 }
 
 void Egress::send_update(const wire::SubscriptionUpdate& update) {

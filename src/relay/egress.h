@@ -14,6 +14,12 @@ struct EgressCursor {
   StreamId stream{};
   std::uint32_t subscription_id = 0;
   std::optional<SequenceNumber> next_sequence;  // Empty for a watch, and until the start is known.
+  bool has_failed = false;  // The subscriber has been sent an error, and gets nothing more.
+};
+
+struct EgressCost {
+  std::size_t message_count = 0;
+  std::size_t payload_bytes = 0;
 };
 
 // Multiplexes the output of any number of streams on one connection, and bounds its send queue.
@@ -22,8 +28,8 @@ class Egress {
   Egress(RelayMetrics& metrics, Connection& connection) : metrics_(metrics), connection_(connection) {}
 
   // Sends every emitted frame from the cursor on, and advances the cursor. Does nothing once is_slow().
-  // Returns the payload bytes.
-  std::size_t send_frames(EgressCursor& cursor, const OutputWindow& window);
+  // With `merges_black_frames`, consecutive black frames are one message with the reason kNotRetained.
+  EgressCost send_frames(EgressCursor& cursor, const OutputWindow& window, bool merges_black_frames = false);
   // Does nothing once is_slow().
   void send_update(const wire::SubscriptionUpdate& update);
   void send_failure(std::uint32_t subscription_id, const wire::Error& error);

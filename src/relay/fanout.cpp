@@ -14,8 +14,19 @@ constexpr std::size_t kWriteCostBytes = std::size_t{8} << 10U;
 constexpr std::size_t kVisitCostBytes = 64;
 // On a loop with long iterations the slices grow, so that a round takes no longer than this.
 constexpr Duration kMaxRoundDuration = 50ms;
+// A subscription reserves at least this many messages a second, so a throttled stream waits at most 100 ms.
+constexpr double kMinMessagesPerSecond = 10;
+constexpr double kMessageRateTolerance = 2;
+constexpr Duration kMessageBurst = 1s;
+// A stream with fewer receivers may send as many messages, so that the backlog of an outage keeps its black
+// reasons.
+constexpr std::size_t kMinChargedReceiverCount = 250;
 
 }  // namespace
+
+double get_message_rate(double frames_per_second) {
+  return std::max(frames_per_second, kMinMessagesPerSecond);
+}
 
 Fanout::Fanout(Runtime& runtime, const OutputWindow& window, std::function<void()> before_late_send)
     : runtime_(runtime),
@@ -26,14 +37,14 @@ Fanout::Fanout(Runtime& runtime, const OutputWindow& window, std::function<void(
         continue_round();
       })) {}
 
-std::size_t Fanout::add_subscription(StreamSubscription& subscription) {
+EgressCost Fanout::add_subscription(StreamSubscription& subscription) {
   before_late_send_();
   subscription.fanout = this;
   subscription.position = subscriptions_.insert(subscriptions_.end(), &subscription);
   receiver_count_ += subscription.is_watch ? 0 : 1;
   ++counts_by_quota_key_[subscription.quota_key];
   send_status(subscription);
-  return subscription.egress->send_frames(subscription.cursor, window_);
+  return subscription.egress->send_frames(subscription.cursor, window_, is_throttled_);
 }
 
 void Fanout::remove_subscription(StreamSubscription& subscription) {
@@ -56,12 +67,24 @@ std::uint32_t Fanout::count_subscriptions(std::uint64_t quota_key) const {
 void Fanout::set_status(wire::SubscriptionUpdate status) {
   status_ = std::move(status);
   ++status_version_;
+  if (!message_limiter_) {
+    message_limiter_.emplace(kMessageRateTolerance * get_message_rate(status_.frames_per_second()), 1,
+                             kMessageBurst, runtime_.now());
+  }
   send_frames();
 }
 
 void Fanout::send_frames() {
-  if (!is_round_active_) {
-    start_round();
+  if (is_round_active_) {
+    return;
+  }
+  start_round();
+  if (is_throttled_) {
+    charge_messages();
+  }
+  if (is_throttled_) {
+    schedule_slice(runtime_.now());
+  } else {
     continue_round();
   }
 }
@@ -95,7 +118,23 @@ void Fanout::continue_round() {
   }
   const TimePoint now = runtime_.now();
   round_start_time_ = is_first_slice ? now : round_start_time_;
-  round_timer_->arm_at(now);
+  schedule_slice(now);
+}
+
+void Fanout::schedule_slice(TimePoint now) {
+  const auto period =
+      std::chrono::duration_cast<Duration>(1s / get_message_rate(status_.frames_per_second()));
+  round_timer_->arm_at(is_throttled_ && visited_count_ == 0 ? now + period : now);
+}
+
+void Fanout::charge_messages() {
+  if (message_limiter_) {
+    is_throttled_ = !message_limiter_->has_tokens(runtime_.now());
+    message_limiter_->consume_tokens(
+        static_cast<double>(std::exchange(uncharged_message_count_, 0)) /
+            static_cast<double>(std::max(receiver_count_, kMinChargedReceiverCount)),
+        0);
+  }
 }
 
 std::size_t Fanout::send_output(StreamSubscription& subscription) {
@@ -103,8 +142,13 @@ std::size_t Fanout::send_output(StreamSubscription& subscription) {
   if (has_new_status) {
     send_status(subscription);
   }
-  return subscription.egress->send_frames(subscription.cursor, window_) +
-         (has_new_status || !subscription.is_watch ? kWriteCostBytes : kVisitCostBytes);
+  const EgressCost cost = subscription.egress->send_frames(subscription.cursor, window_, is_throttled_);
+  // In batches, because a charge reads the clock.
+  uncharged_message_count_ += cost.message_count;
+  if (uncharged_message_count_ >= kMinChargedReceiverCount) {
+    charge_messages();
+  }
+  return cost.payload_bytes + (has_new_status || !subscription.is_watch ? kWriteCostBytes : kVisitCostBytes);
 }
 
 void Fanout::list_working_set(WorkingSet& working_set) const {
@@ -125,6 +169,9 @@ void Fanout::close(const wire::Error& error) {
 void Fanout::send_status(StreamSubscription& subscription) {
   subscription.status_version = status_version_;
   EgressCursor& cursor = subscription.cursor;
+  if (cursor.has_failed) {
+    return;
+  }
   // Only the relay that has the publisher knows which frame is next.
   if (!subscription.is_watch && !cursor.next_sequence && status_.epoch() > 0 && !status_.is_superseded()) {
     cursor.next_sequence = window_.get_emitted_end();

@@ -12,12 +12,16 @@ namespace privacy_relay::relay {
 
 class Fanout;
 
+// The messages per second that one subscription reserves.
+[[nodiscard]] double get_message_rate(double frames_per_second);
+
 // Owned by the subscriber's session, which removes it from its fanout before it destroys it.
 struct StreamSubscription {
   Egress* egress = nullptr;
   Fanout* fanout = nullptr;  // Null after the fanout was closed.
   EgressCursor cursor;
   bool is_watch = false;
+  double reserved_messages_per_second = 0;
   double reserved_bytes_per_second = 0;
   std::uint64_t quota_key = 0;
 
@@ -30,6 +34,9 @@ struct StreamSubscription {
 //
 // A round sends the new status and frames to each subscription in turn. With many viewers it is spread over
 // several iterations of the event loop, so that the frames of other streams do not wait for all of it.
+//
+// Black frames can arrive at many times the declared rate. While their messages exceed what the subscriptions
+// have reserved, rounds start only at that rate, and each sends consecutive black frames as one message.
 class Fanout {
  public:
   // `before_late_send` runs before frames are sent that were emitted in an earlier event. It may replace
@@ -38,8 +45,8 @@ class Fanout {
   Fanout(const Fanout&) = delete;
   Fanout& operator=(const Fanout&) = delete;
 
-  // Sends it the status, and the retained frames from its cursor on. Returns their payload bytes.
-  std::size_t add_subscription(StreamSubscription& subscription);
+  // Sends it the status, and the retained frames from its cursor on.
+  EgressCost add_subscription(StreamSubscription& subscription);
   void remove_subscription(StreamSubscription& subscription);
   // `status` has the fields that are equal for all subscriptions.
   void set_status(wire::SubscriptionUpdate status);
@@ -59,6 +66,8 @@ class Fanout {
  private:
   void start_round();
   void continue_round();
+  void schedule_slice(TimePoint now);
+  void charge_messages();
   // Returns the cost in payload bytes.
   std::size_t send_output(StreamSubscription& subscription);
   void send_status(StreamSubscription& subscription);
@@ -71,6 +80,11 @@ class Fanout {
   std::list<StreamSubscription*> subscriptions_;
   absl::btree_map<std::uint64_t, std::uint32_t> counts_by_quota_key_;
   std::size_t receiver_count_ = 0;
+
+  std::optional<RateLimiter>
+      message_limiter_;  // In messages for each receiver. Empty until the first status.
+  std::size_t uncharged_message_count_ = 0;
+  bool is_throttled_ = false;
 
   std::unique_ptr<Timer> round_timer_;
   bool is_round_active_ = false;

@@ -29,6 +29,8 @@ struct RelayOptions {
   std::string file_name;  // Unique among the relays that share state_directory, and the same after a restart.
   std::shared_ptr<directory::RelayStateFile> state_file;
   audit::Sink* audit_sink = nullptr;  // Optional; must outlive the relay.
+  std::size_t max_connection_count =
+      SIZE_MAX;  // Of authenticated clients. The runtime evicts those beyond it.
 };
 
 // Creates the parts of a relay that talk to workers and to the registry.

@@ -32,8 +32,12 @@ struct RelayContext {
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
   bool accepts_moves = false;  // Pong::is_ready.
   double reserved_egress_bytes_per_second = 0;
+  double reserved_messages_per_second = 0;
   std::uint32_t receiver_count = 0;
   std::uint32_t subscription_count = 0;  // Receivers and watches.
+  std::size_t authenticated_connection_count = 0;
+  absl::btree_map<StreamId, std::size_t>
+      viewer_connection_counts;  // By the stream of their first subscription.
   std::uint32_t teardown_budget = kTeardownsPerSweep;
   // The last run of a short timer. Timers follow reads, so the connections had been read by then.
   TimePoint poll_time = runtime.now();

@@ -9,6 +9,12 @@ namespace privacy_relay::relay {
 namespace {
 
 constexpr std::uint32_t kMaxSubscriptionsPerRelay = 100'000;
+constexpr double kMinMessageCapacity = 75'000;
+constexpr double kEgressBytesPerMessage = 8000;
+// A stream's viewers leave this fraction of their own message rate free, for the viewers of other streams.
+constexpr double kFreeMessageRatio = 1.0 / 9;
+// An eighth of the connections is left for publishers and for each stream's first subscriber.
+constexpr std::size_t kReservedConnectionDivisor = 8;
 constexpr std::uint32_t kCapacityRetryMilliseconds = 1000;
 // Subscribers that follow a stream from its other relay may exceed the egress capacity by this factor.
 constexpr double kResumeHeadroom = 1.25;
@@ -21,11 +27,19 @@ wire::Error make_capacity_error(const std::string& cause) {
   return error;
 }
 
+// Small frames cost CPU time rather than bandwidth. An operator who raises the egress has provided for both.
+double get_message_capacity(const RelayConfig& config) {
+  return std::max(kMinMessageCapacity, config.max_egress_bytes_per_second / kEgressBytesPerMessage);
+}
+
 }  // namespace
 
 SubscriptionTable::~SubscriptionTable() {
   while (!subscriptions_.empty()) {
     erase_subscription(subscriptions_.begin());
+  }
+  if (charged_stream_ && --context_.viewer_connection_counts[*charged_stream_] == 0) {
+    context_.viewer_connection_counts.erase(*charged_stream_);
   }
 }
 
@@ -47,8 +61,9 @@ bool SubscriptionTable::subscribe(const wire::Subscribe& request) {
     refuse(make_error(wire::UNAUTHORIZED, *denial));
     return false;
   }
-  const std::uint64_t quota_key = denial ? get_quota_key(request.stream_token(), request.stream_id())
-                                         : get_quota_key(request.token(), request.creator_id());
+  const std::uint64_t quota_key = !identifies_client(denial)
+                                      ? get_quota_key(request.stream_token(), request.stream_id())
+                                      : get_quota_key(request.token(), request.creator_id());
   const TimePoint now = context_.runtime.now();
   RateLimiter& quota = context_.subscribe_quotas.get_limiter(quota_key, now);
   if (!quota.has_tokens(now)) {
@@ -72,8 +87,14 @@ std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, 
       .is_watch = request.is_watch(),
       .quota_key = quota_key};
   ++context_.subscription_count;
+  if (!charged_stream_) {
+    charged_stream_ = subscription.cursor.stream;
+    ++context_.viewer_connection_counts[*charged_stream_];
+  }
   if (!request.is_watch()) {
     ++context_.receiver_count;
+    subscription.reserved_messages_per_second = get_message_rate(stream.get_assignment().frames_per_second());
+    context_.reserved_messages_per_second += subscription.reserved_messages_per_second;
     subscription.reserved_bytes_per_second = stream.get_assignment().bytes_per_second();
     context_.reserved_egress_bytes_per_second += subscription.reserved_bytes_per_second;
     egress_.add_subscribed_rate(subscription.reserved_bytes_per_second);
@@ -81,7 +102,11 @@ std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, 
       subscription.cursor.next_sequence = SequenceNumber{request.first_sequence()};
     }
   }
-  return stream.get_fanout().add_subscription(subscription);
+  const EgressCost cost = stream.get_fanout().add_subscription(subscription);
+  const RelayConfig& config = context_.options.config;
+  const auto bytes_per_message =
+      static_cast<std::size_t>(config.max_egress_bytes_per_second / get_message_capacity(config));
+  return std::max(cost.payload_bytes, cost.message_count * bytes_per_message);
 }
 
 std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe& request, Stream* stream,
@@ -93,6 +118,12 @@ std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe
   // Admission has reserved one subscription for each stream, so viewers of other streams cannot displace it.
   if (!request.is_watch() && !fanout.has_receiver()) {
     return std::nullopt;
+  }
+  if (std::optional<wire::Error> error = find_connection_refusal(StreamId{request.stream_id()})) {
+    return error;
+  }
+  if (std::optional<wire::Error> error = find_message_rate_refusal(request, *stream)) {
+    return error;
   }
   const double capacity =
       context_.options.config.max_egress_bytes_per_second * (request.is_resume() ? kResumeHeadroom : 1);
@@ -118,6 +149,36 @@ std::optional<wire::Error> SubscriptionTable::find_refusal(const wire::Subscribe
   return std::nullopt;
 }
 
+std::optional<wire::Error> SubscriptionTable::find_message_rate_refusal(const wire::Subscribe& request,
+                                                                        Stream& stream) const {
+  const double capacity =
+      get_message_capacity(context_.options.config) * (request.is_resume() ? kResumeHeadroom : 1);
+  const double rate = get_message_rate(stream.get_assignment().frames_per_second());
+  const double stream_demand = rate * static_cast<double>(stream.get_fanout().get_receiver_count());
+  if (request.is_watch() ||
+      context_.reserved_messages_per_second + rate + kFreeMessageRatio * stream_demand <= capacity) {
+    return std::nullopt;
+  }
+  return make_capacity_error(
+      fmt::format("the stream's viewers have their share, {:.0f}, of the relay's {:.0f} messages/s",
+                  stream_demand, capacity));
+}
+
+// At the limit of connections the newest one is evicted, which may be an admitted publisher's.
+std::optional<wire::Error> SubscriptionTable::find_connection_refusal(StreamId stream) const {
+  const auto entry = context_.viewer_connection_counts.find(stream);
+  if (charged_stream_ || entry == context_.viewer_connection_counts.end()) {
+    return std::nullopt;
+  }
+  const std::size_t limit = context_.options.max_connection_count;
+  if (context_.authenticated_connection_count + entry->second < limit - limit / kReservedConnectionDivisor) {
+    return std::nullopt;
+  }
+  return make_capacity_error(
+      fmt::format("the stream's viewers have their share, {}, of the relay's {} client connections",
+                  entry->second, limit));
+}
+
 bool SubscriptionTable::unsubscribe(std::uint32_t subscription_id) {
   const auto entry = subscriptions_.find(subscription_id);
   if (entry == subscriptions_.end()) {
@@ -136,7 +197,8 @@ void SubscriptionTable::tear_down() {
 void SubscriptionTable::sweep() {
   egress_.sweep();
   for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
-    entry = entry->second.fanout == nullptr ? erase_subscription(entry) : std::next(entry);
+    entry = entry->second.fanout == nullptr || entry->second.cursor.has_failed ? erase_subscription(entry)
+                                                                               : std::next(entry);
   }
 }
 

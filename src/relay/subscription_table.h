@@ -32,6 +32,10 @@ class SubscriptionTable {
 
   [[nodiscard]] std::optional<wire::Error> find_refusal(const wire::Subscribe& request, Stream* stream,
                                                         std::uint64_t quota_key) const;
+  [[nodiscard]] std::optional<wire::Error> find_connection_refusal(StreamId stream) const;
+  [[nodiscard]] std::optional<wire::Error> find_message_rate_refusal(const wire::Subscribe& request,
+                                                                     Stream& stream) const;
+  // Returns the cost of the retained output that it has sent, in bytes of egress.
   [[nodiscard]] std::size_t add_subscription(const wire::Subscribe& request, Stream& stream,
                                              std::uint64_t quota_key);
   Entry erase_subscription(Entry entry);
@@ -40,6 +44,8 @@ class SubscriptionTable {
   StreamTable& streams_;
   Egress egress_;
   std::map<std::uint32_t, StreamSubscription> subscriptions_;
+  std::optional<StreamId>
+      charged_stream_;  // Of the first subscription. See RelayContext::viewer_connection_counts.
 };
 
 }  // namespace privacy_relay::relay

@@ -54,14 +54,7 @@ bool includes_this_audience(const nlohmann::json& audience) {
                              : audience == kAudience;
 }
 
-std::optional<std::string> find_claim_denial(const nlohmann::json& claims, Action action, CreatorId creator) {
-  const auto now = static_cast<double>(get_unix_time());
-  if (claims.at("exp").get<double>() <= now) {
-    return "the token has expired";
-  }
-  if (claims.value("nbf", 0.0) > now + kNotBeforeLeewaySeconds) {
-    return "the token is not valid yet";
-  }
+std::optional<std::string> find_scope_denial(const nlohmann::json& claims, Action action, CreatorId creator) {
   if (claims.contains("aud") && !includes_this_audience(claims["aud"])) {
     return fmt::format("the token's claim aud does not include {:?}", kAudience);
   }
@@ -78,6 +71,20 @@ std::optional<std::string> find_claim_denial(const nlohmann::json& claims, Actio
     return std::nullopt;
   }
   return fmt::format("the token is not valid for creator {}", to_integer(creator));
+}
+
+std::optional<std::string> find_claim_denial(const nlohmann::json& claims, Action action, CreatorId creator) {
+  if (std::optional<std::string> denial = find_scope_denial(claims, action, creator)) {
+    return denial;
+  }
+  const auto now = static_cast<double>(get_unix_time());
+  if (claims.value("nbf", 0.0) > now + kNotBeforeLeewaySeconds) {
+    return "the token is not valid yet";
+  }
+  if (claims.at("exp").get<double>() <= now) {
+    return std::string(kExpiredTokenDenial);
+  }
+  return std::nullopt;
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ from harness.summaries import format_summary, list_frames
 from harness.variant import Variant
 from harness.wire import SUBSCRIBE, WireConnection, admit_stream, open_publisher
 
-VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4, xfail="intermittent")]
+VARIANTS = [Variant(seconds=25, core_count=4, min_core_count=4)]
 
 
 SUBSCRIPTION_COUNT = 20 if IS_CONTROL else get_option("subscription-count", 10_000)

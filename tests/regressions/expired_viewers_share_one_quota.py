@@ -18,7 +18,7 @@ from harness.summaries import format_summary
 from harness.tokens import create_jwt
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, xfail="strict")]
+VARIANTS = [Variant(seconds=40)]
 
 
 VIEWER_COUNT, TOKEN_LIFETIME_SECONDS = 12, 3600 if IS_CONTROL else 6

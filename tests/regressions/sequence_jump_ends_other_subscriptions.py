@@ -21,7 +21,7 @@ from harness.wire import (
     ERROR, OUTPUT_FRAME, SUBSCRIBE, WireConnection, admit_stream, format_error, open_publisher,
 )
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 FRAME_COUNT = 90

@@ -283,8 +283,8 @@ std::optional<Leader::Credential> PlacementService::authorize_request(const Cred
     send_refusal(reply, make_error(wire::UNAUTHORIZED, *denial));
     return std::nullopt;
   }
-  RateLimiter& quota =
-      quotas_.get_limiter(get_quota_key(denial ? stream_token : token, to_integer(creator)), runtime_.now());
+  RateLimiter& quota = quotas_.get_limiter(
+      get_quota_key(identifies_client(denial) ? token : stream_token, to_integer(creator)), runtime_.now());
   if (!quota.has_tokens(runtime_.now())) {
     send_refusal(reply, make_unavailable_error("the token has sent too many requests for this creator"));
     return std::nullopt;

@@ -76,6 +76,70 @@ TEST_F(ClientLimitTest, TokensOfOneStreamLeaveRoomForOthersAndAreTornDownInSlice
   EXPECT_EQ(open_watches(connect(), second_publisher, "other", 10'000), 10'000);
 }
 
+TEST_F(ClientLimitTest, ViewersOfOneStreamLeaveConnectionsForOtherStreams) {
+  cluster.options.max_connection_count = 64;
+  cluster.relays[0].relay.reset();
+  cluster.start_relay(cluster.relays[0]);
+  cluster.network.run_for(2s);
+  const TestPublisher popular_publisher(cluster, 3);
+  const TestPublisher other_publisher(cluster, 4);
+  cluster.network.run_for(1s);
+  std::size_t accepted_count = 0;
+  for (int index = 0; index < 64; ++index) {
+    accepted_count += open_watches(connect(), popular_publisher, "a", 1);
+  }
+  EXPECT_NEAR(accepted_count, 27, 1);
+  EXPECT_THAT(client.get_connections()
+                  .back()
+                  .get_protos<wire::SubscriptionUpdate>(MessageType::kSubscriptionUpdate)
+                  .at(0)
+                  .error()
+                  .description(),
+              testing::HasSubstr("64 client connections"));
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(open_watches(connect(), other_publisher, "a", 1), 1);
+  }
+}
+
+TEST_F(ClientLimitTest, FloodOfEmptyFramesReachesManyViewersAsRuns) {
+  first_publisher.is_paused = true;
+  std::deque<TestSubscriber> viewers;
+  for (int index = 0; index < 250; ++index) {
+    viewers.emplace_back(cluster, first_publisher);
+  }
+  cluster.network.run_for(100ms);
+  std::size_t message_count = 0;
+  cluster.network.set_send_interceptor(
+      [&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
+        message_count += message.type == MessageType::kOutputFrame ? 1 : 0;
+        return true;
+      });
+  for (int index = 0; index < 1000; ++index) {
+    first_publisher.publisher.value().publish_frame({});
+    cluster.network.run_for(2ms);
+  }
+  cluster.network.run_for(100ms);
+  cluster.network.set_send_interceptor({});
+  EXPECT_LT(message_count / viewers.size(), 200);
+  for (const TestSubscriber& viewer : viewers) {
+    EXPECT_EQ(viewer.frames.size(), first_publisher.publish_times.size() + 1000);
+  }
+}
+
+TEST_F(ClientLimitTest, PublisherGivesUpOnRelaysThatAnswerOnlyItsProbes) {
+  cluster.network.set_send_interceptor(
+      [&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
+        if (message.type == MessageType::kPublishUpdate) {
+          message.type = MessageType::kError;
+          message.body = serialize_proto(make_error(wire::UNAVAILABLE, "refused"));
+        }
+        return true;
+      });
+  const TestPublisher publisher(cluster, 3);
+  cluster.network.run_for(65s);
+  EXPECT_EQ(publisher.error.value_or(wire::Error{}).code(), wire::UNAVAILABLE);
+}
+
 TEST_F(ClientLimitTest, OnlyTheNewestStandbyConnectionsStayOpen) {
   wire::Ping ping;
   ping.set_stream_id(first_publisher.publisher->get_placement().stream_id());
