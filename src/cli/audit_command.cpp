@@ -151,7 +151,7 @@ void add_audit_command(CLI::App& app) {
                   "Read this audit directory instead of asking the relays; may be repeated")
       ->check(CLI::ExistingDirectory);
   CLI::Option_group& subject = *command.add_option_group("Subject");
-  subject.add_option("--stream", flags->stream_id, "Stream ID")->type_name("ID");
+  subject.add_option("--stream", flags->stream_id, "Stream ID");
   subject.add_option("--creator", flags->creator, "Creator ID")->type_name("ID");
   subject.require_option(1);
   CLI::Option* time =

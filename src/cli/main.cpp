@@ -6,8 +6,10 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <exception>
+#include <system_error>
 
 #include "cli/command.h"
+#include "cli/option_checks.h"
 
 namespace {
 
@@ -41,9 +43,11 @@ void limit_environment_to_selected_commands(CLI::App& parent) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  // Otherwise the next file or socket would become standard error, and receive the messages.
-  if (fcntl(STDERR_FILENO, F_GETFD) == -1) {
-    dup2(open("/dev/null", O_WRONLY), STDERR_FILENO);
+  // Otherwise the next file or socket would take a closed descriptor's number. Input and output still fail.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) == -1) {
+      open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY);
+    }
   }
   try {
     // By default spdlog writes to standard output, which may carry frames.
@@ -55,7 +59,14 @@ int main(int argument_count, char** arguments) {
     app.failure_message(describe_usage_error);
     privacy_relay::CommandRegistration::add_all_commands(app);
     limit_environment_to_selected_commands(app);
+    privacy_relay::add_value_checks(app);
     CLI11_PARSE(app, argument_count, arguments);
+    if (std::fflush(stdout) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    }
+    if (std::ferror(stdout) != 0) {
+      throw std::runtime_error("a write to standard output has failed");
+    }
     return 0;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "privacy-relay: %s\n", error.what());  // fmt::print() throws if the write fails.

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <spdlog/sinks/base_sink.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <mutex>
 #include <utility>
 
 namespace privacy_relay {
@@ -17,5 +19,13 @@ void print_progress(fmt::format_string<Arguments...> format, Arguments&&... argu
     std::fputs(fmt::format(format, std::forward<Arguments>(arguments)...).c_str(), stderr);
   }
 }
+
+// Writes the libraries' warnings as progress lines.
+class ProgressSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& entry) override {
+    print_progress("{}: {}\n", spdlog::level::to_string_view(entry.level), entry.payload);
+  }
+  void flush_() override {}
+};
 
 }  // namespace privacy_relay

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -9,6 +10,7 @@
 #include <filesystem>
 #include <string>
 
+#include "cli/progress.h"
 #include "client/controller_session.h"
 #include "client/token_file.h"
 #include "config/config.h"
@@ -68,6 +70,7 @@ struct StreamClient {
         get_token([token = flags.token](CreatorId) { return token; }) {
     disable_core_dumps();
     std::signal(SIGPIPE, SIG_IGN);
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("client", std::make_shared<ProgressSink>()));
     if (std::isnan(flags.frames_per_second)) {
       throw std::invalid_argument("--fps is not a number");
     }

@@ -6,6 +6,8 @@
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "cli/stream_client.h"
+#include "cli/termination_deadline.h"
+#include "protocol/codec.h"
 #include "video/frame_sink.h"
 
 namespace privacy_relay {
@@ -16,6 +18,12 @@ constexpr Duration kWaitPollPeriod = 100ms;
 // A shorter stall of the publisher only freezes the picture. A media server drops a source after 10 s of
 // silence.
 constexpr Duration kMaxStall = 5s;
+// At the end of --grace, an answer that the creator has no later stream may be this old. It outlasts an
+// election.
+constexpr Duration kMaxAnswerAge = 5s;
+constexpr Duration kSignalPollPeriod = 50ms;
+// Longer than the encoder may take to complete its output.
+constexpr auto kFinishTimeout = 20s;
 
 struct SubscribeFlags {
   StreamClientFlags client;
@@ -37,22 +45,29 @@ class SubscribeJob : private SubscriptionHandler {
         grace_timer_(client_.loop.create_timer([this] { fill_output(); })),
         wait_deadline_(client_.loop.now() + std::chrono::seconds(flags.wait_seconds)) {
     options_.creator = client_.creator;
+    options_.wait_start_time = client_.loop.now();
     if (flags.first_sequence) {
       options_.first_sequence = SequenceNumber{*flags.first_sequence};
     }
   }
 
   void run() {
-    client_.handle_termination([this] { client_.loop.stop(); });
+    TerminationDeadline::install_handlers();
+    const PeriodicTimer signal_timer(client_.loop, kSignalPollPeriod, [this] {
+      if (TerminationDeadline::is_requested()) {
+        client_.loop.stop();
+      }
+    });
     timer_->arm_at(client_.loop.now());
     client_.loop.run();
+    TerminationDeadline::set_timeout(kFinishTimeout);
     if (is_subscribed_) {
       sink_.finish();
       print_progress("received {} frames, {} black{}\n", frame_count_, black_count_,
                      black_counts_.empty() ? "" : fmt::format(" {}", black_counts_));
     }
-    if (!failure_.empty()) {
-      throw std::runtime_error(failure_);
+    if (!failure_.empty() || !loss_.empty()) {
+      throw std::runtime_error(failure_.empty() ? loss_ : failure_);
     }
   }
 
@@ -68,14 +83,17 @@ class SubscribeJob : private SubscriptionHandler {
       is_subscribed_ = true;
       restart_grace_period();
     }
+    next_sequence_ = first_sequence;
+    is_resuming_ = false;
     print_progress("receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
 
   void on_frame(const OutputFrame& frame) override {
-    if (frame_count_ == flags_.max_frame_count || !failure_.empty()) {
+    if (frame_count_ == flags_.max_frame_count || !failure_.empty() || TerminationDeadline::is_requested()) {
       return;
     }
-    sink_.write_frame(frame);
+    write_frame(frame);
+    next_sequence_ = frame.sequence + 1;
     restart_grace_period();
     if (frame.black_reason) {
       ++black_count_;
@@ -86,13 +104,33 @@ class SubscribeJob : private SubscriptionHandler {
     }
   }
 
+  void write_frame(OutputFrame frame) {
+    // The fillers of an outage already stand for the frames that were missed in it.
+    if (frame.black_reason == BlackReason::kNotRetained && filler_count_ > 0) {
+      --filler_count_;
+      return;
+    }
+    filler_count_ = 0;
+    if (frame.frames_per_second == 0) {  // The stream ended before a relay described it.
+      frame.format = sink_.get_expected_format(get_frame_format(client_.config.verifier));
+      frame.frames_per_second = frame.format == FrameFormat::kPicture ? flags_.client.frames_per_second : 0;
+    }
+    sink_.write_frame(frame);
+  }
+
   void on_protocol_violation(const OutputFrame& frame, SequenceNumber expected) override {
     failure_ = fmt::format("the relay sent frame {} instead of frame {}", to_integer(frame.sequence),
                            to_integer(expected));
     client_.loop.stop();
   }
 
-  void on_finished(const std::optional<wire::Error>& error) override {
+  void on_finished(const std::optional<wire::Error>& result) override {
+    std::optional<wire::Error> error = result;
+    if (!error && !is_subscribed_) {
+      options_.previous_stream = StreamId{subscription_->get_placement().stream_id()};
+      error = make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} ended before the first requested frame",
+                                                           to_integer(options_.previous_stream)));
+    }
     if (error && (error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE) &&
         (!is_subscribed_ || (frame_count_ == 0 && flags_.grace_seconds == 0)) &&
         client_.loop.now() < wait_deadline_) {
@@ -115,20 +153,64 @@ class SubscribeJob : private SubscriptionHandler {
   void restart_grace_period() {
     if (flags_.grace_seconds > 0) {
       stream_failure_.reset();
+      request_failure_.clear();
       grace_deadline_ = client_.loop.now() + std::chrono::seconds(flags_.grace_seconds);
       schedule_filler(client_.loop.now() + kMaxStall);
     }
   }
 
   void await_next_stream(const std::optional<wire::Error>& error) {
+    const bool is_stream_over =
+        !error || error->code() == wire::UNKNOWN_STREAM || error->code() == wire::STREAM_REPLACED;
+    if (is_resuming_ && is_stream_over && error) {
+      loss_ = fmt::format("the output lacks the end of stream {}, after {}",
+                          subscription_->get_placement().stream_id(), stream_failure_.value_or(""));
+    }
     if (!stream_failure_) {
       stream_failure_ = error ? format_error(*error) : "";
-      print_progress("waiting for the creator's next stream after {}\n",
+      print_progress("{} after {}\n", is_stream_over ? "waiting for the creator's next stream" : "resuming",
                      error ? *stream_failure_ : "the end");
       schedule_filler(client_.loop.now());
+    } else if (is_stream_over) {
+      request_failure_.clear();
+    } else if (std::exchange(request_failure_, format_error(*error)).empty()) {
+      on_locate_retry(*error);
     }
-    options_.first_sequence.reset();
-    timer_->arm_at(client_.loop.now() + kWaitPollPeriod);
+    answer_time_ = client_.loop.now();
+    select_next_subscription(is_stream_over);
+    const Duration delay = std::chrono::milliseconds(error ? error->retry_after_ms() : 0);
+    timer_->arm_at(client_.loop.now() + std::max(delay, kWaitPollPeriod));
+  }
+
+  void select_next_subscription(bool is_stream_over) {
+    const wire::Placement& placement = subscription_->get_placement();
+    if (is_stream_over) {
+      // A grant that was never opened does not replace an older stream.
+      if (next_sequence_.value_or(SequenceNumber{}) != SequenceNumber{}) {
+        options_.previous_stream = std::max(options_.previous_stream, StreamId{placement.stream_id()});
+      }
+      options_.placement.reset();
+      next_sequence_.reset();
+    } else if (next_sequence_ && placement.stream_id() != 0) {
+      options_.placement = placement;
+    }
+    options_.first_sequence = next_sequence_.value_or(SequenceNumber{});
+    is_resuming_ = options_.placement.has_value();
+  }
+
+  // Empty if the last stream has ended normally, and the creator has no later one.
+  [[nodiscard]] std::string describe_grace_failure() const {
+    if (!stream_failure_) {
+      return fmt::format("the stream had no frame for --grace {} s", flags_.grace_seconds);
+    }
+    if (!request_failure_.empty()) {
+      return request_failure_;
+    }
+    // While a grant waits for its publisher, there is no answer either.
+    if (stream_failure_->empty() && !next_sequence_ && client_.loop.now() - answer_time_ > kMaxAnswerAge) {
+      return "UNAVAILABLE: the cluster did not answer whether the creator has started another stream";
+    }
+    return *stream_failure_;
   }
 
   void schedule_filler(TimePoint time) {
@@ -138,12 +220,12 @@ class SubscribeJob : private SubscriptionHandler {
 
   void fill_output() {
     if (filler_time_ == grace_deadline_) {
-      failure_ = stream_failure_.value_or(
-          fmt::format("the stream had no frame for --grace {} s", flags_.grace_seconds));
+      failure_ = describe_grace_failure();
       client_.loop.stop();
       return;
     }
     const std::optional<Duration> duration = sink_.write_filler();
+    filler_count_ += duration ? 1 : 0;
     schedule_filler(duration ? filler_time_ + *duration : grace_deadline_);
   }
 
@@ -160,6 +242,12 @@ class SubscribeJob : private SubscriptionHandler {
   TimePoint filler_time_;
   // Set from the end of a stream to the next frame. It is empty after a normal end.
   std::optional<std::string> stream_failure_;
+  std::string request_failure_;  // Of the last attempt since then, unless the creator had no stream.
+  TimePoint answer_time_;        // When that attempt finished.
+  std::optional<SequenceNumber> next_sequence_;  // Of the stream that is being received.
+  bool is_resuming_ = false;        // Until a relay accepts the subscription to that stream again.
+  std::string loss_;                // Fails the command even if later streams are complete.
+  std::uint64_t filler_count_ = 0;  // Since the last frame.
   bool is_subscribed_ = false;
   std::uint64_t frame_count_ = 0;
   std::uint64_t black_count_ = 0;

@@ -69,12 +69,12 @@ class ControllerSession::Link : private ConnectionHandler {
 
 class ControllerSession::PendingRequest : public PlacementRequest {
  public:
-  PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id, Buffer body,
-                 Duration timeout, ResponseCallback on_response)
+  PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id,
+                 RequestProvider get_request, Duration timeout, ResponseCallback on_response)
       : session_(session),
         type_(type),
         request_id_(request_id),
-        body_(std::move(body)),
+        get_request_(std::move(get_request)),
         deadline_(session.runtime_.now() + timeout),
         on_response_(std::move(on_response)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
@@ -120,7 +120,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
  private:
   void send_attempt() {
     is_waiting_ = true;
-    session_.links_[controller_index_]->send(type_, body_);
+    session_.links_[controller_index_]->send(type_, serialize_proto(get_request_()));
     timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
   }
 
@@ -148,7 +148,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   ControllerSession& session_;
   MessageType type_;
   std::uint64_t request_id_;
-  Buffer body_;
+  RequestProvider get_request_;
   TimePoint deadline_;
   ResponseCallback on_response_;
   std::unique_ptr<Timer> timer_;
@@ -194,10 +194,11 @@ ControllerSession::ControllerSession(Runtime& runtime, const std::vector<std::st
 
 ControllerSession::~ControllerSession() = default;
 
-std::unique_ptr<PlacementRequest> ControllerSession::start_request(
-    MessageType type, std::uint64_t request_id, const google::protobuf::MessageLite& request,
-    Duration timeout, ResponseCallback on_response) {
-  return std::make_unique<PendingRequest>(*this, type, request_id, serialize_proto(request), timeout,
+std::unique_ptr<PlacementRequest> ControllerSession::start_request(MessageType type, std::uint64_t request_id,
+                                                                   RequestProvider get_request,
+                                                                   Duration timeout,
+                                                                   ResponseCallback on_response) {
+  return std::make_unique<PendingRequest>(*this, type, request_id, std::move(get_request), timeout,
                                           std::move(on_response));
 }
 

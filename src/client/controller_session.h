@@ -36,12 +36,20 @@ class ControllerSession {
   ~ControllerSession();
 
   // Sets request_id, and retries on other controllers after NOT_LEADER, UNAVAILABLE, a reset or silence.
+  // `update_request` runs before each attempt, for fields that change with time.
   template <typename Request>
-  [[nodiscard]] std::unique_ptr<PlacementRequest> send_request(MessageType type, Request request,
-                                                               Duration timeout,
-                                                               ResponseCallback on_response) {
-    request.set_request_id(runtime_.generate_random());
-    return start_request(type, request.request_id(), request, timeout, std::move(on_response));
+  [[nodiscard]] std::unique_ptr<PlacementRequest> send_request(
+      MessageType type, Request request, Duration timeout, ResponseCallback on_response,
+      std::type_identity_t<std::function<void(Request&)>> update_request = [](Request&) {}) {
+    const std::uint64_t request_id = runtime_.generate_random();
+    request.set_request_id(request_id);
+    return start_request(
+        type, request_id,
+        [request, update = std::move(update_request)]() mutable -> const Request& {
+          update(request);
+          return request;
+        },
+        timeout, std::move(on_response));
   }
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
@@ -51,10 +59,11 @@ class ControllerSession {
  private:
   class Link;
   class PendingRequest;
+  using RequestProvider = std::function<const google::protobuf::MessageLite&()>;
 
   std::unique_ptr<PlacementRequest> start_request(MessageType type, std::uint64_t request_id,
-                                                  const google::protobuf::MessageLite& request,
-                                                  Duration timeout, ResponseCallback on_response);
+                                                  RequestProvider get_request, Duration timeout,
+                                                  ResponseCallback on_response);
 
   Runtime& runtime_;
   std::vector<std::unique_ptr<Link>> links_;

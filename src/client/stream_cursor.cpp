@@ -45,6 +45,8 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
       handler_(handler),
       timer_(runtime.create_timer([this] { update_state(); })),
       may_switch_stream_(!options.placement),
+      wait_start_time_(options.wait_start_time),
+      previous_stream_(options.previous_stream),
       first_sequence_(options.first_sequence),
       next_sequence_(options.first_sequence) {
   if (options.placement) {
@@ -141,8 +143,29 @@ void StreamCursor::request_location() {
   request.set_stream_token(stream_token_);
   request.set_creator_id(to_integer(creator_));
   request.set_stream_id(placement_.stream_id());
-  request_ = controllers_.send_request(MessageType::kLocateRequest, request, kLocateTimeout,
-                                       [this](const auto& response) { handle_location(response); });
+  request.set_previous_stream_id(to_integer(previous_stream_));
+  request_ = controllers_.send_request(
+      MessageType::kLocateRequest, request, kLocateTimeout,
+      [this](const auto& response) { handle_location(response); },
+      [this](wire::LocateRequest& attempt) { attempt.set_wait_ms(get_wait_milliseconds()); });
+}
+
+std::uint64_t StreamCursor::get_wait_milliseconds() const {
+  return wait_start_time_ ? (runtime_.now() - *wait_start_time_) / 1ms : 0;
+}
+
+void StreamCursor::adopt_first_placement(const wire::Placement& placement) {
+  if (previous_stream_ != StreamId{} && StreamId{placement.stream_id()} <= previous_stream_) {
+    error_ =
+        make_error(wire::UNKNOWN_STREAM, fmt::format("creator {} has no stream after stream {}",
+                                                     to_integer(creator_), to_integer(previous_stream_)));
+    return;
+  }
+  placement_ = placement;
+  // Without a cursor, a relay may still select frame 0.
+  if (placement.has_end_sequence() && (next_sequence_ || get_placement_relays(placement).empty())) {
+    end_sequence_ = SequenceNumber{placement.end_sequence()};
+  }
 }
 
 void StreamCursor::handle_location(const wire::PlacementResponse& response) {
@@ -173,7 +196,7 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
       error_ = response.error();
     }
   } else if (is_first) {
-    placement_ = response.placement();
+    adopt_first_placement(response.placement());
   } else {
     is_replaced_ = is_replaced_ || (response.placement().stream_id() > placement_.stream_id() &&
                                     stall_time_ && !end_sequence_);
@@ -244,7 +267,9 @@ void StreamCursor::update_sources(TimePoint now) {
       sources_[address] = std::move(source);
     }
   }
-  if (current_ == nullptr) {
+  if (current_ == nullptr && end_sequence_) {
+    fill_remaining_frames(*end_sequence_);
+  } else if (current_ == nullptr) {
     error_ = make_error(wire::MALFORMED,
                         fmt::format("the placement of stream {} names no relay", placement_.stream_id()));
   }
@@ -268,6 +293,7 @@ void StreamCursor::subscribe_source(Source& source) {
   request.set_stream_id(placement_.stream_id());
   request.set_is_watch(&source != current_);
   request.set_is_resume(is_subscribed_);
+  request.set_wait_ms(get_wait_milliseconds());
   if (next_sequence_) {
     request.set_first_sequence(to_integer(*next_sequence_));
   }

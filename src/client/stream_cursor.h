@@ -30,6 +30,8 @@ class StreamCursor : public Subscription {
   void handle_location(const wire::PlacementResponse& response);
   [[nodiscard]] bool is_unopened() const { return may_switch_stream_ && !end_sequence_; }
   void restart_subscription();
+  void adopt_first_placement(const wire::Placement& placement);
+  [[nodiscard]] std::uint64_t get_wait_milliseconds() const;
 
   void schedule_update();
   void update_state();
@@ -62,6 +64,8 @@ class StreamCursor : public Subscription {
   // The located stream may be a grant that no publisher opens, while another stream of the creator is live.
   bool may_switch_stream_ = false;
 
+  std::optional<TimePoint> wait_start_time_;
+  StreamId previous_stream_;
   std::optional<SequenceNumber> first_sequence_;
   std::optional<SequenceNumber> next_sequence_;
   std::optional<SequenceNumber> end_sequence_;

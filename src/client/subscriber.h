@@ -33,6 +33,11 @@ struct SubscriptionOptions {
   std::optional<SequenceNumber> first_sequence;
   // Empty asks the controllers for the creator's current stream.
   std::optional<wire::Placement> placement;
+  // Since when the caller has waited for a stream. One that has started since then is received from its first
+  // frame, and one that has ended since then is still located.
+  std::optional<TimePoint> wait_start_time;
+  // Selects the stream that follows this one, even if it has ended. 0 for none.
+  StreamId previous_stream{};
 };
 
 // Callbacks never run from inside a Subscriber method. Only on_finished() may destroy a Subscription.

@@ -392,6 +392,11 @@ wire::StreamStatus Stream::get_status() const {
   return status;
 }
 
+bool Stream::has_started_within(std::uint64_t milliseconds) const {
+  return epoch_ != Epoch{} && epoch_first_sequence_ == SequenceNumber{} &&
+         std::cmp_less((context_.runtime.now() - first_open_time_) / 1ms, milliseconds);
+}
+
 bool Stream::is_drained() const {
   return is_closed() && publisher_ == nullptr && !fanout_.has_receiver();
 }

@@ -74,6 +74,7 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
   [[nodiscard]] bool can_open() const;
+  [[nodiscard]] bool has_started_within(std::uint64_t milliseconds) const;
   [[nodiscard]] Fanout& get_fanout() { return fanout_; }
   // True if no client and no placement depends on this relay for the stream.
   [[nodiscard]] bool is_drained() const;

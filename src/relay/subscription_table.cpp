@@ -100,6 +100,8 @@ std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, 
     egress_.add_subscribed_rate(subscription.reserved_bytes_per_second);
     if (request.has_first_sequence()) {
       subscription.cursor.next_sequence = SequenceNumber{request.first_sequence()};
+    } else if (stream.has_started_within(request.wait_ms())) {
+      subscription.cursor.next_sequence = SequenceNumber{};
     }
   }
   const EgressCost cost = stream.get_fanout().add_subscription(subscription);

@@ -27,6 +27,10 @@ class FrameSink {
   // Writes a black picture that stands for no frame, if the output has pictures. Returns its duration.
   [[nodiscard]] std::optional<Duration> write_filler();
   void finish();
+  // The format that the output needs or already has, and otherwise `default_format`.
+  [[nodiscard]] FrameFormat get_expected_format(FrameFormat default_format) const {
+    return picture_writer_ || encoder_ ? FrameFormat::kPicture : default_format;
+  }
 
  private:
   std::string location_;

@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.processes import set_parent_death_signal, wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 FRAME_BYTES, FRAME_COUNT = 12 + 8 * 6 * 256, 240

@@ -18,7 +18,7 @@ from harness.operations import run_checked, wait_for_admission
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():

@@ -21,7 +21,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50, xfail="strict")]
+VARIANTS = [Variant(seconds=50)]
 
 
 def check_expired_token(cluster):

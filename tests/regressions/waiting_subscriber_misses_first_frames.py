@@ -13,7 +13,7 @@ from harness.environment import IS_CONTROL
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=20, core_count=2)]
 
 
 FRAME_COUNT = 90

@@ -15,7 +15,7 @@ from harness.operations import wait_for_admission
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="strict")]
+VARIANTS = [Variant(seconds=20)]
 
 
 def main():

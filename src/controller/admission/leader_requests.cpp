@@ -251,6 +251,20 @@ void Leader::remove_replaced_streams(CreatorId creator) {
   }
 }
 
+StreamId Leader::find_missed_stream(const wire::LocateRequest& request) const {
+  const StreamId previous_stream{request.previous_stream_id()};
+  StreamId missed_stream{};
+  for (const StreamId id : ends_.list_newest_ends(CreatorId{request.creator_id()})) {
+    const EndedStreams::Record* record = reconciler_.get_ended_streams().find_record(id);
+    const bool is_recent =
+        record != nullptr && std::cmp_less((runtime_.now() - record->end_time) / 1ms, request.wait_ms());
+    if (previous_stream == StreamId{} ? is_recent : id > previous_stream) {
+      missed_stream = id;
+    }
+  }
+  return missed_stream;
+}
+
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credential credential,
                            const Reply& reply) {
   if (!rebuilt_at_) {

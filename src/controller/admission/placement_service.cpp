@@ -148,7 +148,8 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
   const auto credential = authorize_request(
       {Action::kSubscribe, creator, request.token(), stream, request.stream_token()}, reply);
   if (credential) {
-    locate_stream(creator, stream, *credential, reply);
+    locate_stream(creator, stream == StreamId{} && leader_ ? leader_->find_missed_stream(request) : stream,
+                  *credential, reply);
   }
   return credential.has_value();
 }

@@ -18,6 +18,7 @@ constexpr int kMaxBatchEndCount = 1000;
 constexpr std::size_t kMaxBatchCount = 16'384;
 constexpr std::int64_t kMaxBatchesPerRead = 128;
 constexpr std::size_t kMaxCallbacksPerEnd = 4;
+constexpr int kMaxListedEndCount = 64;
 
 std::string get_next_key(const std::string& key) {
   std::uint64_t index = 0;
@@ -56,6 +57,19 @@ const StreamEndLog::Entry* StreamEndLog::find_end(StreamId stream, CreatorId cre
 bool StreamEndLog::has_end_from(StreamId stream, CreatorId creator) const {
   const auto entry = ends_by_creator_.lower_bound({creator, stream});
   return find_end(stream, creator) != nullptr || (entry != ends_by_creator_.end() && entry->first == creator);
+}
+
+std::vector<StreamId> StreamEndLog::list_newest_ends(CreatorId creator) const {
+  std::vector<StreamId> streams;
+  auto entry = std::make_reverse_iterator(ends_by_creator_.upper_bound({creator, StreamId{UINT64_MAX}}));
+  for (int count = 0;
+       count < kMaxListedEndCount && entry != ends_by_creator_.rend() && entry->first == creator;
+       ++count, ++entry) {
+    if (entries_.at(entry->second).end_sequence != SequenceNumber{}) {
+      streams.push_back(entry->second);
+    }
+  }
+  return streams;
 }
 
 void StreamEndLog::add_replacement(StreamId stream, CreatorId creator) {

@@ -59,6 +59,8 @@ class StreamEndLog {
   [[nodiscard]] bool contains(StreamId stream) const { return entries_.contains(stream); }
   // True if `stream` has ended, or a newer stream of `creator` has ended on a relay.
   [[nodiscard]] bool has_end_from(StreamId stream, CreatorId creator) const;
+  // The newest streams of `creator` that have ended on a relay with at least one frame, newest first.
+  [[nodiscard]] std::vector<StreamId> list_newest_ends(CreatorId creator) const;
 
   // Records that `stream` has been opened, which is final for the creator's older streams.
   void add_replacement(StreamId stream, CreatorId creator);
