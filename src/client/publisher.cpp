@@ -19,6 +19,8 @@ constexpr Duration kIdlePingPeriod = 1s;
 constexpr Duration kEndPingPeriod = kFrameDeadline;
 // For the report of an end that no relay has received. It outlasts a restart of the controllers.
 constexpr Duration kEndReportTimeout = 8s;
+// The report starts in the last part of end_timeout at the latest.
+constexpr int kEndReportDivisor = 4;
 constexpr Duration kMovePollPeriod = 50ms;
 // After this much silence the connection may be half open, so the same relay is tried on a new one.
 constexpr Duration kHalfOpenTimeout = 500ms;
@@ -137,6 +139,7 @@ class Publisher::Session : private ConnectionHandler {
   void handle_acknowledgment(SequenceNumber next_sequence) {
     const TimePoint now = runtime_.now();
     frames_.acknowledge(next_sequence, now);
+    acknowledged_end_ = next_sequence;
     const UplinkController& uplink = frames_.get_uplink();
     if (uplink.get_base_latency() > Duration{}) {
       silence_.record_latency(uplink.get_base_latency());
@@ -184,11 +187,16 @@ class Publisher::Session : private ConnectionHandler {
       return;
     }
     const TimePoint now = runtime_.now();
-    if (now >= end_deadline_ && is_relay_responsive()) {
-      stop(make_error(wire::UNAVAILABLE,
-                      fmt::format("the cluster has not stored the end of stream {} within {} s",
-                                  grant_.placement.stream_id(), to_seconds(end_timeout_))));
+    if (now >= end_deadline_) {
+      stop(make_error(
+          wire::UNAVAILABLE,
+          fmt::format("the cluster has not stored the end of stream {} within {} s{}",
+                      grant_.placement.stream_id(), to_seconds(end_timeout_),
+                      is_relay_responsive() ? "" : ", or its confirmation is lost: no relay answers")));
       return;
+    }
+    if (now >= end_deadline_ - std::min(kEndReportTimeout, end_timeout_ / kEndReportDivisor)) {
+      report_end();
     }
     if (connection_ && frames_.get_uplink().has_excessive_queue()) {
       connection_->limit_retransmission(kMovePollPeriod);  // Closing now discards the kernel's queue.
@@ -266,8 +274,7 @@ class Publisher::Session : private ConnectionHandler {
     }
     if (const std::optional<wire::Error> error = move_->advance(candidates, get_relay_state())) {
       // A relay has emitted every frame, and its confirmation was lost or is late.
-      const bool is_complete = is_ending_ && error->has_end_sequence() &&
-                               SequenceNumber{error->end_sequence()} == frames_.get_next_sequence();
+      const bool is_complete = is_ending_ && error->has_end_sequence() && confirms_end(error->end_sequence());
       stop(is_complete ? std::nullopt : error);
     }
   }
@@ -328,15 +335,35 @@ class Publisher::Session : private ConnectionHandler {
     schedule_update();
     if (is_ending_ && error &&
         (error->code() == wire::UNKNOWN_STREAM || error->code() == wire::UNAVAILABLE)) {
-      // With the frame count, subscribers complete the stream with black frames.
-      wire::ResumeRequest report = grant_.create_resume_request();
-      report.set_end_sequence(to_integer(frames_.get_next_sequence()));
-      end_request_ = controllers_.send_request(MessageType::kResumeRequest, report, kEndReportTimeout,
-                                               [this](const auto& /*response*/) {
-                                                 end_request_.reset();
-                                                 schedule_update();
-                                               });
+      report_end();
+    } else {
+      end_request_.reset();
     }
+  }
+
+  // With the frame count, subscribers complete the stream with black frames.
+  void report_end() {
+    const Duration timeout = std::min(kEndReportTimeout, end_deadline_ - runtime_.now());
+    if (timeout <= Duration{} || std::exchange(is_end_reported_, true)) {
+      return;
+    }
+    wire::ResumeRequest report = grant_.create_resume_request();
+    report.set_end_sequence(to_integer(frames_.get_next_sequence()));
+    end_request_ =
+        controllers_.send_request(MessageType::kResumeRequest, report, timeout, [this](const auto& response) {
+          end_request_.reset();
+          schedule_update();
+          if (!is_stopped_ && response.placement().has_end_sequence() &&
+              confirms_end(response.placement().end_sequence())) {
+            stop(std::nullopt);
+          }
+        });
+  }
+
+  // A stored count shows that a relay has emitted every frame, unless it may be from this publisher's report.
+  [[nodiscard]] bool confirms_end(std::uint64_t stored_frame_count) const {
+    return SequenceNumber{stored_frame_count} == frames_.get_next_sequence() &&
+           (!is_end_reported_ || acknowledged_end_ == frames_.get_next_sequence());
   }
 
   Runtime& runtime_;
@@ -368,6 +395,8 @@ class Publisher::Session : private ConnectionHandler {
 
   bool is_ending_ = false;
   TimePoint end_deadline_ = TimePoint::max();
+  SequenceNumber acknowledged_end_{};
+  bool is_end_reported_ = false;
   bool is_stopped_ = false;
   std::unique_ptr<PlacementRequest> end_request_;
   std::optional<wire::Error> result_;

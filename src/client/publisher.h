@@ -16,7 +16,7 @@ struct PublisherOptions {
   TokenProvider get_token;  // Action "publish".
   // How long admission is retried while no controller leads. A refusal is never retried.
   Duration admission_timeout = 10s;
-  // How long finish() waits for a responsive relay's confirmation, which needs the leader and the store.
+  // How long finish() waits in total for the confirmation, which needs the leader and the store.
   Duration end_timeout = 70s;
   std::string zone;  // Admission prefers a primary relay in this zone. Empty for none.
   FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.

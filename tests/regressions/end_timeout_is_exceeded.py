@@ -19,7 +19,7 @@ from harness.phone_link import PhoneLink
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=80, xfail="strict")]
+VARIANTS = [Variant(seconds=30)]
 
 
 PYTHON_SOURCE = """

@@ -16,7 +16,7 @@ from harness.operations import wait_for_admission
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=15, xfail="strict")]
+VARIANTS = [Variant(seconds=15)]
 
 
 async def publish_stream(cluster):

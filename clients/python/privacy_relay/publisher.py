@@ -29,6 +29,7 @@ _BURST_ALLOWANCE = 5
 _RATE_TOLERANCE = 1.1
 _ABORT_TIMEOUT = 2
 _END_REPORT_TIMEOUT = 8
+_END_REPORT_FRACTION = 0.25
 _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
 
 
@@ -76,6 +77,8 @@ class Publisher:
         self._is_ending = False
         self._is_ended = False
         self._end_deadline = math.inf
+        self._acknowledged_count = 0
+        self._report_task: asyncio.Task[None] | None = None
 
     @property
     def stream_id(self) -> int:
@@ -113,17 +116,21 @@ class Publisher:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            await self.finish()
-            return
-        # The block's exception takes precedence, and must not wait for a whole failover.
-        with contextlib.suppress(Exception):
-            await asyncio.wait_for(self.finish(), _ABORT_TIMEOUT)
+        try:
+            if exception_type is None:
+                await self.finish()
+                return
+            # The block's exception takes precedence, and must not wait for a whole failover.
+            with contextlib.suppress(Exception):
+                await asyncio.wait_for(self.finish(), _ABORT_TIMEOUT)
+        finally:
+            if self._task:
+                self._task.cancel()
+                await asyncio.gather(self._task, return_exceptions=True)
 
     def publish_frame(self, frame: bytes) -> int:
         """Return the frame's sequence number without blocking, or raise the error that ended the stream."""
-        if self._task and self._task.done():
-            self._task.result()
+        self._raise_failure()
         if not self._opened.is_set() or self._is_ending:
             raise RuntimeError("publish_frame() requires an open stream")
         if len(frame) > _MAX_FRAME_BYTES:
@@ -146,7 +153,15 @@ class Publisher:
             self._is_ending = True
             self._end_deadline = self._clock.now + self._timeout
             self._link.send_message(messages.PublishEnd(self._next_sequence))
-        await self._task
+        # Unlike `await self._task`, this does not pass a caller's timeout on to the stream.
+        await asyncio.wait([self._task])
+        self._raise_failure()
+
+    def _raise_failure(self) -> None:
+        if self._task and self._task.cancelled():
+            raise RelayError(ErrorCode.UNAVAILABLE, "the stream was abandoned before its end was confirmed")
+        if self._task and self._task.done():
+            self._task.result()
 
     def _charge_default_rate(self, byte_count: int) -> None:
         if self._default_rate_time is None:
@@ -170,12 +185,15 @@ class Publisher:
                 self._check_relay()
                 await self._clock.wait_for_tick()
         except RelayError as error:
-            if self._is_ending and error.end_sequence == self._next_sequence:
+            if self._is_ending and self._confirms_end(error.end_sequence):
                 return  # A relay has emitted every frame, and only its confirmation was lost.
             if self._is_ending and error.code in _LOST_CODES:
-                await self._report_end()
+                self._stop_probing()
+                await self._start_end_report()
             raise
         finally:
+            if self._report_task:
+                self._report_task.cancel()
             self._stop_probing()
             self._standby.close()
             self._link.connection.close()
@@ -219,7 +237,7 @@ class Publisher:
     def _handle_message(self, message: object) -> None:
         self._progress_time = self._clock.now
         if isinstance(message, messages.Acknowledgment):
-            newest = None
+            newest, self._acknowledged_count = None, message.next_sequence
             while self._unacknowledged and self._unacknowledged[0].sequence < message.next_sequence:
                 newest = self._unacknowledged.popleft().transmission or newest
             if newest:
@@ -247,9 +265,12 @@ class Publisher:
         if now - self._progress_time > self._timeout:
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{error or f'relay {self.relay_address} does not answer'}")
-        if now > self._end_deadline and link.is_answering():
+        if now > self._end_deadline:
+            cause = "" if link.is_answering() else ", or its confirmation is lost: no relay answers"
             raise RelayError(ErrorCode.UNAVAILABLE,
-                             f"the cluster has not stored the end within {self._timeout} s")
+                             f"the cluster has not stored the end within {self._timeout} s{cause}")
+        if now > self._end_deadline - min(_END_REPORT_TIMEOUT, _END_REPORT_FRACTION * self._timeout):
+            self._start_end_report()
         link.check_silence(self._is_ending)
         is_graceful = link.redirect == messages.REDIRECT_GRACEFUL
         is_redirected = link.redirect != messages.REDIRECT_NONE and not (is_graceful and self._is_ending)
@@ -312,9 +333,20 @@ class Publisher:
                 self._cluster.skip_controller()
             await asyncio.sleep(backoff.draw_delay())
 
+    def _confirms_end(self, stored_frame_count: int | None) -> bool:
+        """A stored count shows that a relay has emitted every frame, unless this publisher reported it."""
+        return stored_frame_count == self._next_sequence and (
+            not self._report_task or self._acknowledged_count == self._next_sequence)
+
+    def _start_end_report(self) -> asyncio.Task[None]:
+        self._report_task = self._report_task or asyncio.create_task(self._report_end())
+        return self._report_task
+
     async def _report_end(self) -> None:
         """With the frame count, subscribers complete the stream with black frames."""
-        self._stop_probing()
+        timeout = min(_END_REPORT_TIMEOUT, self._end_deadline - self._clock.now)
         with contextlib.suppress(RelayError):
-            await self._cluster.request_placement(self._create_resume_request(self._next_sequence),
-                                                  _END_REPORT_TIMEOUT)
+            response = await self._cluster.request_placement(self._create_resume_request(self._next_sequence),
+                                                             timeout)
+            if response.placement and self._confirms_end(response.placement.end_sequence):
+                self._is_ended = True
