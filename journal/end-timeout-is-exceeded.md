@@ -1,0 +1,7 @@
+# Ending a stream took 69 s instead of 20
+
+- **Found by** an independent model test of the clients. Python needed 12.9 s with `timeout=5`.
+- **Cause.** Both clients applied the end's deadline only while a relay answered, and then reported the end to the controllers for another 8 s.
+- **Fix.** One deadline covers the search and the report, which starts in its last quarter at the latest. A stored report is a success if a relay has acknowledged every frame.
+- **Cost.** `publish` gives up after 20 s offline, where it could succeed after up to 60 s. Its viewers then wait for their own timeout.
+- **Test.** `tests/regressions/end_timeout_is_exceeded.py`.

@@ -1,0 +1,9 @@
+# `subscribe --grace` succeeded with frames or a stream missing
+
+- **Found by** an independent model test of the clients.
+- **Symptom.** With an expired token it recorded one of two streams, and after `SLOW_SUBSCRIBER` it skipped 139 frames. Both exited with 0.
+- **Cause.** It kept only the first outcome after a frame, dropped every later error, and subscribed again from the next frame.
+- **Fix.** A stream that is not over is resumed from its cursor, and the next one starts at frame 0. An error of the last attempt, 5 s without an answer, or a stream that was
+  gone before it could be resumed gives exit code 1. Fillers count against the missed frames, so an H.264 output does not get the outage twice.
+- **Cost.** It exits with 1 if the controllers are down when the grace period ends, although nothing may be missing.
+- **Test.** `tests/regressions/grace_hides_lost_frames.py`.

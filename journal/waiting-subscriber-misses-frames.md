@@ -1,0 +1,11 @@
+# A waiting `subscribe` missed the first frames, or a short stream
+
+- **Found by** independent model tests of the clients and of recorded histories.
+- **Symptom.** Started during an election, it began at a later frame. For a stream of one frame, 11 to 16 of 20 subscribers failed.
+- **Cause.** It knew that it had waited only from an `UNKNOWN_STREAM`, which needs a leader, and an ended stream could be located only by its ID.
+- **Fix.** `LocateRequest` and `Subscribe` say how long the subscriber has waited. The leader returns a stream that has ended in that time, or after the subscriber's previous one,
+  and a relay sends a stream that has started in it from frame 0. The value is renewed for each attempt.
+- **Rejected, on paper.** Starting at 0 after any slow answer: an old stream would begin with hours of black. A stream ID in the `UNKNOWN_STREAM` answer: there is none during an election.
+- **Cost.** Three optional fields, which earlier releases ignore. Frames beyond the relay's retention of 500 ms are black, not missing.
+- **What remains.** A stream that is replaced before the subscriber has located it has no stored end, and is skipped.
+- **Tests.** `tests/regressions/waiting_subscriber_misses_first_frames.py` and `waiting_subscriber_misses_short_stream.py`.
