@@ -14,7 +14,7 @@ namespace privacy_relay {
     constexpr std::size_t kMaxValueBytes = 100;  // std::regex recurses for each character.
     std::smatch match;
     if (value.size() > kMaxValueBytes || !std::regex_match(value, match, std::regex(pattern))) {
-      return '"' + value + "\" is not " + description;
+      return "Value " + (value.empty() ? "''" : value) + " is not " + description;
     }
     value = match.str(1) + match.str(2);
     return std::string();

@@ -31,6 +31,8 @@ _ABORT_TIMEOUT = 2
 _END_REPORT_TIMEOUT = 8
 _END_REPORT_FRACTION = 0.25
 _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
+# A report can outlast its Publisher, and the event loop holds only weak references to tasks.
+_REPORT_TASKS: set[asyncio.Task[None]] = set()
 
 
 @dataclass
@@ -188,11 +190,10 @@ class Publisher:
             if self._is_ending and self._confirms_end(error.end_sequence):
                 return  # A relay has emitted every frame, and only its confirmation was lost.
             if self._is_ending and error.code in _LOST_CODES:
-                self._stop_probing()
-                await self._start_end_report()
+                self._start_end_report()
             raise
         finally:
-            if self._report_task:
+            if self._report_task and self._is_ended:
                 self._report_task.cancel()
             self._stop_probing()
             self._standby.close()
@@ -338,15 +339,17 @@ class Publisher:
         return stored_frame_count == self._next_sequence and (
             not self._report_task or self._acknowledged_count == self._next_sequence)
 
-    def _start_end_report(self) -> asyncio.Task[None]:
-        self._report_task = self._report_task or asyncio.create_task(self._report_end())
-        return self._report_task
+    def _start_end_report(self) -> None:
+        if not self._report_task:
+            request = self._create_resume_request(self._next_sequence)
+            self._report_task = asyncio.create_task(self._report_end(request))
+            _REPORT_TASKS.add(self._report_task)
+            self._report_task.add_done_callback(_REPORT_TASKS.discard)
 
-    async def _report_end(self) -> None:
+    async def _report_end(self, request: messages.ResumeRequest) -> None:
         """With the frame count, subscribers complete the stream with black frames."""
-        timeout = min(_END_REPORT_TIMEOUT, self._end_deadline - self._clock.now)
+        timeout = min(_END_REPORT_TIMEOUT, self._end_deadline - self._clock.now) + _END_REPORT_TIMEOUT
         with contextlib.suppress(RelayError):
-            response = await self._cluster.request_placement(self._create_resume_request(self._next_sequence),
-                                                             timeout)
+            response = await self._cluster.request_placement(request, timeout)
             if response.placement and self._confirms_end(response.placement.end_sequence):
                 self._is_ended = True
