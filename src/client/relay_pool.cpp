@@ -52,13 +52,21 @@ std::uint32_t RelayLink::subscribe(wire::Subscribe request, LinkObserver& observ
   return last_subscription_id_;
 }
 
-void RelayLink::unsubscribe(std::uint32_t subscription_id) {
+LinkObserver* RelayLink::remove_subscription(std::uint32_t subscription_id) {
   const auto entry = subscriptions_.find(subscription_id);
   if (entry == subscriptions_.end()) {
-    return;
+    return nullptr;
   }
+  LinkObserver* observer = entry->second.observer;
   receiver_count_ -= entry->second.is_watch ? 0 : 1;
   subscriptions_.erase(entry);
+  return observer;
+}
+
+void RelayLink::unsubscribe(std::uint32_t subscription_id) {
+  if (remove_subscription(subscription_id) == nullptr) {
+    return;
+  }
   wire::Unsubscribe request;
   request.set_subscription_id(subscription_id);
   send_proto(*connection_, MessageType::kUnsubscribe, request);
@@ -82,6 +90,7 @@ void RelayLink::on_connected(Connection& connection) {
     return;
   }
   is_connected_ = true;
+  received_bytes_ = connection.get_received_bytes();
   pong_timeout_ = std::clamp(pool_.runtime_.now() - connect_time_, kMinPongTimeout, kReconnectTimeout / 2);
   silence_ = ping_silence_.value_or(silence_);
 }
@@ -94,9 +103,7 @@ void RelayLink::on_message(Connection& connection, const Message& message) {
     is_connected_ = true;
     return;
   }
-  replacement_.reset();
-  silence_ = {};
-  ping_silence_.reset();
+  record_input();
   reconnect_delay_ = kMinReconnectDelay;
   bool is_valid = message.type == MessageType::kPong;
   if (message.type == MessageType::kOutputFrame) {
@@ -107,7 +114,9 @@ void RelayLink::on_message(Connection& connection, const Message& message) {
     }
   } else if (message.type == MessageType::kSubscriptionUpdate) {
     is_valid = handle_proto<wire::SubscriptionUpdate>(message, [this](const auto& update) {
-      if (LinkObserver* observer = find_observer(update.subscription_id())) {
+      // After an error, an Unsubscribe would count against the read limit of the whole connection.
+      const std::uint32_t id = update.subscription_id();
+      if (LinkObserver* observer = update.has_error() ? remove_subscription(id) : find_observer(id)) {
         observer->on_update(update);
       }
     });
@@ -131,9 +140,20 @@ LinkObserver* RelayLink::find_observer(std::uint32_t subscription_id) const {
   return entry == subscriptions_.end() ? nullptr : entry->second.observer;
 }
 
+void RelayLink::record_input() {
+  received_bytes_ = connection_->get_received_bytes();
+  replacement_.reset();
+  silence_ = {};
+  ping_silence_.reset();
+}
+
 void RelayLink::check_liveness() {
   if (!connection_ || !pool_.is_reading_enabled_) {
     return;
+  }
+  // A large frame takes many round trips while TCP starts slowly.
+  if (is_connected_ && connection_->get_received_bytes() != received_bytes_) {
+    record_input();
   }
   const bool was_responsive = is_responsive();
   silence_ += kLivenessPeriod;

@@ -60,6 +60,8 @@ class RelayLink : private ConnectionHandler {
   void on_closed(Connection& connection, const std::string& reason) override;
   [[nodiscard]] LinkObserver* find_observer(std::uint32_t subscription_id) const;
   [[nodiscard]] std::unique_ptr<Connection> connect();
+  void record_input();
+  LinkObserver* remove_subscription(std::uint32_t subscription_id);
   void check_liveness();
   void ping_if_silent_for(Duration delay);
   void disconnect(const std::optional<wire::Error>& error);
@@ -80,6 +82,7 @@ class RelayLink : private ConnectionHandler {
   // Counted in timer periods, so that a pause of this process is not taken for silence of the relay.
   Duration silence_{};
   std::optional<Duration> ping_silence_;  // The value of silence_ when the unanswered ping was sent.
+  std::uint64_t received_bytes_ = 0;      // Of connection_, when silence_ was last reset.
   Duration reconnect_delay_;
   TimePoint reconnect_time_;
   PeriodicTimer liveness_timer_;

@@ -41,6 +41,7 @@ class Channel::Handle final : public ByteStream {
   }
 
   [[nodiscard]] std::size_t get_queued_bytes() const override { return channel_.get_queued_bytes(); }
+  [[nodiscard]] std::uint64_t get_received_bytes() const override { return channel_.received_bytes_; }
 
   void request_drain_notification() override {
     channel_.is_drain_requested_ = true;

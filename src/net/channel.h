@@ -148,6 +148,7 @@ class Channel {
   MessageReader reader_;
   // Of the newest segment that has been read.
   TimePoint arrival_time_;
+  std::uint64_t received_bytes_ = 0;
   SendQueue send_queue_;
   DeliveryDeadline delivery_;
   // Ciphertext that was received but not decrypted, and ciphertext that the kernel has not accepted.

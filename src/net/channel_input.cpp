@@ -128,6 +128,7 @@ std::optional<ByteView> Channel::receive() {
   const auto [size, timestamp] = receive_bytes(socket_, free_space);
   is_socket_drained_ = size < std::ssize(free_space);
   if (size > 0) {
+    received_bytes_ += static_cast<std::uint64_t>(size);
     core_.note_transfer(!is_socket_drained_);
     const ArrivalClock::Sample sample = ArrivalClock::read_sample();
     // A segment that arrived out of order is older than the one that filled the gap before it.

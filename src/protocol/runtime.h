@@ -60,6 +60,8 @@ class Connection {
   virtual void send(MessageType type, ByteView head, const Buffer& payload) = 0;
   // Bytes that the kernel has not accepted yet. Callers use it to bound their queues.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
+  // It also grows while a message is incomplete, unless the transport delivers messages at once.
+  [[nodiscard]] virtual std::uint64_t get_received_bytes() const { return 0; }
   virtual void request_drain_notification() = 0;
   // Makes the kernel abandon output that stays unacknowledged for `timeout`, also while this process is
   // paused, and discard it when the socket is closed or the process dies. Requires an established connection.

@@ -52,12 +52,15 @@ bool SubscriptionTable::subscribe(const wire::Subscribe& request) {
   Stream* stream = streams_.find_stream(StreamId{request.stream_id()});
   const auto denial =
       context_.authorizer.find_denial(request.token(), Action::kSubscribe, CreatorId{request.creator_id()});
-  if (denial && !request.stream_token().empty() && stream == nullptr) {
+  // A stream token can be checked only against its stream. An expired token still pays for the refusal.
+  const bool is_stream_token_unchecked = !request.stream_token().empty() && stream == nullptr;
+  if (!identifies_client(denial) && is_stream_token_unchecked) {
     refuse(make_unknown_stream_error(request.stream_id(), request.creator_id()));
     return false;
   }
-  if (denial && (stream == nullptr ||
-                 !is_same_stream_token(stream->get_assignment().subscribe_token(), request.stream_token()))) {
+  if (denial && !is_stream_token_unchecked &&
+      (stream == nullptr ||
+       !is_same_stream_token(stream->get_assignment().subscribe_token(), request.stream_token()))) {
     refuse(make_error(wire::UNAUTHORIZED, *denial));
     return false;
   }

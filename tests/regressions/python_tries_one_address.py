@@ -17,7 +17,7 @@ from harness.operations import wait_for_admission
 from harness.processes import run_tool
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, xfail="strict")]
+VARIANTS = [Variant(seconds=12)]
 
 
 HOST_NAME, FIRST_ADDRESS = "controllers.test", "127.0.0.2"

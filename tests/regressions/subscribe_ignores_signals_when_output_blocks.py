@@ -20,7 +20,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35)]
+VARIANTS = [Variant(seconds=16)]
 
 
 def main():

@@ -21,7 +21,7 @@ from harness.processes import start_process
 from harness.shared_subscriber import SharedSubscriber, compile_client
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=70, core_count=2)]
 
 
 HEALTHY_COUNT, STREAM_COUNT = 10, 160

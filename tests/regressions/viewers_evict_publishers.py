@@ -24,7 +24,7 @@ from harness.processes import FORK, start_process
 from harness.variant import Variant
 from harness.wire import SUBSCRIBE, Fixed64, encode_message
 
-VARIANTS = [Variant(seconds=35, core_count=2)]
+VARIANTS = [Variant(seconds=20, core_count=2)]
 
 
 DESCRIPTOR_LIMIT = get_option("descriptor-limit", 4096)

@@ -1,5 +1,6 @@
 """A TLS connection that carries framed messages."""
 import asyncio
+import contextlib
 import socket
 import struct
 import time
@@ -10,6 +11,9 @@ from .errors import ErrorCode, RelayError
 from .messages import Error, create_exception, encode_message, pop_message
 from .trust import TlsContext
 
+# A connection that was started before a change of network keeps the old address, and never completes.
+_CONNECT_TIMEOUT = 4
+_NEXT_ADDRESS_DELAY = 0.25
 _HANDSHAKE_TIMEOUT = 10
 _CLOSE_TIMEOUT = 2
 
@@ -30,6 +34,7 @@ class Connection(asyncio.Protocol):
         self.on_message = on_message
         self.error: RelayError | None = None
         self.handshake_duration = 0.0
+        self.received_byte_count = 0
         self._start_time = time.monotonic()
         self._tls_context = tls_context
         self._role = role
@@ -98,6 +103,7 @@ class Connection(asyncio.Protocol):
         self._pending_output.clear()
 
     def data_received(self, data: bytes) -> None:
+        self.received_byte_count += len(data)
         self._input += data
         try:
             while not self.error and (message := pop_message(self._input)) is not None:
@@ -111,12 +117,19 @@ class Connection(asyncio.Protocol):
         self.error = self.error or self._create_error(str(error or "the peer closed the connection"))
 
     async def _connect(self) -> None:
+        loop = asyncio.get_running_loop()
         try:
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT):
-                await asyncio.get_running_loop().create_connection(
-                    lambda: self, *split_address(self.address), ssl=self._tls_context)
+            host, port = split_address(self.address)
+            async with asyncio.timeout(_CONNECT_TIMEOUT):
+                transport, _ = await loop.create_connection(asyncio.Protocol, host, port,
+                                                            happy_eyeballs_delay=_NEXT_ADDRESS_DELAY)
+            with contextlib.closing(transport):
+                tcp_socket = transport.get_extra_info("socket").dup()
+            await loop.create_connection(lambda: self, sock=tcp_socket, ssl=self._tls_context,
+                                         server_hostname=host, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT)
         except (OSError, ValueError) as error:
-            self.error = self.error or self._create_error(str(error) or "handshake timeout")
+            cause = "connect timeout" if isinstance(error, TimeoutError) else "the handshake was interrupted"
+            self.error = self.error or self._create_error(str(error) or cause)
 
     def _create_error(self, description: str) -> RelayError:
         return RelayError(ErrorCode.UNAVAILABLE, f"{self._role} {self.address}: {description}")

@@ -32,6 +32,7 @@ class SubscriberLink:
         self._on_message = on_message
         self._backoff = Backoff(0.02, 0.5)
         self._receive_time = clock.now
+        self._received_byte_count = 0
         self._ping_time = math.inf
         self.connection = self._connect()
         # Opened while `connection` is silent, which it stays for ever if this host's address has changed.
@@ -57,6 +58,9 @@ class SubscriberLink:
 
     def check_connection(self) -> None:
         now = self._clock.now
+        # A large frame takes many round trips while TCP starts slowly.
+        if self.connection.received_byte_count not in (0, self._received_byte_count):
+            self._record_input()
         interval = _WATCH_PING_INTERVAL if self.request.is_watch else _PING_INTERVAL
         if self._ping_time == math.inf and now - self._receive_time >= interval:
             self._ping_time = now
@@ -95,9 +99,13 @@ class SubscriberLink:
         self.update, self.error = None, error
         self.retry_time = self._clock.now + self._backoff.draw_delay()
 
-    def _receive_message(self, message: object) -> None:
+    def _record_input(self) -> None:
+        self._received_byte_count = self.connection.received_byte_count
         self._receive_time, self._ping_time = self._clock.now, math.inf
         self._close_replacement()
+
+    def _receive_message(self, message: object) -> None:
+        self._record_input()
         if not isinstance(message, (messages.OutputFrame, messages.SubscriptionUpdate)):
             return
         if message.subscription_id != self.request.subscription_id:

@@ -1,0 +1,7 @@
+# Python tried one address, and needed 9 s after a change of network
+
+- **Found by** an independent model test of the clients.
+- **Cause.** One timeout of 10 s covered sequential TCP attempts and the handshake.
+- **Fix.** As in C++, the next address starts after 250 ms, and the TCP connection has its own timeout of 4 s.
+- **Cost.** A name lookup counts toward those 4 s.
+- **Tests.** `tests/regressions/python_tries_one_address.py` and `python_slow_after_address_change.py`.
