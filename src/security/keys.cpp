@@ -82,6 +82,11 @@ void create_authorities(const fs::path& key_directory) {
   write_private_file(key_directory / kAuthorityBundleFile, bundle);
 }
 
+std::runtime_error make_pair_error(const fs::path& missing_path, const fs::path& existing_path) {
+  return std::runtime_error(fmt::format("{} is missing; restore it, or remove {} to generate a new pair",
+                                        missing_path.string(), existing_path.string()));
+}
+
 // Throws if generate_keys() could complete `key_directory` only by replacing a key or dropping revocations.
 void check_completable(const fs::path& key_directory) {
   const fs::path bundle_path = key_directory / kAuthorityBundleFile;
@@ -94,11 +99,19 @@ void check_completable(const fs::path& key_directory) {
           "certificate was ever revoked, concatenate {} and {}",
           bundle_path.string(), kNodeAuthorityFile, kStoreAuthorityFile));
     }
+    if (fs::exists(paths.back()) && !fs::exists(get_key_path(paths.back()))) {
+      throw make_pair_error(get_key_path(paths.back()), paths.back());
+    }
+  }
+  if (fs::exists(key_directory / kTicketKeyFile) && !fs::exists(key_directory / kFaceKeyFile)) {
+    throw std::runtime_error(
+        fmt::format("{} is missing, and a new one cannot decrypt the stored faces; restore it, or remove {} "
+                    "to generate both",
+                    (key_directory / kFaceKeyFile).string(), kTicketKeyFile));
   }
   for (const fs::path& path : paths) {
     if (!fs::exists(path) && fs::exists(get_key_path(path))) {
-      throw std::runtime_error(fmt::format("{} is missing; restore it, or remove {} to generate a new pair",
-                                           path.string(), get_key_path(path).string()));
+      throw make_pair_error(path, get_key_path(path));
     }
   }
 }
@@ -240,6 +253,10 @@ void export_keys(const fs::path& key_directory, Role role, const fs::path& outpu
   std::vector<fs::path> sources = list_shared_files(key_directory, role);
   if (role != Role::kClient) {
     const CertificatePaths paths = get_certificate_paths(key_directory, role);
+    if (TrustBundle(paths.authority).is_revoked(read_certificate(paths.certificate).get())) {
+      throw std::runtime_error(
+          fmt::format("{} is revoked; run `keys renew` first", paths.certificate.string()));
+    }
     sources.insert(sources.end(), {paths.private_key, paths.certificate});
   }
   const fs::path existing_face_key = output_directory / kFaceKeyFile;
@@ -280,6 +297,10 @@ void export_node_keys(const fs::path& key_directory, Role role, const std::strin
 
 void revoke_certificate(const fs::path& key_directory, const fs::path& certificate_path) {
   const CertificatePointer certificate = read_certificate(certificate_path);
+  if (is_issued_by(certificate.get(), certificate.get())) {
+    throw std::invalid_argument(fmt::format(
+        "{} is a CA's own certificate; withdraw it by removing it from ca.crt", certificate_path.string()));
+  }
   const Identity issuer = load_issuer(key_directory, Role::kWorker);
   TrustBundle bundle(key_directory / kAuthorityBundleFile);
   // A revocation list applies by the issuer's name, so it also covers an earlier CA with the same name.

@@ -76,6 +76,12 @@ void TrustBundle::add_revocation(const Identity& issuer, X509* certificate) {
   revocation_lists_.push_back(std::move(list));
 }
 
+bool TrustBundle::is_revoked(X509* certificate) const {
+  return std::ranges::any_of(revocation_lists_, [certificate](const auto& list) {
+    return X509_CRL_get0_by_cert(list.get(), nullptr, certificate) == 1;
+  });
+}
+
 bool TrustBundle::has_issuer(X509* certificate) const {
   return std::ranges::any_of(
       authorities_, [&](const auto& authority) { return is_issued_by(certificate, authority.get()); });

@@ -16,6 +16,7 @@ class TrustBundle {
   void add_revocation(const Identity& issuer, X509* certificate);
 
   [[nodiscard]] bool has_issuer(X509* certificate) const;
+  [[nodiscard]] bool is_revoked(X509* certificate) const;
   [[nodiscard]] Owned<X509_STORE, X509_STORE_free> create_store() const;
   [[nodiscard]] std::string format_pem() const;
   // Unix time.

@@ -203,5 +203,26 @@ TEST_F(KeysTest, ReloadRefusesInvalidCertificatesAndKeepsThePreviousOne) {
   EXPECT_FALSE(is_original_in_use());
 }
 
+TEST_F(KeysTest, RefusesToCompleteADirectoryWithoutAnIrreplaceableKey) {
+  for (const char* name : {"face-encryption.secret", "relay.key"}) {
+    fs::remove(keys_ / name);
+    EXPECT_THAT([&] { generate_keys(keys_, HostsByRole{}); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(name)));
+    EXPECT_FALSE(fs::exists(keys_ / name));
+  }
+}
+
+TEST_F(KeysTest, RefusesToExportARevokedCertificate) {
+  revoke_certificate(keys_, keys_ / "relay.crt");
+  EXPECT_THAT([&] { export_file_names(Role::kRelay); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("is revoked")));
+  EXPECT_FALSE(export_file_names(Role::kWorker).empty());
+}
+
+TEST_F(KeysTest, RefusesToRevokeAnAuthority) {
+  EXPECT_THAT([&] { revoke_certificate(keys_, keys_ / "node-ca.crt"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("CA's own")));
+}
+
 }  // namespace
 }  // namespace privacy_relay
