@@ -23,6 +23,8 @@ others stay in their sessions, and the same term is then selected again.
 
 I also counted a member of the earlier release as having stored the term. An independent model test of the fix lost writes that way, with correct clocks: the stride put a
 failed seed 50 days ahead of the next, earlier-release seed (`mixed_release_recovery_loses_writes.py`). While any member is of that release, the term is still the Unix time.
+Another such test found the reverse: the disk of a failed earlier-release seed had a higher term than the first recovery after the upgrade, and its return stopped the store (`--late-upgrade`).
+The stride is now added to the Unix time if that is higher.
 
 ## Cost
 

@@ -162,16 +162,18 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
       if (replicas.empty()) {
         return seed_cluster({}, {});
       }
-      // During a rolling upgrade, the next seed may be of an earlier release, whose term is the Unix time.
+      // In an upgrade, the previous or the next seed may be of an earlier release, whose term is the Unix
+      // time.
+      const std::uint64_t unix_milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
       if (!std::ranges::all_of(statuses,
                                [](const auto& member) { return member->reserved_term.has_value(); })) {
-        const std::uint64_t unix_milliseconds = std::chrono::system_clock::now().time_since_epoch() / 1ms;
         return seed_cluster(replicas,
                             {decision->branch_position, std::max(decision->min_term, unix_milliseconds)});
       }
       if (const std::uint64_t min_term = std::max(decision->min_term, highest_reserved_term);
           term < min_term) {
-        term = min_term + kRecoveryTermStride + loop_.generate_random() % kRecoveryTermStride;
+        term = std::max(min_term, unix_milliseconds) + kRecoveryTermStride +
+               loop_.generate_random() % kRecoveryTermStride;
       }
       // The next recovery may lack this disk, and must still select a higher term.
       const auto reservation_count =

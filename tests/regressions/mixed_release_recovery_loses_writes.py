@@ -6,10 +6,12 @@ Only store-0 is upgraded; --previous=PATH is the binary of the others. Every clo
 3. It restarts once more, and store-0 has its disk again.
 
 --control: store-0 is not upgraded either.
+--late-upgrade: no member is upgraded before step 2, and all are upgraded in it.
 """
 
 import shutil
 import signal
+import sys
 import time
 
 from harness.case import run_main
@@ -22,7 +24,8 @@ from harness.outcome import MissingPrerequisiteError, require_condition
 from harness.store import describe_stores
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=60)]
+VARIANTS = [Variant(seconds=60), Variant("--late-upgrade", seconds=40)]
+IS_LATE_UPGRADE = "--late-upgrade" in sys.argv
 
 
 def main():
@@ -39,13 +42,14 @@ def main():
         def count_recoveries():
             return cluster.read_log("store-0", 10**6).count("recovering the cluster from")
 
-        # After any recovery by the previous release, the term is the Unix time in milliseconds.
-        kill_nodes(cluster, stores)
-        start_nodes(cluster, stores)
-        time.sleep(2)
-        cluster.terminate_nodes(["store-0"])
-        cluster.commands["store-0"][0] = previous_binary if IS_CONTROL else BINARY
-        start_nodes(cluster, ["store-0"])
+        if not IS_LATE_UPGRADE:
+            # After any recovery by the previous release, the term is the Unix time in milliseconds.
+            kill_nodes(cluster, stores)
+            start_nodes(cluster, stores)
+            time.sleep(2)
+            cluster.terminate_nodes(["store-0"])
+            cluster.commands["store-0"][0] = previous_binary if IS_CONTROL else BINARY
+            start_nodes(cluster, ["store-0"])
         register_face(cluster, 1)
 
         # With equal logs, store-0 becomes the seed.
@@ -64,6 +68,8 @@ def main():
 
         disk_path, detached_path = cluster.get_state_path("store-0"), cluster.directory / "detached"
         disk_path.rename(detached_path)
+        for name in stores if IS_LATE_UPGRADE else []:
+            cluster.commands[name][0] = BINARY
         start_nodes(cluster, stores)
         run_checked(cluster, "face", "delete", "--creator", 1)
         register_face(cluster, 2)
@@ -88,7 +94,7 @@ def main():
         print(f"{describe_stores(cluster)}\nface get (expected exit codes 3 and 0): {results}")
         kill_nodes(cluster, stores)
         print("disks with the new face:", list_holders())
-        return not list_holders()
+        return not list_holders() or (IS_LATE_UPGRADE and [result[0] for result in results] != [3, 0])
 
 
 if __name__ == "__main__":
