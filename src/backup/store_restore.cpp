@@ -121,6 +121,12 @@ class Restore {
     }
     summary_.restored_revision = original.head.revision();
     changes_ = read_recorded_changes(options_.record_paths, original, !options_.backup_path.empty());
+    if (options_.backup_path.empty() && head_.modification_revision == 0 && !changes_.newest_writes.empty() &&
+        !options_.accepts_incomplete_record) {
+      throw std::runtime_error(
+          "the store has no registry, so every face would be lost; pass a backup with --input, or "
+          "--accept-incomplete-record if there is none");
+    }
     summary_.incompleteness = changes_.incompleteness;
     if (!summary_.incompleteness.empty() && !options_.accepts_incomplete_record) {
       throw std::runtime_error(

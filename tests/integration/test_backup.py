@@ -80,6 +80,7 @@ def test_restore_repeats_deletions_and_overrides_and_reuses_no_identifier(cluste
     for new_creator in (11, 12):
         wait_for_record(cluster, version)
         replace_store(cluster)
+        assert "every face would be lost" in cluster.run_command("restore", check=False).stderr
         summary = json.loads(cluster.run_command("restore", "--input", backup_path).stdout)
         assert summary["replayed_deletion_count"] == 1
         assert summary["lost_creator_ids"] == [str(replaced), str(added)]

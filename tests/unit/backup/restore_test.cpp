@@ -225,7 +225,8 @@ TEST_F(RestoreTest, BackupIsReplacedOnlyAfterARestoreThatHadItsContent) {
   std::ofstream(options_.backup_path) << "no backup";
   write_backup(execute_, cipher_, options_.backup_path);
   lose_store();
-  restore_store(execute_, cipher_, {.record_paths = options_.record_paths});
+  restore_store(execute_, cipher_,
+                {.record_paths = options_.record_paths, .accepts_incomplete_record = true});
   expect_refused_backup("the store was restored from revision 0");
   lose_store();
   restore_store(execute_, cipher_, options_);
