@@ -78,13 +78,23 @@ void StoredGroups::check_record() {
   if (!is_stored() || std::exchange(is_checking_, true)) {
     return;
   }
-  execute_guarded(
-      store_, lifetime_, {.conditions = {{key_, key_revision_}}}, [this](const store::StoreResult& result) {
-        is_checking_ = false;
-        if (result.error.empty() && !result.conditions_held && !std::exchange(is_writing_, true)) {
-          write_value();
-        }
-      });
+  execute_guarded(store_, lifetime_, {.reads = {{.begin_key = key_}}},
+                  [this](const store::StoreResult& result) {
+                    is_checking_ = false;
+                    wire::StoredLeaseGroups stored;
+                    if (result.error.empty() && !result.ranges[0].empty() &&
+                        stored.ParseFromString(result.ranges[0].front().value)) {
+                      detect_replacement(stored);
+                    }
+                  });
+}
+
+void StoredGroups::detect_replacement(const wire::StoredLeaseGroups& stored) {
+  if (refusal_.empty() && record_ && stored.start_count() > record_->start_count() && stored.disk_id() != 0 &&
+      stored.disk_id() != record_->disk_id()) {
+    refusal_ = "a later process with another state_directory has replaced this controller; stop one of them";
+    spdlog::critical("registry alarm: {}", refusal_);
+  }
 }
 
 // A read is a transaction that creates the record unless there is one, so it goes through consensus. The
@@ -118,11 +128,8 @@ void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t wri
                        key_);
       return;
     }
-    if (record_ && stored.start_count() > record_->start_count() && stored.disk_id() != 0 &&
-        stored.disk_id() != record_->disk_id()) {
-      refusal_ =
-          "a later process with another state_directory has replaced this controller; stop one of them";
-      spdlog::critical("registry alarm: {}", refusal_);
+    detect_replacement(stored);
+    if (!refusal_.empty()) {
       return;
     }
     load_record(stored);

@@ -30,7 +30,7 @@ class StoredGroups {
   void set_store_verified(bool is_verified);
   // Writes `record`, and retries until it is stored or replaced. Requires that `on_read` has been invoked.
   void set_record(wire::StoredLeaseGroups record);
-  // Reads the record again if another process has written it.
+  // Reads the stored record, which may set get_refusal().
   void check_record();
   // Not empty once a later process with another disk has written the record. Nothing is written after that.
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
@@ -40,6 +40,7 @@ class StoredGroups {
  private:
   void write_value();
   void on_result(const store::StoreResult& result, std::uint64_t write_count);
+  void detect_replacement(const wire::StoredLeaseGroups& stored);
   void load_record(const wire::StoredLeaseGroups& stored);
 
   Runtime& runtime_;
