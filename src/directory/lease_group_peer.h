@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "directory/group_lease.h"
@@ -30,6 +31,7 @@ class LeaseGroupPeer : private RelayLinks::Observer {
   RelayOverrides& overrides_;
   std::function<void()> on_grant_;
   GroupMember member_;
+  std::deque<std::int64_t> recent_request_times_;
 };
 
 }  // namespace privacy_relay::directory

@@ -21,7 +21,7 @@ from harness.outcome import skip_unless
 from harness.summaries import count_blanks, format_summary
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=40, core_count=2)]
 
 
 def main():
