@@ -17,4 +17,5 @@
   `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` checks the opposite direction.
 - **Expected failures.** `MajorityThatReachesNoWorkerIsBlackForUnderASecond` has the limit that only the first attempt met. `RestartOfEveryWorkerMovesNothing` also failed before
   this fix, in 5 of 5 seeds: a relay that reconnects much later than the others is ejected.
-- **Not diagnosed.** Over seeds 1 to 96, an outage of every worker still moves streams in 4, against 2 before this fix. The test runs seeds 1 to 5.
+- **The end of an outage.** An outage of every worker still moved streams in 4 of 96 seeds. The 2 s kept the cut-off relays in the median, but they were still judged once most had recovered.
+  A relay without a usable worker is now not gray until some relay has had one for 2 s. Seeds 1 to 100 move nothing. The test runs seeds 1 to 5.

@@ -123,6 +123,9 @@ Four tests failed that way after changes to the registry and the leader. None of
 | `GrowsWithLoadAndShrinksAfterIt` | 3 of 40 | A subset of 49 or 50 workers instead of over 50 |
 | `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
 
+`GrowsWithLoadAndShrinksAfterIt`: the subset's size uses the lowest mean service time of the last minutes, and a mean of only 30 results could set it. With 256, 0 of 64 seeds fail instead of 6.
+`OutageOfEveryWorkerMovesNothing` is [fixed too](healthy-relay-shed-for-cut-off-peers.md).
+
 ## A control that depended on the choice of workers
 
 `test_workers_with_one_certificate_never_confirm_each_other` failed once because none of 90 frames went to workers 0 and 1 together. A relay selects the cheapest workers, so it

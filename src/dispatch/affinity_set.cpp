@@ -7,7 +7,8 @@ namespace {
 
 // A displaced worker keeps the face for this long, so that a worker that flaps causes no repeated loads.
 constexpr Duration kRemovalDelay = 10s;
-constexpr std::size_t kMaxMemberCount = 2 * kAffinitySetSize;
+// Members for each worker that the stream alone would keep busy.
+constexpr double kMembersPerBusyWorker = 2;
 // Up to this many members are prepared without pacing: enough for three attempts.
 constexpr std::size_t kUrgentMemberCount = 3;
 
@@ -20,8 +21,14 @@ AffinitySet::~AffinitySet() {
 }
 
 void AffinitySet::refresh(TimePoint now) {
+  const std::size_t needed_count =
+      std::min(static_cast<std::size_t>(kMembersPerBusyWorker * frames_per_second_ *
+                                        pool_.get_worker_seconds_per_frame()),
+               pool_.get_affinity_candidates().size());
   if (std::exchange(eligibility_version_, pool_.get_eligibility_version()) !=
-      pool_.get_eligibility_version()) {
+          pool_.get_eligibility_version() ||
+      needed_count > ranked_count_) {
+    ranked_count_ = std::max(ranked_count_, needed_count);
     update_ranking(now);
   }
   remove_expired_members(now);
@@ -33,7 +40,7 @@ void AffinitySet::update_ranking(TimePoint now) {
     member.removal_time = std::min(member.removal_time, now + kRemovalDelay);
   }
   std::ptrdiff_t rank = 0;
-  for (WorkerLink* link : rank_workers(creator_, pool_.get_affinity_candidates())) {
+  for (WorkerLink* link : rank_workers(creator_, pool_.get_affinity_candidates(), ranked_count_)) {
     auto* member = std::find_if(members_.begin(), members_.end(),
                                 [&](const Member& other) { return other.link == link; });
     if (member == members_.end()) {
@@ -47,7 +54,7 @@ void AffinitySet::update_ranking(TimePoint now) {
 void AffinitySet::remove_expired_members(TimePoint now) {
   for (std::size_t index = members_.size(); index-- > 0;) {
     const Member& member = members_[index];
-    if (index >= kMaxMemberCount || member.removal_time <= now || member.link->is_closed()) {
+    if (index >= 2 * ranked_count_ || member.removal_time <= now || member.link->is_closed()) {
       member.link->release_face(creator_);
       members_.erase(members_.begin() + static_cast<std::ptrdiff_t>(index));
     }

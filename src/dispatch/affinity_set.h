@@ -15,7 +15,8 @@ class AffinitySet {
     TimePoint removal_time;  // TimePoint::max() while the worker is in the creator's ranking.
   };
 
-  AffinitySet(WorkerPool& pool, CreatorId creator) : pool_(pool), creator_(creator) {}
+  AffinitySet(WorkerPool& pool, CreatorId creator, double frames_per_second)
+      : pool_(pool), creator_(creator), frames_per_second_(frames_per_second) {}
   AffinitySet(const AffinitySet&) = delete;
   AffinitySet& operator=(const AffinitySet&) = delete;
   ~AffinitySet();
@@ -35,6 +36,8 @@ class AffinitySet {
 
   WorkerPool& pool_;
   CreatorId creator_;
+  double frames_per_second_;
+  std::size_t ranked_count_ = kAffinitySetSize;  // It never falls, because each change moves faces.
   FacePointer face_;
   std::uint64_t eligibility_version_ = 0;
   absl::InlinedVector<Member, kAffinitySetSize + 2> members_;  // Ranked members first, best first.

@@ -124,8 +124,8 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     handle_timeout(link, probe);
   } else {
     passed_counter_.Increment();
-    link.record_service(arrival_time, latency - wait);
-    pool_.get_meter().record_result(header, latency, link.get_slot_count(), true);
+    link.record_service(arrival_time, pool_.get_meter().record_result(
+                                          link.get_meter(), {header, latency, true, probe.is_cold}));
     link.get_health().record_pass(probe.due_time, probe.send_time,
                                   static_cast<double>(runtime_.generate_random() % 256) / 256);
   }

@@ -50,10 +50,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   [[nodiscard]] PoolLoad get_pool_load() override { return pool_.get_meter().get_load(); }
 
-  void fill_pool_report(wire::PoolReport& report) override {
-    pool_.get_meter().fill_report(runtime_.now(), report);
-    report.set_face_load_seconds(to_seconds(pool_.get_cold_load_latency()));
-  }
+  void fill_pool_report(wire::PoolReport& report) override { pool_.fill_report(report); }
 
  private:
   class StreamRoute : public Route {
@@ -61,7 +58,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     StreamRoute(PoolDispatcher& owner, StreamId stream, CreatorId creator, double frames_per_second,
                 OutcomeSink& sink)
         : owner_(owner),
-          context_{stream, frames_per_second, sink, {owner.pool_, creator}},
+          context_{stream, frames_per_second, sink, {owner.pool_, creator, frames_per_second}},
           position_(owner.refresh_order_.insert(owner.refresh_order_.begin(), &context_.workers)) {
       context_.workers.refresh(owner_.runtime_.now());
     }

@@ -155,7 +155,10 @@ void WorkerDirectory::rank_workers() {
 }
 
 double WorkerDirectory::get_domain_share(std::uint64_t domain_hash) const {
-  return static_cast<double>(domain_sizes_.at(domain_hash)) / static_cast<double>(candidates_.size());
+  const auto size = domain_sizes_.find(domain_hash);
+  return size == domain_sizes_.end()
+             ? 0
+             : static_cast<double>(size->second) / static_cast<double>(candidates_.size());
 }
 
 // This relay is left out of the ranking, so the list has one spare entry for a relay whose list differs.

@@ -25,7 +25,7 @@ constexpr Duration kRampDuration = 1s;
 
 WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, verify::Verifier& verifier,
                        prometheus::Counter& frame_counter)
-    : slot_count_(std::max(1U, hello.slot_count())),
+    : meter_(std::max(1U, hello.slot_count())),
       source_{hello.incarnation(), hash_text(hello.failure_domain())},
       verifier_(verifier),
       context_(context),
@@ -81,7 +81,7 @@ void WorkerLink::record_load_report(TimePoint now, const ResultHeader& header) {
   // A refusal counts as a full worker whatever the report claims, so one that refuses everything is avoided.
   const bool is_refusal = header.status != ResultStatus::kOk && header.status != ResultStatus::kPatch &&
                           header.status != ResultStatus::kCancelled;
-  load_.record_load(now, std::max(other_count / slot_count_, is_refusal ? 2.0 : 0.0), context_.averages);
+  load_.record_load(now, std::max(other_count / get_slot_count(), is_refusal ? 2.0 : 0.0), context_.averages);
 }
 
 bool WorkerLink::is_congested() const {

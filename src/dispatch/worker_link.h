@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "dispatch/load_estimate.h"
 #include "dispatch/worker_health.h"
+#include "dispatch/worker_meter.h"
 #include "protocol/runtime.h"
 #include "verify/verifier.h"
 
@@ -134,7 +135,8 @@ class WorkerLink : ConnectionHandler {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_name_hash() const { return name_hash_; }
   [[nodiscard]] const verify::ResultSource& get_source() const { return source_; }
-  [[nodiscard]] double get_slot_count() const { return slot_count_; }
+  [[nodiscard]] double get_slot_count() const { return meter_.get_slot_count(); }
+  [[nodiscard]] WorkerMeter& get_meter() { return meter_; }
   [[nodiscard]] verify::Verifier& get_verifier() const { return verifier_; }
 
  private:
@@ -156,7 +158,7 @@ class WorkerLink : ConnectionHandler {
   TimePoint ramp_end_time_ = TimePoint::min();
   TimePoint last_attempt_time_;
   LoadEstimate load_;
-  double slot_count_;
+  WorkerMeter meter_;
   verify::ResultSource source_;
   verify::Verifier& verifier_;
   WorkerHealth health_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "dispatch/domain_balance.h"
+
 namespace privacy_relay::dispatch {
 namespace {
 
@@ -14,7 +16,7 @@ using State = WorkerHealth::State;
 constexpr std::size_t kConnectsPerMaintenance = 3;
 constexpr Duration kEvictionDuration = 10s;
 // SubsetSize remembers the lowest service time, which must not be that of a few lucky results.
-constexpr double kMinServiceSampleCount = 30;
+constexpr double kMinServiceSampleCount = 256;
 
 bool has_failed(const WorkerPool::Member& member) {
   return member.state == State::kUnavailable || member.state == State::kQuarantined;
@@ -103,6 +105,48 @@ void WorkerPool::run_maintenance(Duration elapsed) {
   });
 }
 
+void WorkerPool::fill_report(wire::PoolReport& report) {
+  std::vector<WorkerMeter*> workers;
+  for (const auto& [incarnation, member] : members_) {
+    if (member.link->is_healthy()) {
+      workers.push_back(&member.link->get_meter());
+    } else {
+      member.link->get_meter() = WorkerMeter(member.link->get_slot_count());
+    }
+  }
+  meter_.fill_report(link_context_.runtime.now(), workers, report);
+  dispatches_per_frame_ = std::max(report.quorum_size(), quorum_size_);
+  report.set_face_load_seconds(to_seconds(get_cold_load_latency()));
+  report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
+}
+
+double WorkerPool::get_worker_seconds_per_frame() const {
+  return dispatches_per_frame_ * std::min(averages_.service_seconds, to_seconds(kFrameDeadline)) *
+         pool_size_.worker_count / std::max(pool_size_.slot_count, 1U);
+}
+
+// The members of each domain stand for that domain's share of the directory.
+double WorkerPool::compute_unpaired_fraction() const {
+  DomainBalance balance;
+  for (const auto& [incarnation, member] : members_) {
+    const std::uint64_t domain = member.link->get_source().failure_domain_hash;
+    const auto sampled_count = sampled_counts_.find(domain);
+    if (member.is_selected && member.state == State::kHealthy && sampled_count != sampled_counts_.end()) {
+      const WorkerMeter& meter = member.link->get_meter();
+      const double slot_seconds =
+          meter.is_measured() ? meter.get_mean_slot_seconds() : averages_.service_seconds;
+      balance.add_rate({to_integer(member.link->get_verifier().get_transform_version()), domain},
+                       meter.get_slot_count() / std::max(slot_seconds, WorkerMeter::kMinSlotSeconds) *
+                           directory_.get_domain_share(domain) / sampled_count->second);
+    }
+  }
+  double known_fraction = 0;
+  for (const auto& [domain, count] : sampled_counts_) {
+    known_fraction += directory_.get_domain_share(domain);
+  }
+  return balance.compute_unpaired_fraction(known_fraction);
+}
+
 // Returns true if the member's state has changed.
 bool WorkerPool::refresh_state(Member& member, TimePoint now) {
   WorkerLink& link = *member.link;
@@ -128,6 +172,7 @@ void WorkerPool::select_members(TimePoint now) {
     member.is_selected = false;
   }
   PoolSample sample;
+  sampled_counts_.clear();
   std::size_t selected_count = 0;
   std::vector<std::uint64_t> failed_workers;  // Most preferred first.
   select_subset(directory_, subset_size_, [&](const WorkerDirectory::Candidate& candidate) {
@@ -138,6 +183,7 @@ void WorkerPool::select_members(TimePoint now) {
     // stream.
     if (state != State::kNew || now - candidate.worker->first_listing_time < WorkerHealth::kPassValidity) {
       sample.add_worker(hello, state);
+      ++sampled_counts_[candidate.worker->domain_hash];
     }
     if (member == nullptr) {
       return false;

@@ -35,6 +35,8 @@ class WorkerPool {
   [[nodiscard]] WorkerLink* find_link(std::uint64_t worker_incarnation) const;
   void set_excluded_workers(std::set<std::string> worker_names);
   void run_maintenance(Duration elapsed);
+  // Sets every field except those of get_pool_size().
+  void fill_report(wire::PoolReport& report);
 
   // Changes whenever get_affinity_candidates() does.
   [[nodiscard]] std::uint64_t get_eligibility_version() const { return eligibility_version_; }
@@ -50,11 +52,14 @@ class WorkerPool {
   [[nodiscard]] Duration get_cold_load_latency() const { return face_load_pacer_.get_cold_load_latency(); }
   [[nodiscard]] PoolMeter& get_meter() { return meter_; }
   [[nodiscard]] const PoolAverages& get_averages() const { return averages_; }
+  // The time for which one frame would occupy all slots of a mean worker.
+  [[nodiscard]] double get_worker_seconds_per_frame() const;
   // The number of agreeing results that a frame needs: 1 for checker, 2 for witness.
   [[nodiscard]] std::uint32_t get_quorum_size() const { return quorum_size_; }
 
  private:
   [[nodiscard]] bool refresh_state(Member& member, TimePoint now);
+  [[nodiscard]] double compute_unpaired_fraction() const;
   void select_members(TimePoint now);
   [[nodiscard]] Member* find_or_add_member(const wire::WorkerHello& hello);
   void close_links(const std::function<bool(const Member&)>& should_close);
@@ -64,6 +69,7 @@ class WorkerPool {
   const WorkerDirectory& directory_;
   std::vector<std::unique_ptr<verify::Verifier>> verifiers_;
   std::uint32_t quorum_size_;
+  std::uint32_t dispatches_per_frame_ = quorum_size_;  // At the last report.
   PoolAverages averages_;
   WorkerSeries series_;
   WorkerLink::Context link_context_;
@@ -79,6 +85,7 @@ class WorkerPool {
   std::uint64_t eligibility_version_ = 1;
   std::uint32_t usable_count_ = 0;
   PoolSize pool_size_;
+  absl::btree_map<std::uint64_t, double> sampled_counts_;  // The workers behind pool_size_, by domain hash.
   FaceLoadPacer face_load_pacer_;
   PoolMeter meter_{verifiers_.at(0)->get_demand({}).needs_own_canary};
   prometheus::Gauge& connection_gauge_;

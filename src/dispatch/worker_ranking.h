@@ -18,7 +18,8 @@ struct AffinityCandidate {
 
 using WorkerRanking = absl::InlinedVector<WorkerLink*, kAffinitySetSize>;
 
-// Selects a creator's workers by rendezvous hashing, spread over failure domains.
-[[nodiscard]] WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate> candidates);
+// Selects up to `count` workers for a creator by rendezvous hashing, spread over failure domains.
+[[nodiscard]] WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate> candidates,
+                                         std::size_t count);
 
 }  // namespace privacy_relay::dispatch

@@ -7,7 +7,7 @@
 
 namespace privacy_relay {
 
-// The workers on which a relay loads one creator's face.
+// The workers on which a relay loads one creator's face. A stream that would keep over half busy gets more.
 inline constexpr std::size_t kAffinitySetSize = 6;
 // The mean time between the canaries of one relay to a healthy worker of its subset.
 inline constexpr Duration kHealthyCanaryPeriod = 600ms;

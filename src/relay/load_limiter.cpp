@@ -20,13 +20,20 @@ constexpr double kMinIncrease = 0.002;
 
 }  // namespace
 
+void LoadLimiter::apply_limit(double frames_per_second) {
+  limit_ = std::max(std::min(limit_.value_or(frames_per_second), frames_per_second), 1.0);
+}
+
 void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
   utilization_ += (sample.utilization - utilization_) * kUtilizationGain;
   const bool is_busy = sample.utilization > kBusyUtilization;
-  const bool is_late = sample.frame_count == 0
-                           ? is_busy
-                           : static_cast<double>(sample.late_frame_count) >=
-                                 kMaxLateFraction * static_cast<double>(sample.frame_count);
+  idle_duration_ = is_busy ? Duration{} : idle_duration_ + std::min(sample.elapsed, kMaxSampleDuration);
+  // Frames that stay late while nothing is busy have slow workers, which shedding does not cure.
+  const bool is_late =
+      sample.frame_count == 0
+          ? is_busy
+          : idle_duration_ < kInterval / 2 && static_cast<double>(sample.late_frame_count) >=
+                                                  kMaxLateFraction * static_cast<double>(sample.frame_count);
   // Dropping expired frames gives an overloaded loop moments of idle time, so one such sample resets nothing.
   backlog_duration_ += std::min(sample.elapsed, kMaxSampleDuration) * (is_late && is_busy ? 1
                                                                        : is_late          ? 0

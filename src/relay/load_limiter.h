@@ -34,6 +34,9 @@ class LoadLimiter {
   // Call it every kSweepPeriod, or after each iteration of a loop that is slower.
   void record_sample(Sample sample, StreamRates rates);
 
+  // Lowers the limit to `frames_per_second`, from where it rises as usual.
+  void apply_limit(double frames_per_second);
+
   // In frames per second. Absent unless the relay has been overloaded recently.
   [[nodiscard]] std::optional<double> get_limit() const { return limit_; }
   // True while frames are late and the loop or the workers are busy.
@@ -43,6 +46,7 @@ class LoadLimiter {
 
  private:
   Duration backlog_duration_{};
+  Duration idle_duration_{};  // Since the last busy sample.
   bool has_backlog_ = false;
   double utilization_ = 0;
   std::optional<double> limit_;

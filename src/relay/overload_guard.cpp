@@ -9,6 +9,8 @@ namespace privacy_relay::relay {
 namespace {
 
 constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+// Covers a change of leader.
+constexpr Duration kCutoffLifetime = 4s;
 
 }  // namespace
 
@@ -31,6 +33,13 @@ OverloadGuard::Totals OverloadGuard::read_totals(TimePoint now) const {
 }
 
 void OverloadGuard::sweep(TimePoint now) {
+  if (now >= cutoff_expiry_time_ && std::exchange(cluster_cutoff_, {}) != StreamId{} &&
+      rates_.shed_count > 0) {
+    // From a limit below one stream's rate, the first stream would take seconds to return.
+    limiter_.apply_limit(
+        std::max(rates_.kept_frames_per_second,
+                 (rates_.offered_frames_per_second - rates_.kept_frames_per_second) / rates_.shed_count));
+  }
   const double previous_limit = limiter_.get_limit().value_or(kNoLimit);
   const Totals previous = std::exchange(totals_, read_totals(now));
   const Duration elapsed = now - previous.time;
@@ -57,6 +66,7 @@ void OverloadGuard::sweep(TimePoint now) {
 }
 
 void OverloadGuard::set_cluster_cutoff(StreamId first_shed_id) {
+  cutoff_expiry_time_ = context_.runtime.now() + kCutoffLifetime;
   if (std::exchange(cluster_cutoff_, first_shed_id) != first_shed_id) {
     shed_streams();
   }

@@ -11,7 +11,8 @@ class OverloadGuard {
   OverloadGuard(RelayContext& context, StreamTable& streams);
 
   void sweep(TimePoint now);
-  // The leader sheds the streams from this ID on for the whole pool. 0 sheds none.
+  // The leader sheds the streams from this ID on for the whole pool. 0 sheds none. A cutoff that the leader
+  // does not repeat becomes a limit of this relay, which rises while the workers have room.
   void set_cluster_cutoff(StreamId first_shed_id);
   void fill_load(wire::RelayLoad& load) const;
 
@@ -32,6 +33,7 @@ class OverloadGuard {
   LoadLimiter limiter_;
   LoadLimiter::StreamRates rates_;
   StreamId cluster_cutoff_{};
+  TimePoint cutoff_expiry_time_;
   Totals totals_;  // At the last sweep.
   prometheus::Gauge& utilization_gauge_;
   prometheus::Gauge& shed_gauge_;

@@ -22,7 +22,7 @@ from harness.outcome import require_condition
 from harness.processes import FORK, start_process
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=110)]
+VARIANTS = [Variant(seconds=120)]
 
 
 CASE = get_option("case", "workers")

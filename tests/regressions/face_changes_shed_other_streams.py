@@ -22,7 +22,7 @@ from harness.processes import start_process
 from harness.summaries import count_blanks, format_summary, list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=35, core_count=2)]
 
 
 CREATOR, BATCH_SECONDS, BATCH_FRAME_COUNT, BATCH_COUNT = 3, 0.1, 24, 240

@@ -16,7 +16,7 @@ from harness.summaries import (
 )
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=2)]
 
 
 def main():

@@ -15,7 +15,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=45, core_count=2)]
 
 
 def main():

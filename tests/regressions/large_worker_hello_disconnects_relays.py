@@ -19,7 +19,7 @@ from harness.wire import (
     ADMIT_REQUEST, WORKER_HELLO, Fixed64, WireConnection, encode_fields, request_placement,
 )
 
-VARIANTS = [Variant(seconds=45, core_count=2)]
+VARIANTS = [Variant(seconds=20, core_count=2)]
 
 
 MAX_MESSAGE_BYTES = 8 << 20

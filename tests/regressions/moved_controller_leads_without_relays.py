@@ -15,7 +15,7 @@ from harness.environment import IS_CONTROL
 from harness.operations import start_nodes, wait_for_admission
 from harness.variant import Variant
 
-VARIANTS = [Variant("--crash", seconds=45)]
+VARIANTS = [Variant("--crash", seconds=15)]
 
 
 def list_addresses(cluster, name):

@@ -19,7 +19,7 @@ from harness.summaries import count_blanks, list_frames, print_phases
 from harness.variant import Variant
 from harness.worker_proxy import start_worker_proxy
 
-VARIANTS = [Variant(seconds=40, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=40, core_count=2)]
 
 
 WAIT_OFFSET, BUSY_SLOTS_OFFSET = 56, 62

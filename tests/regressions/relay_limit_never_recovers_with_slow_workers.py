@@ -19,7 +19,7 @@ from harness.load import Load
 from harness.summaries import format_summary, list_frames, require_verified_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=45, core_count=2)]
 
 
 SERVICE_MILLISECONDS = 60 if IS_CONTROL else 97

@@ -16,7 +16,7 @@ from harness.load import Load
 from harness.summaries import count_blanks, format_summary, require_admission_or_refusal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, core_count=3, xfail="intermittent")]
+VARIANTS = [Variant(seconds=35, core_count=3)]
 
 
 SETTINGS = "[worker]\nslot_count = 2\nservice_median_ms = 10\nservice_p99_ms = 14"

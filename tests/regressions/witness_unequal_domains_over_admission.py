@@ -18,7 +18,7 @@ from harness.summaries import (
 )
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, core_count=3, xfail="strict")]
+VARIANTS = [Variant(seconds=35, core_count=3)]
 
 
 SETTINGS = 'verifier = "witness"\n[worker]\nslot_count = 4\nservice_median_ms = 10\nservice_p99_ms = 14'

@@ -17,8 +17,8 @@ constexpr Duration kRelayDiscoveryDuration = 1s;
 constexpr Duration kInventoryTimeout = 1s;
 // Each relay answers with its inventory. Reading hundreds at once would hold up lease renewals.
 constexpr std::size_t kAnnouncementsPerTick = 5;
-// Workers reconnect and pass probation within this time. Before it, low capacity may be an incomplete view.
-constexpr Duration kWorkerDiscoveryDuration = 2s;
+// A granted stream has reached the rate at which it will publish after about this time.
+constexpr Duration kSettlingDuration = 5s;
 // After a rebuild, for publishers whose relays were both lost with the previous leader.
 constexpr Duration kReservationDuration = 5s;
 // Each new stream brings a burst allowance and face loads, so one creator cannot start them without limit.
@@ -66,6 +66,7 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
 }
 
 Leader::~Leader() {
+  capacity_.set_kept_load(std::nullopt);
   installer_.expire_waiters(TimePoint::max());
 }
 
@@ -198,6 +199,10 @@ void Leader::on_tick() {
     }
   }
   installer_.expire_waiters(runtime_.now());
+  const double installed_rate = get_installed_frames_per_second();
+  settled_frames_per_second_ =
+      std::min(installed_rate, std::lerp(settled_frames_per_second_, installed_rate,
+                                         to_seconds(kTickPeriod) / to_seconds(kSettlingDuration)));
   if (!is_capacity_known()) {
     return;
   }
@@ -208,6 +213,9 @@ void Leader::on_tick() {
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
   shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity(), capacity_.has_queue());
+  capacity_.set_kept_load(table_.get_first_shed_id()
+                              ? std::optional(table_.get_kept_frames_per_second() * dispatches_per_frame_)
+                              : std::nullopt);
   const bool has_changed = table_.get_first_shed_id() != previous_threshold;
   if (has_changed) {
     spdlog::warn("shedding {} of {} streams at a capacity of {:.0f} frames/s",
@@ -224,7 +232,8 @@ void Leader::on_slow_tick() {
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
   }
-  if (std::chrono::abs(outliers_.get_peer_delay() - announced_peer_delay_) > kPeerDelayTolerance) {
+  if (table_.get_first_shed_id() ||
+      std::chrono::abs(outliers_.get_peer_delay() - announced_peer_delay_) > kPeerDelayTolerance) {
     announce_to_all();
   }
 }
@@ -256,7 +265,7 @@ bool Leader::has_all_inventories() {
 }
 
 bool Leader::is_capacity_known() const {
-  return health_.get_contact_duration() >= kWorkerDiscoveryDuration && capacity_.is_known();
+  return health_.get_contact_duration() >= PoolCapacity::kDiscoveryDuration && capacity_.is_known();
 }
 
 void Leader::announce_to(const RelayMember& node) {

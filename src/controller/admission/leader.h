@@ -92,6 +92,8 @@ class Leader {
   [[nodiscard]] double get_frame_limit() const {
     return get_admission_limit(capacity_) / get_mean_quorum_size();
   }
+  // The part of get_frame_limit() that the measurements so far support, for a stream that adds `added_rate`.
+  [[nodiscard]] double get_supported_frame_limit(double added_rate) const;
   [[nodiscard]] double get_frame_shedding_capacity() const {
     return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
@@ -114,7 +116,8 @@ class Leader {
   std::optional<TimePoint> rebuilt_at_;
   std::uint64_t last_stream_id_;
   Duration announced_peer_delay_{};
-  double recent_frame_limit_ = 0;  // What get_frame_limit() may soon return to.
+  double recent_frame_limit_ = 0;         // What get_frame_limit() may soon return to.
+  double settled_frames_per_second_ = 0;  // The admitted load, without most of the recent grants.
 
   registry::LeaseHolders lease_holders_;
   StreamLedger ledger_;

@@ -77,6 +77,16 @@ bool is_duplicate_grant(const StreamRecord& stream, const wire::TicketContent& t
 
 }  // namespace
 
+// Busy slots overstate the capacity at half load, where a surge would get all its grants.
+double Leader::get_supported_frame_limit(double added_rate) const {
+  constexpr double kMaxExtrapolation = 1.1;
+  const double measured_rate =
+      std::max(capacity_.get_throughput() / get_mean_quorum_size(), settled_frames_per_second_);
+  const double limit = capacity_.get_confidence() * get_frame_limit();
+  return std::clamp(kMaxExtrapolation * measured_rate + added_rate, capacity_.get_proven_fraction() * limit,
+                    limit);
+}
+
 std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request) {
   if (!rebuilt_at_) {
     return make_rebuilding_error();
@@ -84,7 +94,7 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
   const double added = request.frames_per_second() - streams.get_frames_per_second();
   const double limit = get_frame_limit();
-  if (added <= 0 || get_admitted_frames_per_second() + added <= capacity_.get_confidence() * limit) {
+  if (added <= 0 || get_admitted_frames_per_second() + added <= get_supported_frame_limit(added)) {
     if (streams.current == nullptr && pacer_.is_full(runtime_.now())) {
       return make_retry_error(wire::UNAVAILABLE,
                               "the workers are still loading the faces of earlier streams");
@@ -99,8 +109,11 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
       wire::NO_CAPACITY,
       fmt::format(
           "the worker pool is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
-          "healthy workers allow {:.0f}",
-          get_admitted_frames_per_second(), added, limit));
+          "healthy workers allow {:.0f}{}",
+          get_admitted_frames_per_second(), added, limit,
+          capacity_.get_unpaired_fraction() > PoolCapacity::kToleratedError
+              ? ", because too few of them are in a second failure domain"
+              : ""));
 }
 
 void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply) {

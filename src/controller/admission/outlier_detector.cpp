@@ -38,7 +38,7 @@ void OutlierDetector::run_round(TimePoint now) {
   // Relays that are cut off from the workers are no peers, even if they are the majority.
   const auto first_cut_off = std::partition(relays.begin(), relays.end(),
                                             [&](auto* relay) { return !is_cut_off(get_delay(relay)); });
-  if (first_cut_off == relays.begin()) {
+  if (std::ranges::none_of(relays, [&](auto* relay) { return get_delay(relay).has_usable_worker(); })) {
     reconnection_end_time_ = now + kReconnectionDuration;
   }
   const auto peers_end = now < reconnection_end_time_ ? relays.end() : first_cut_off;
@@ -49,7 +49,9 @@ void OutlierDetector::run_round(TimePoint now) {
 
   absl::btree_set<std::string_view> healthy_zones{""};
   std::erase_if(relays, [&](RelayAllocation* relay) {
-    relay->ejection.record_judgment(now, is_gray(get_delay(relay), peer_delay_));
+    const bool is_reconnecting = now < reconnection_end_time_ && !get_delay(relay).has_usable_worker() &&
+                                 !relay->ejection.is_ejected();
+    relay->ejection.record_judgment(now, !is_reconnecting && is_gray(get_delay(relay), peer_delay_));
     if (!relay->ejection.is_gray()) {
       healthy_zones.insert(relay->endpoint.zone());
     }

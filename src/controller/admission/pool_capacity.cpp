@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <utility>
 #include <vector>
@@ -25,6 +26,8 @@ constexpr Duration kMaxReportAge = 300ms;
 constexpr Duration kBacklogInterval = 1s;
 // A bottleneck that only a backlog reveals is probed again at this rate.
 constexpr double kBacklogDecayPerSecond = 0.03;
+// That rate restores the load that caused the backlog within this time.
+constexpr Duration kBacklogLimitLifetime = 10s;
 // Little's law needs slot times that vary. With constant ones the reported occupancy is this much too low.
 constexpr double kConstantTimeBias = 0.09;
 constexpr double kMinUnbiasedVariation = 0.25;  // The deviation over the mean.
@@ -33,11 +36,16 @@ constexpr Duration kPeakSlotMemory = 1h;
 constexpr double kReferenceUtilization = 0.867;
 constexpr double kMinUsableFraction = 0.3;
 
-// Of two middle values it takes the higher, so that one relay that has just started lowers nothing.
-double select_median(std::vector<double>& values) {
-  const auto median = values.begin() + std::ssize(values) / 2;
-  std::nth_element(values.begin(), median, values.end());
-  return *median;
+// Of two middle values it takes the higher, so that one of two relays lowers nothing.
+template <typename Projection>
+double select_median(std::vector<const wire::PoolReport*>& reports, Projection get_value) {
+  const auto median = reports.begin() + std::ssize(reports) / 2;
+  std::ranges::nth_element(reports, median, {}, get_value);
+  return std::invoke(get_value, *median);
+}
+
+bool has_report(const RelayMember& relay) {
+  return relay.is_live && !relay.load.is_ejected() && relay.load.pool().interval_seconds() > 0;
 }
 
 }  // namespace
@@ -46,7 +54,8 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   const double elapsed_seconds =
       to_seconds(std::min(now - std::exchange(update_time_, now), kAveragingDuration));
   if (now >= next_read_time_) {
-    rates_ = read_reports(now, membership);
+    rates_ = sum_rates(now, membership);
+    update_size(now, membership);
     next_read_time_ =
         now + std::min(kReadIntervalPerRelay * std::ssize(membership.relays), kAveragingDuration / 4);
   }
@@ -57,10 +66,9 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
                                      membership.provisioned_slot_count));
   has_queue_ = rates.queue_wait_seconds > to_seconds(kQueueTarget) * rates.results ||
                2 * rates.backlogged_results > rates.results;
-  backlog_slot_seconds_ *= 1 - kBacklogDecayPerSecond * elapsed_seconds;
+  update_backlog_limit(now, elapsed_seconds);
   const double new_count = rates.results * elapsed_seconds;
   if (new_count <= 0 || rates.service_seconds <= 0 || worker_count_ == 0) {
-    backlog_start_time_.reset();
     return;
   }
   const double recent_count = rates.results * to_seconds(kAveragingDuration);
@@ -82,27 +90,29 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   earlier_service_seconds_ = std::lerp(earlier_service_seconds_, service_seconds_, slow_gain);
   canaries_per_second_ +=
       (rates.canaries - canaries_per_second_) * elapsed_seconds / to_seconds(kAveragingDuration) / 2;
+}
 
-  // While most results wait for something other than a slot, such as their worker's event loop, the
-  // throughput is the capacity.
-  if (2 * rates.backlogged_results <= rates.results) {
+// While most workers' results wait for something other than a slot, such as their event loops, the throughput
+// is the capacity. That does not hold for a throughput that shedding explains: it would shed ever more.
+void PoolCapacity::update_backlog_limit(TimePoint now, double elapsed_seconds) {
+  if (2 * rates_.backlogged_results <= rates_.results) {
     backlog_start_time_.reset();
+    backlog_slot_seconds_ *= now < backlog_expiry_time_ ? 1 - kBacklogDecayPerSecond * elapsed_seconds : 0;
   } else if (now - backlog_start_time_.emplace(backlog_start_time_.value_or(now)) >= kBacklogInterval) {
-    backlog_slot_seconds_ = slot_count_ / rates.results;
+    backlog_expiry_time_ = now + kBacklogLimitLifetime;
+    if (!kept_load_ || rates_.results < (1 - kToleratedError) * *kept_load_) {
+      backlog_slot_seconds_ = slot_count_ / rates_.results;
+    }
   }
 }
 
-PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& membership) {
+PoolCapacity::Rates PoolCapacity::sum_rates(TimePoint now, const Membership& membership) {
   Rates rates;
-  std::vector<double> worker_counts;
-  std::vector<double> slot_counts;
-  std::vector<double> face_load_seconds;
-  bool has_ready_relay = false;
   for (const auto& [address, relay] : membership.relays) {
-    const wire::PoolReport& report = relay.load.pool();
-    if (!relay.is_live || relay.load.is_ejected() || report.interval_seconds() <= 0) {
+    if (!has_report(relay)) {
       continue;
     }
+    const wire::PoolReport& report = relay.load.pool();
     const double frequency = now - relay.last_report_time > kMaxReportAge ? 0 : 1 / report.interval_seconds();
     rates.results += frequency * report.result_count();
     if (report.quorum_size() > 0) {
@@ -115,23 +125,36 @@ PoolCapacity::Rates PoolCapacity::read_reports(TimePoint now, const Membership& 
     rates.squared_service_seconds += frequency * report.squared_service_seconds();
     rates.queue_wait_seconds += frequency * report.queue_wait_seconds();
     rates.worker_share += frequency * report.worker_share();
-    has_ready_relay = has_ready_relay || relay.load.is_ready();
-    // A relay without a usable worker may be cut off, so it counts only if no relay has one.
-    if (relay.load.is_ready() && report.slot_count() > 0) {
-      worker_counts.push_back(report.worker_count());
-      slot_counts.push_back(report.slot_count());
-      face_load_seconds.push_back(report.face_load_seconds());
-    }
-  }
-  if (!worker_counts.empty()) {
-    worker_count_ = select_median(worker_counts);
-    slot_count_ = select_median(slot_counts);
-    face_load_seconds_ = select_median(face_load_seconds);
-  } else if (has_ready_relay) {
-    worker_count_ = 0;
-    slot_count_ = 0;
   }
   return rates;
+}
+
+// Only the relays with the most complete view count. One that can serve no frame may be cut off, and one that
+// has just connected may be a new process.
+void PoolCapacity::update_size(TimePoint now, const Membership& membership) {
+  std::pair<bool, bool> best_rank{false, false};
+  std::vector<const wire::PoolReport*> reports;
+  for (const auto& [address, relay] : membership.relays) {
+    const wire::PoolReport& report = relay.load.pool();
+    const std::pair rank{report.slot_count() > 0 && report.unpaired_fraction() < 1,
+                         now - relay.connection_time >= kDiscoveryDuration};
+    if (!has_report(relay) || !relay.load.is_ready() || rank < best_rank) {
+      continue;
+    }
+    if (std::exchange(best_rank, rank) < rank) {
+      reports.clear();
+    }
+    reports.push_back(&report);
+  }
+  if (reports.empty()) {
+    return;
+  }
+  is_discovering_ = !best_rank.second;
+  worker_count_ = select_median(reports, &wire::PoolReport::worker_count);
+  slot_count_ = select_median(reports, &wire::PoolReport::slot_count);
+  face_load_seconds_ = select_median(reports, &wire::PoolReport::face_load_seconds);
+  unpaired_fraction_ =
+      1 - select_median(reports, [](auto* report) { return 1 - report->unpaired_fraction(); });
 }
 
 // Two estimates, which are too high for different reasons. The round trip includes the network and the stalls
@@ -149,14 +172,16 @@ double PoolCapacity::get_service_deviation() const {
 }
 
 double PoolCapacity::get_total() const {
-  return std::max(slot_count_ * get_slot_capacity() - canaries_per_second_, 0.0);
+  return (1 - unpaired_fraction_) * std::max(slot_count_ * get_slot_capacity() - canaries_per_second_, 0.0);
 }
 
 // The face loads after a loss of workers make the round trip the lower estimate. That step is no slowdown.
 double PoolCapacity::get_sustained_total() const {
   const double slowdown_seconds = std::max(service_seconds_ - earlier_service_seconds_, 0.0);
   const double slot_seconds = std::max(earlier_slot_seconds_ + slowdown_seconds, backlog_slot_seconds_);
-  return is_measured() ? std::max(get_total(), slot_count_ / slot_seconds - canaries_per_second_) : 0;
+  return is_measured() ? std::max(get_total(), (1 - unpaired_fraction_) *
+                                                   (slot_count_ / slot_seconds - canaries_per_second_))
+                       : 0;
 }
 
 // The error is three standard errors of slot times whose deviation is a third of their mean.

@@ -6,15 +6,19 @@
 
 namespace privacy_relay::controller {
 
-// The dispatches per second that the usable workers can serve: their slots over the slot time that the
-// relays' results show. It relies on no worker's own account of its speed. See journal/admission.md.
+// The dispatches per second that the usable workers can serve, from the sums of their rates that the relays
+// report. See journal/capacity-of-each-worker.md.
 class PoolCapacity {
  public:
   // The distance from the admission limit to overload covers this relative error of the capacity.
   static constexpr double kToleratedError = 0.08;
+  // Workers connect and pass probation within this time. Before it, low capacity may be an incomplete view.
+  static constexpr Duration kDiscoveryDuration = 2s;
 
   // Reads the newest PoolReport of each relay.
   void update(TimePoint now, const Membership& membership);
+  // The declared dispatches per second of the streams that are not shed. Empty if none is shed.
+  void set_kept_load(std::optional<double> load) { kept_load_ = load; }
 
   // Without the share that canaries take.
   [[nodiscard]] double get_total() const;
@@ -31,8 +35,16 @@ class PoolCapacity {
   [[nodiscard]] double get_remaining_fraction() const {
     return slot_count_ > 0 ? slot_count_ / peak_slot_count_ : 1;
   }
-  // False while there are workers and no result.
-  [[nodiscard]] bool is_known() const { return is_measured() || slot_count_ == 0; }
+  // See wire::PoolReport.
+  [[nodiscard]] double get_unpaired_fraction() const { return unpaired_fraction_; }
+  // False while there are workers and no result, or the relays are still discovering the workers.
+  [[nodiscard]] bool is_known() const { return !is_discovering_ && (is_measured() || slot_count_ == 0); }
+  // The share of get_total() that the round trip alone shows. The rest is extrapolated from busy slots.
+  [[nodiscard]] double get_proven_fraction() const {
+    return is_measured() ? std::min(get_slot_seconds() / service_seconds_, 1.0) : 1;
+  }
+  // Results per second, without canaries.
+  [[nodiscard]] double get_throughput() const { return rates_.results - rates_.canaries; }
   // Below 1 while the slot time rests on so few results that it may be far too low.
   [[nodiscard]] double get_confidence() const;
   // The share of the capacity that frames can use without queueing past their deadline, relative to a pool of
@@ -55,7 +67,9 @@ class PoolCapacity {
     double queue_wait_seconds = 0;
   };
 
-  [[nodiscard]] Rates read_reports(TimePoint now, const Membership& membership);
+  [[nodiscard]] static Rates sum_rates(TimePoint now, const Membership& membership);
+  void update_size(TimePoint now, const Membership& membership);
+  void update_backlog_limit(TimePoint now, double elapsed_seconds);
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
   [[nodiscard]] double get_slot_seconds() const;
   [[nodiscard]] double get_service_deviation() const;
@@ -63,10 +77,12 @@ class PoolCapacity {
   Rates rates_;
   TimePoint next_read_time_ = TimePoint::min();
   TimePoint update_time_;
-  // These three are medians over the ready relays, and keep their values while there is none.
+  // These four are medians over the ready relays, and keep their values while there is none.
   double worker_count_ = 0;
   double slot_count_ = 0;
   double face_load_seconds_ = 0;
+  double unpaired_fraction_ = 0;
+  bool is_discovering_ = false;   // They are from relays that have just connected.
   double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
   double peak_slot_count_ = 0;    // Falls slowly, until a loss is the pool's new size. A drain is no loss.
   bool has_queue_ = false;
@@ -82,7 +98,9 @@ class PoolCapacity {
   double earlier_service_seconds_ = 0;
 
   std::optional<TimePoint> backlog_start_time_;
+  TimePoint backlog_expiry_time_;
   double backlog_slot_seconds_ = 0;
+  std::optional<double> kept_load_;
 };
 
 }  // namespace privacy_relay::controller

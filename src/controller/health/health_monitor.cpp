@@ -52,6 +52,7 @@ const RelayMember& HealthMonitor::add_relay(Peer& peer, const wire::RelayHello& 
   RelayMember& relay = membership_.relays[hello.endpoint().address()];
   relay.peer = &peer;
   relay.hello = hello;
+  relay.connection_time = last_contact_time_;
   relay.last_report_time = last_contact_time_;
   publish_relay(relay, false);
   refresh_drain(relay);

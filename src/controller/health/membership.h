@@ -15,6 +15,7 @@ struct RelayMember {
   wire::RelayHello hello;
   wire::RelayLoad load;
   wire::SubsetState subset;  // Empty while the relay is not live.
+  TimePoint connection_time;
   TimePoint last_report_time;
   std::uint64_t directory_version = 0;  // Of the last directory entry that the relay has been sent.
   bool is_live = true;

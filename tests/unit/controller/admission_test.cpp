@@ -350,5 +350,17 @@ TEST(Shedding, RestartedOrPausedLeaderShedsNothing) {
   EXPECT_TRUE(plane.relays[0]->releases.empty());
 }
 
+TEST(Admission, SurgeIsAdmittedBeyondTheRoundTripOnlyAsItsLoadIsMeasured) {
+  ControlPlane plane;
+  const double round_trip_limit = plane.get_leader_status().admission_limit;
+  plane.busy_slot_count = 1;
+  plane.network.run_for(3s);
+  ASSERT_GT(plane.get_leader_status().admission_limit, 1.5 * round_trip_limit);
+  EXPECT_NEAR(30.0 * static_cast<double>(plane.admit_streams(400).size()), round_trip_limit, 30);
+  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
+  plane.network.run_for(20s);
+  EXPECT_GT(plane.admit_streams(400).size(), 10);
+}
+
 }  // namespace
 }  // namespace privacy_relay::controller

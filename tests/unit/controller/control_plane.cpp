@@ -86,7 +86,7 @@ void ControlPlane::fill_pool_report(wire::PoolReport& report) const {
     report.set_service_seconds(report.service_seconds() + count * seconds);
     report.set_squared_service_seconds(report.squared_service_seconds() + count * seconds * seconds);
     report.set_queue_wait_seconds(report.queue_wait_seconds() + count * to_seconds(queue_wait));
-    report.set_worker_share(report.worker_share() + count / ScriptedWorker::kSlotCount);
+    report.set_worker_share(report.worker_share() + count / busy_slot_count);
   }
 }
 

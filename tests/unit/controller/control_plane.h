@@ -73,6 +73,7 @@ class ControlPlane {
   MemoryStoreBackend store;
   std::optional<std::size_t> controller_without_store;  // The index of one that cannot reach the store.
   Duration queue_wait{};                                // Of every result.
+  double busy_slot_count = ScriptedWorker::kSlotCount;  // By the report of every result.
   std::vector<SimulatedRuntime*> controller_hosts;
 
  private:

@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "controller/admission/capacity_policy.h"
+#include "dispatch/domain_balance.h"
 #include "dispatch/pool_meter.h"
 
 namespace privacy_relay::controller {
@@ -16,6 +19,7 @@ struct Traffic {
   std::uint16_t busy_slot_count = 5;
   std::uint32_t queued_count = 0;
   double stalled_fraction = 0;  // Of the results, which take 130 ms.
+  bool is_cold = false;
 };
 
 class PoolCapacityTest : public testing::Test {
@@ -28,10 +32,13 @@ class PoolCapacityTest : public testing::Test {
       for (int index = 0; index < count; ++index) {
         const bool is_stalled =
             std::fmod(index * traffic.stalled_fraction, 1) + traffic.stalled_fraction >= 1;
-        meter.record_result({.wait_microseconds = to_wire_microseconds(traffic.wait),
-                             .busy_slot_count = static_cast<std::uint16_t>(traffic.busy_slot_count - 1),
-                             .queued_count = traffic.queued_count},
-                            traffic.wait + (is_stalled ? 130ms : traffic.service), 8, false);
+        // 7 spreads the stalled results over all workers.
+        const auto worker_index = static_cast<std::size_t>(index + index / 7) % workers.size();
+        record_result(worker_index, traffic, is_stalled);
+      }
+      for (int index = 0; first_worker_traffic && index < first_worker_traffic->results_per_second * 0.2;
+           ++index) {
+        record_result(0, traffic, false);
       }
       now += 200ms;
       RelayMember& relay = membership.relays["relay"];
@@ -39,14 +46,32 @@ class PoolCapacityTest : public testing::Test {
       relay.load.set_is_ready(true);
       relay.load.mutable_pool()->set_worker_count(worker_count);
       relay.load.mutable_pool()->set_slot_count(8 * worker_count);
-      meter.fill_report(now, *relay.load.mutable_pool());
+      fill_report();
       capacity.update(now, membership);
       lowest = std::min(lowest, capacity.get_total());
     }
     return lowest;
   }
 
+  void record_result(std::size_t worker_index, const Traffic& common_traffic, bool is_stalled) {
+    const Traffic traffic =
+        worker_index == 0 ? first_worker_traffic.value_or(common_traffic) : common_traffic;
+    const ResultHeader header{.wait_microseconds = to_wire_microseconds(traffic.wait),
+                              .busy_slot_count = static_cast<std::uint16_t>(traffic.busy_slot_count - 1),
+                              .queued_count = traffic.queued_count};
+    meter.record_result(workers[worker_index], {header, traffic.wait + (is_stalled ? 130ms : traffic.service),
+                                                false, traffic.is_cold});
+  }
+
+  void fill_report() {
+    std::vector<dispatch::WorkerMeter*> pointers(workers.size());
+    std::iota(pointers.begin(), pointers.end(), workers.data());
+    meter.fill_report(now, pointers, *membership.relays["relay"].load.mutable_pool());
+  }
+
   TimePoint now;
+  std::vector<dispatch::WorkerMeter> workers{10, dispatch::WorkerMeter(8)};
+  std::optional<Traffic> first_worker_traffic;  // Its rate is in addition to that worker's common share.
   std::uint32_t worker_count = 10;
   dispatch::PoolMeter meter;
   Membership membership;
@@ -58,10 +83,10 @@ TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) 
   const double expected_capacity = capacity.get_total();
   // A relay reads these after a stall, and reports at once because its readiness changes.
   for (int index = 0; index < 50; ++index) {
-    meter.record_result({.busy_slot_count = 4}, 10ms, 8, false);
+    record_result(0, {}, false);
   }
   now += 1ms;
-  meter.fill_report(now, *membership.relays["relay"].load.mutable_pool());
+  fill_report();
   now += 100ms;
   capacity.update(now, membership);
   EXPECT_NEAR(capacity.get_total(), expected_capacity, 0.02 * expected_capacity);
@@ -125,6 +150,53 @@ TEST_F(PoolCapacityTest, StandingWaitWithFreeSlotsMakesTheThroughputTheCapacity)
   EXPECT_NEAR(run_traffic(backlog, 1s), 4000, 1);
   run_traffic({.results_per_second = 3000, .service = 1ms, .busy_slot_count = 1}, 2s);
   EXPECT_LT(capacity.get_total(), 4400);
+}
+
+TEST_F(PoolCapacityTest, BacklogLimitIgnoresTheThroughputOfSheddingAndExpires) {
+  run_traffic({.service = 1ms, .wait = 60ms, .busy_slot_count = 1}, 2s);
+  capacity.set_kept_load(2000);
+  EXPECT_NEAR(
+      run_traffic({.results_per_second = 2000, .service = 1ms, .wait = 60ms, .busy_slot_count = 1}, 2s), 4000,
+      1);
+  run_traffic({.results_per_second = 2000, .service = 1ms, .busy_slot_count = 1}, 11s);
+  EXPECT_GT(capacity.get_total(), 70'000);
+}
+
+TEST_F(PoolCapacityTest, WaitsForFaceLoadsAreNoBacklog) {
+  EXPECT_GT(run_traffic({.results_per_second = 300, .wait = 50ms, .is_cold = true}, 3s), 7500);
+}
+
+TEST_F(PoolCapacityTest, FastWorkerWithMostResultsCountsOnlyForItsSlots) {
+  first_worker_traffic = {.results_per_second = 700, .busy_slot_count = 8};
+  run_traffic({.results_per_second = 200, .service = 40ms, .busy_slot_count = 1}, 4s);
+  EXPECT_NEAR(capacity.get_total(), 800 + 9 * 200, 50);
+}
+
+TEST_F(PoolCapacityTest, FalseReportOfOneWorkerHardlyChangesTheCapacity) {
+  first_worker_traffic = {.results_per_second = 100, .service = 0ms, .wait = 40ms, .busy_slot_count = 1};
+  EXPECT_GT(run_traffic({.results_per_second = 1000, .service = 40ms}, 4s), 1950);
+  EXPECT_LT(capacity.get_total(), 2100);
+}
+
+TEST_F(PoolCapacityTest, RelayThatHasJustConnectedDoesNotKnowTheCapacity) {
+  run_traffic({}, 3s);
+  membership.relays["relay"].connection_time = now;
+  worker_count = 0;
+  run_traffic({.results_per_second = 0}, 1s);
+  EXPECT_FALSE(capacity.is_known());
+  run_traffic({.results_per_second = 0}, 1s);
+  EXPECT_TRUE(capacity.is_known());
+}
+
+TEST(DomainBalance, LargestDomainOfEachVersionCountsForNoMoreThanTheOthers) {
+  dispatch::DomainBalance balance;
+  balance.add_rate({.transform_version = 1, .domain_hash = 1}, 200);
+  EXPECT_EQ(balance.compute_unpaired_fraction(1), 1);
+  EXPECT_EQ(balance.compute_unpaired_fraction(0.5), 0);
+  balance.add_rate({.transform_version = 2, .domain_hash = 2}, 100);
+  EXPECT_EQ(balance.compute_unpaired_fraction(1), 1);
+  balance.add_rate({.transform_version = 1, .domain_hash = 2}, 100);
+  EXPECT_EQ(balance.compute_unpaired_fraction(1), 0.5);
 }
 
 }  // namespace
