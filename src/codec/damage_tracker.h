@@ -24,6 +24,13 @@ class FrameGapDetector {
         step > (recent_steps_.empty()
                     ? nominal_step_ * kLongGap
                     : compute_mean_step() * (is_reordered || is_key_due ? kShortGap : kLongGap));
+    // With uneven steps, the mean hides the loss of one frame. So the median step applies exactly where the
+    // previous interval, in packets or in seconds, predicts a key frame.
+    ++packet_count_;
+    const bool is_key_missing = !is_key && key_interval_ > 0 && !recent_steps_.empty() &&
+                                (packet_count_ == key_packet_interval_ || (is_key_due && !was_key_due_)) &&
+                                step > kShortGap * compute_median_step();
+    was_key_due_ = is_key_due && !is_key;
     // A media server puts its first decoding times 1 ms apart.
     if (step > kMinStep) {
       recent_steps_.insert(recent_steps_.begin(), step);
@@ -31,16 +38,23 @@ class FrameGapDetector {
     }
     if (is_key) {
       key_interval_ = time - std::exchange(key_time_, time).value_or(time);
+      key_packet_interval_ = std::exchange(packet_count_, 0);
     }
-    return has_gap;
+    return has_gap || is_key_missing;
   }
 
  private:
+  [[nodiscard]] double compute_median_step() const {
+    std::vector<double> steps = recent_steps_;
+    std::ranges::sort(steps);
+    return steps[(steps.size() - 1) / 2];
+  }
+
   // Without the outages. The median alone would take uneven steps for losses.
   [[nodiscard]] double compute_mean_step() const {
     std::vector<double> steps = recent_steps_;
     std::ranges::sort(steps);
-    const auto end = std::ranges::upper_bound(steps, kOutageRatio * steps[(steps.size() - 1) / 2]);
+    const auto end = std::ranges::upper_bound(steps, kOutageRatio * compute_median_step());
     return std::accumulate(steps.begin(), end, 0.0) / static_cast<double>(end - steps.begin());
   }
 
@@ -56,6 +70,9 @@ class FrameGapDetector {
   std::optional<double> key_time_;
   std::vector<double> recent_steps_;  // Newest first.
   double key_interval_ = 0;
+  std::int64_t key_packet_interval_ = 0;
+  std::int64_t packet_count_ = 0;  // Since the last key packet.
+  bool was_key_due_ = false;
 };
 
 // Decides which decoded frames may depend on lost or invalid data. A detector misses a face that such data

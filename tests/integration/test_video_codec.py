@@ -244,9 +244,9 @@ def test_variable_frame_rate_keeps_its_timestamps(tmp_path, extension):
 @pytest.mark.parametrize("extension", ["mp4", "mkv", "ts", "flv"])
 def test_file_is_declared_with_its_highest_rate(tmp_path, extension):
     path = tmp_path / f"in.{extension}"
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=64x48:rate=20:duration=12", "-vf",
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=64x48:rate=30:duration=12", "-vf",
                "select='gte(t,8)+not(mod(n,2))'", "-fps_mode", "vfr", "-c:v", "libx264", "-bf", 0, path)
-    assert [picture.duration for picture in decode_pictures(path)] == [50_000] * 160
+    assert [picture.duration for picture in decode_pictures(path)] == [33_333] * 240
 
 
 @pytest.mark.parametrize("extension", ["mp4", "mkv", "flv"])

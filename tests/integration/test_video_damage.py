@@ -158,6 +158,25 @@ def test_lost_frames(tmp_path, encoder, container):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no key frame is due, and frame numbers fit")
+def test_lost_key_frame_of_a_scene_cut(tmp_path):
+    path = tmp_path / "clip.ts"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v", 70,
+               *ENCODERS["h264"], "-g", 40, "-force_key_frames", "expr:eq(n,57)", "-forced-idr", 1, path)
+    assert "!" not in classify_pictures(decode_without_frames(path, (57, 57)), decode_pictures(path))
+
+
+@pytest.mark.parametrize("lost_index", [17, 34, 51, 68])
+def test_lost_key_frame_with_uneven_timestamps(tmp_path, lost_index):
+    path = tmp_path / "clip.ts"
+    run_ffmpeg("-f", "lavfi", "-i", r"testsrc2=size=256x144:rate=30,noise=alls=20:allf=t,select=mod(n+1\,6)",
+               "-fps_mode", "vfr", "-frames:v", 90, *ENCODERS["h264"], "-g", 17, path)
+    intact_pictures = decode_pictures(path)
+    assert classify_pictures(decode_without_frames(path), intact_pictures)[17:].count("i") >= 70
+    classes = classify_pictures(decode_without_frames(path, (lost_index, lost_index)), intact_pictures)
+    assert "!" not in classes and classes.endswith("i")
+
+
 def test_lost_key_frame_that_leaves_no_gap_in_the_frame_numbers(tmp_path):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, "h264", key_frame_interval=18)
