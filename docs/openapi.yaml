@@ -112,7 +112,7 @@ paths:
           schema: {const: true}
         - name: complete
           in: query
-          description: Answers 503 instead of a list whose is_complete is false
+          description: Like linearizable, and first waits for a relay's next message, so that the list includes every direct force-black
           schema: {const: true}
       responses:
         '200':
@@ -630,6 +630,7 @@ components:
             required: [stream_id, creator_id, primary, state]
             properties:
               state: {enum: [live, shed, waiting, no_relay]}
+        ready_relays: {type: array, items: {type: string}, description: Node names}
         relay_streams:
           type: object
           description: The numbers of primary and of standby streams, by relay address
@@ -643,7 +644,7 @@ components:
         overrides: {type: array, items: {$ref: '#/components/schemas/Override'}}
         is_complete:
           type: boolean
-          description: False if a relay may hold a direct force-black that it has not reported to this controller
+          description: False if no relay has this controller's lease, so that a direct force-black may be missing
         fingerprints:
           description: >-
             By "KIND TARGET". Each request that sets an override changes its fingerprint. After a 412, repeat a

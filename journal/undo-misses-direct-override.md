@@ -9,15 +9,17 @@ A restarted controller listed the overrides as soon as it had read the store, be
 
 ## Fix
 
-A direct override succeeds only once every admitted relay has it, and a relay reports it before its next lease request. So one leased relay, or an empty roster, is the evidence
-that the list is complete. `--undo` reads the list with `complete=true`, and the controller holds the removal of a `force-black` until it has that evidence.
+A direct override succeeds only once every admitted relay has it, and a relay reports it before its next message. So a message that arrives from an admitted relay after the request, or an
+empty roster, is the evidence that the list is complete. `--undo` first reads the list with `complete=true`, which waits for that. The controller confirms the removal of a `force-black`
+only with the same evidence, and not if a direct override arrived meanwhile and the creator is still forced.
 
-A lease can outlast a partition by a few seconds. The write covers that: it waits for the relays, and a removal is not confirmed if a direct override arrived meanwhile and the creator is still forced.
+My first version accepted an unexpired lease as evidence, and relied on the write to wait for the relays. An independent model test of the fix broke it in 14 of 15 rounds with a partition of
+2 s: the lease outlasts its start, and the write then completes by the lease's expiry, without any report.
 
 Drains and quarantines have no direct form, so their removal still works without relays.
 
 ## Cost
 
-`force-black --undo` fails after its timeout while every relay is crashed or cut off. No stream is served then.
+`force-black --undo` takes up to a quarter of a lease longer, and fails after its timeout while every relay is crashed or cut off. No stream is served then.
 
-Test: `tests/regressions/undo_ignored_after_direct_force_black.py`.
+Tests: `tests/regressions/undo_ignored_after_*.py`.

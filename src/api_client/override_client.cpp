@@ -112,8 +112,8 @@ bool OverrideClient::remove_override(const std::string& path, const std::string&
   const bool may_be_direct = key.starts_with("force-black ");
   std::optional<std::string> first_fingerprint;
   for (bool is_first_round = true;; is_first_round = false) {
-    start_request("GET",
-                  fmt::format("/v1/overrides?linearizable=true{}", may_be_direct ? "&complete=true" : ""));
+    start_request("GET", fmt::format("/v1/overrides?linearizable=true{}",
+                                     may_be_direct && is_first_round ? "&complete=true" : ""));
     const auto list = nlohmann::json::parse(wait_for_response().body);
     const std::optional<std::string> fingerprint = find_fingerprint(list, key);
     if (is_first_round) {

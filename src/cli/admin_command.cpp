@@ -52,10 +52,6 @@ Json fetch_collection(AdminClient& client, const std::string& collection, std::s
   while (true) {
     const Json page = Json::parse(client.send_request("GET", fmt::format("/v1/{}{}", collection, query)));
     records.insert(records.end(), page.at(collection).begin(), page.at(collection).end());
-    if (!page.value("is_complete", true)) {
-      fmt::print(stderr,
-                 "no relay has reported to this controller, so a direct force-black may be missing\n");
-    }
     if (page.value("next_after", Json()).is_null()) {
       return records;
     }
@@ -77,7 +73,7 @@ void add_list_command(CLI::App& admin, const std::string& collection,
         print_table(records, columns);
       }
     };
-    const std::string query = collection == "overrides" ? "?linearizable=true" : "";
+    const std::string query = collection == "overrides" ? "?linearizable=true&complete=true" : "";
     Json records;
     try {
       records = fetch_collection(client, collection, query);

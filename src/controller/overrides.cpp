@@ -12,6 +12,7 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kRetryPeriod = 250ms;
+constexpr Duration kRelayPollPeriod = 20ms;
 // A change that has not been passed to the registry by then is dropped.
 constexpr Duration kQueueTimeout = 3s;
 constexpr std::size_t kMaxWaitingChangeCount = 256;
@@ -47,6 +48,7 @@ Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& 
       registry_(registry),
       archive_(store),
       on_change_(std::move(on_change)),
+      relay_wait_timer_(runtime.create_timer([this] { finish_relay_waits(); })),
       retry_timer_(runtime, kRetryPeriod, [this] {
         archive_old_hashes();
         write_changes();
@@ -102,7 +104,37 @@ void Overrides::archive_old_hashes() {
   }
 }
 
-void Overrides::synchronize_entries(std::function<void(const std::string& error)> on_done) {
+void Overrides::wait_for_relay(TimePoint start_time, std::function<void(bool has_report)> on_done) {
+  relay_waits_.push_back({start_time, runtime_.now() + kQueueTimeout, std::move(on_done)});
+  finish_relay_waits();
+}
+
+void Overrides::finish_relay_waits() {
+  for (RelayWait& wait : std::exchange(relay_waits_, {})) {
+    const bool has_report = registry_.has_relay_overrides_until(wait.start_time);
+    // A relay with a long lease renews it rarely.
+    if (has_report || (runtime_.now() >= wait.deadline && !registry_.has_relay_overrides())) {
+      read_record();
+      wait.on_done(has_report);
+    } else {
+      relay_waits_.push_back(std::move(wait));
+      relay_wait_timer_->arm_at(runtime_.now() + kRelayPollPeriod);
+    }
+  }
+}
+
+void Overrides::synchronize_entries(bool waits_for_relay,
+                                    std::function<void(const std::string& error)> on_done) {
+  if (waits_for_relay) {
+    wait_for_relay(runtime_.now(), [this, on_done = std::move(on_done)](bool has_report) {
+      if (has_report) {
+        synchronize_entries(false, on_done);
+      } else {
+        on_done("no relay has reported its direct overrides to this controller");
+      }
+    });
+    return;
+  }
   registry_.read_face(kOverridesRecordId, [this, on_done = std::move(on_done)](const FaceResult& result) {
     read_record();
     on_done(result.error);
@@ -149,11 +181,9 @@ void Overrides::write_changes() {
   std::vector<PendingChange> written_changes;
   std::vector<std::pair<PendingChange, Outcome>> refused_changes;
   for (PendingChange& pending : std::exchange(waiting_changes_, {})) {
-    const bool is_black_removal =
-        !pending.change.is_present && pending.change.entry.first == wire::OVERRIDE_CREATOR_BLACK;
     if (runtime_.now() >= pending.deadline) {
       refused_changes.emplace_back(std::move(pending), Outcome::kUnavailable);
-    } else if (!can_write || (is_black_removal && !registry_.has_relay_overrides())) {
+    } else if (!can_write || (pending.change.is_black_removal() && !registry_.has_relay_overrides())) {
       waiting_changes_.push_back(std::move(pending));
     } else if (const std::optional<Outcome> refusal =
                    try_change(pending, has_direct_overrides || !written_changes.empty(), entries)) {
@@ -192,17 +222,19 @@ void Overrides::finish_write(const std::vector<PendingChange>& changes, FaceVers
     write_changes();
     return;
   }
-  read_record();
   for (const PendingChange& pending : changes) {
-    // A direct override that was reported during the write may have been set before the removal began.
-    const bool may_have_missed_override = !pending.change.is_present &&
-                                          entries_.contains(pending.change.entry) &&
-                                          pending.direct_report_count != direct_report_count_;
-    if (result.status == FaceStatus::kOk && !may_have_missed_override) {
+    if (result.status != FaceStatus::kOk) {
+      pending.on_done({Outcome::kUnavailable});
+    } else if (pending.change.is_black_removal()) {
+      wait_for_relay(pending.deadline - kQueueTimeout, [this, pending](bool has_report) {
+        // A direct override that was reported during the write may have been set before the removal began.
+        const bool may_have_missed_override =
+            entries_.contains(pending.change.entry) && pending.direct_report_count != direct_report_count_;
+        pending.on_done({has_report && !may_have_missed_override ? Outcome::kStored : Outcome::kUnavailable});
+      });
+    } else {
       pending.on_done({Outcome::kStored, pending.can_undo ? std::optional(result.version) : std::nullopt,
                        pending.is_set});
-    } else {
-      pending.on_done({Outcome::kUnavailable});
     }
   }
 }

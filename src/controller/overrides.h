@@ -32,6 +32,10 @@ class Overrides {
     bool is_present = true;
     std::optional<FaceVersion> expected_version;  // Of get_version(); any other is a conflict.
     std::optional<std::uint64_t> direct_id;       // Shared by its repetitions and by its DirectOverride.
+
+    [[nodiscard]] bool is_black_removal() const {
+      return !is_present && entry.first == wire::OVERRIDE_CREATOR_BLACK;
+    }
   };
 
   struct Result {
@@ -49,7 +53,8 @@ class Overrides {
   // After kUnavailable the change may be in effect, or may take effect later.
   void apply_change(Change change, std::function<void(Result)> on_done);
   // Unless `error` is set, the entries then include every change that was acknowledged before this call.
-  void synchronize_entries(std::function<void(const std::string& error)> on_done);
+  // That covers direct overrides only with `waits_for_relay`.
+  void synchronize_entries(bool waits_for_relay, std::function<void(const std::string& error)> on_done);
 
   [[nodiscard]] bool contains(wire::OverrideKind kind, const std::string& target) const {
     return !entries_.empty() && entries_.contains({kind, target});
@@ -72,6 +77,15 @@ class Overrides {
     std::uint64_t direct_report_count = 0;  // When it was written.
   };
 
+  struct RelayWait {
+    TimePoint start_time;
+    TimePoint deadline;
+    std::function<void(bool has_report)> on_done;
+  };
+
+  // Waits until the entries include every direct override that succeeded before `start_time`.
+  void wait_for_relay(TimePoint start_time, std::function<void(bool has_report)> on_done);
+  void finish_relay_waits();
   void read_record();
   void queue_change(PendingChange pending);
   void archive_old_hashes();
@@ -99,6 +113,8 @@ class Overrides {
   // The version that this controller's newest unfinished write replaces. Once the record has another version,
   // the next write need not wait for that acknowledgment.
   std::optional<FaceVersion> replaced_version_;
+  std::vector<RelayWait> relay_waits_;
+  std::unique_ptr<Timer> relay_wait_timer_;
   PeriodicTimer retry_timer_;
 };
 

@@ -101,6 +101,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
       send_malformed_error(connection, message);
       return false;
     }
+    if (role == Role::kRelay && groups_.is_admitted(connection)) {
+      relay_message_time_ = std::max(relay_message_time_, message.arrival_time);
+    }
     if (message.type != MessageType::kLeaseRequest) {
       schedule_step();
     }
@@ -464,6 +467,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   bool is_step_scheduled_ = false;
   RecordCache cache_;
   DirectOverrides direct_overrides_;
+  TimePoint relay_message_time_ = TimePoint::min();  // The last arrival from an admitted relay.
   LeaseGroups groups_;
   LeaseTable leases_;
   // The last request of each relay that is not admitted yet.
@@ -535,6 +539,11 @@ const DirectOverrides& Registry::get_direct_overrides() const {
 // requests a lease.
 bool Registry::has_relay_overrides() const {
   return implementation_->leases_.count_leases() > 0 || implementation_->groups_.is_roster_empty();
+}
+
+// A lease is no proof of that, because it outlasts the start of a partition.
+bool Registry::has_relay_overrides_until(TimePoint time) const {
+  return implementation_->relay_message_time_ >= time || implementation_->groups_.is_roster_empty();
 }
 
 void Registry::set_override_observer(std::function<void()> on_change) {

@@ -73,6 +73,8 @@ class Registry {
   void set_override_observer(std::function<void()> on_change);
   // False if the admitted relays may hold a direct override that none has been able to report.
   [[nodiscard]] bool has_relay_overrides() const;
+  // True once get_direct_overrides() or the record has each direct override that succeeded before `time`.
+  [[nodiscard]] bool has_relay_overrides_until(TimePoint time) const;
   // Like write_face(). Every relay subscribes to the record, so the acknowledgment covers all of them.
   void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
                        FaceResultCallback on_result);

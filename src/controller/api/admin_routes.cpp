@@ -124,14 +124,10 @@ HttpResponse describe_streams(Controller& controller, const HttpRequest& request
   return make_json_response({{"streams", std::move(streams)}, {"next_after", next_after}});
 }
 
-HttpResponse describe_overrides(Controller& controller, bool must_be_complete) {
+HttpResponse describe_overrides(Controller& controller) {
   const std::optional<FaceVersion> version = controller.get_overrides().get_version();
   if (!version) {
     return make_error_response(503, "this controller has not read the overrides from the store yet");
-  }
-  const bool is_complete = controller.get_registry().has_relay_overrides();
-  if (must_be_complete && !is_complete) {
-    return make_error_response(503, "no relay has reported its direct overrides to this controller");
   }
   Json overrides = Json::array();
   std::map<std::string, std::string> fingerprints;
@@ -147,7 +143,7 @@ HttpResponse describe_overrides(Controller& controller, bool must_be_complete) {
   return make_json_response({{"overrides", std::move(overrides)},
                              {"version", std::to_string(to_integer(*version))},
                              {"fingerprints", fingerprints},
-                             {"is_complete", is_complete}});
+                             {"is_complete", controller.get_registry().has_relay_overrides()}});
 }
 
 // An override of a misspelled name would otherwise appear to succeed.
@@ -257,13 +253,12 @@ void add_admin_routes(HttpServer& server, Controller& controller, const Authoriz
         const bool must_be_complete = request.query_parameters.contains("complete");
         if (const std::optional<HttpResponse> denial = find_admin_denial(authorizer, request)) {
           reply(*denial);
-        } else if (!request.query_parameters.contains("linearizable")) {
-          reply(describe_overrides(controller, must_be_complete));
+        } else if (!must_be_complete && !request.query_parameters.contains("linearizable")) {
+          reply(describe_overrides(controller));
         } else {
           controller.get_overrides().synchronize_entries(
-              [&controller, must_be_complete, reply](const std::string& error) {
-                reply(error.empty() ? describe_overrides(controller, must_be_complete)
-                                    : make_error_response(503, error));
+              must_be_complete, [&controller, reply](const std::string& error) {
+                reply(error.empty() ? describe_overrides(controller) : make_error_response(503, error));
               });
         }
       });

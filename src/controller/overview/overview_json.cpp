@@ -53,6 +53,7 @@ std::string format_overview(const ClusterView& view) {
             {"store", {{"write_error", view.store.write_error}, {"members", Json::array()}}},
             {"missing_nodes", Json::array()},
             {"streams", Json::array()},
+            {"ready_relays", Json::array()},
             {"relay_streams", Json::object()}};
   for (const Finding& finding : findings) {
     body["findings"].push_back({{"severity", get_severity_name(finding.severity)}, {"text", finding.text}});
@@ -81,6 +82,9 @@ std::string format_overview(const ClusterView& view) {
                                                                 : "waiting"}});
   }
   for (const RelaySummary& relay : view.relays) {
+    if (relay.is_ready) {
+      body["ready_relays"].push_back(relay.endpoint.node_name());
+    }
     body["relay_streams"][relay.endpoint.address()] = {relay.primary_stream_count,
                                                        relay.standby_stream_count};
   }

@@ -35,7 +35,7 @@ export function setReadyRelays(names) {
   readyRelayNames = names;
 }
 
-const isLastRelayDrain = (kind, target) => kind === "drain-relay" && readyRelayNames.every((name) => name === target);
+const isLastRelayDrain = (kind, target) => kind === "drain-relay" && readyRelayNames?.every((name) => name === target);
 
 // `callback` runs after each change, so that the buttons have the new version of the overrides.
 export function setRefreshCallback(callback) {

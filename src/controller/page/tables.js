@@ -128,7 +128,7 @@ function renderControlNodes(overview) {
 }
 
 export function renderTables({ overview, workers, relays, overrides, version, error, is_complete: isComplete }) {
-  setReadyRelays(relays.filter((relay) => relay.is_ready).map((relay) => relay.node_name));
+  setReadyRelays(overview.ready_relays);
   const unknownCause = error ?? (isComplete ? "" : "no relay has reported to this controller");
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
   const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
@@ -138,6 +138,9 @@ export function renderTables({ overview, workers, relays, overrides, version, er
   renderRelays(relays, overview, makeAction);
   renderTable("overrides", overrides.map(({ kind, target }) => (
     { key: `${kind} ${target}`, target, cells: [kind, target], actions: [makeAction(kind, target)] }
-  )).filter(matchesSearch), unknownCause ? `Unknown, because ${unknownCause}.` : undefined);
+  )).filter(matchesSearch));
+  if (unknownCause) {
+    setText("overrides-note", `${overrides.length ? "Others may be missing" : "Unknown"}, because ${unknownCause}.`);
+  }
   renderControlNodes(overview);
 }

@@ -1,0 +1,39 @@
+"""One write by a controller of the previous release erases the override IDs that upgraded ones stored.
+
+A repeated PUT then sets a removed override again. --previous=PATH is the binary of the previous release.
+--control: an upgraded controller makes that write.
+"""
+
+from harness.case import run_main
+from harness.cluster import LocalCluster
+from harness.environment import IS_CONTROL, get_option
+from harness.operations import list_forced_creators
+from harness.outcome import MissingPrerequisiteError, require_condition
+from harness.variant import Variant
+
+VARIANTS = [Variant(seconds=10, xfail="strict")]
+
+
+def main():
+    if not (previous_binary := get_option("previous", "")):
+        raise MissingPrerequisiteError("--previous is not given")
+
+    def select_previous_release(cluster):
+        cluster.commands["controller-2"][0] = previous_binary
+
+    with LocalCluster(2, 2, prepare_directory=select_previous_release) as cluster:
+        def send_request(method, path, index=0):
+            status, body = cluster.request_http(f"controller-{index}", method, path, timeout=15)
+            require_condition(status == 200, f"{method} {path} returned {status}: {body}")
+            return body
+
+        send_request("PUT", "/v1/creators/42/black?override_id=1")
+        version = send_request("GET", "/v1/overrides")["version"]
+        send_request("DELETE", f"/v1/creators/42/black?expected_version={version}")
+        send_request("PUT", "/v1/creators/43/black", 1 if IS_CONTROL else 2)
+        print(send_request("PUT", "/v1/creators/42/black?override_id=1"))
+        return 42 in list_forced_creators(cluster)
+
+
+if __name__ == "__main__":
+    run_main(main)
