@@ -201,7 +201,8 @@ def test_restore_keeps_a_direct_override_that_only_the_controllers_have(cluster,
         remove_change_record(cluster, index)
         controller.start()
     assert list_registered_creators(cluster, [7]) == [7]
-    wait_until(lambda: [entry["target"] for entry in list_admin_records(cluster, "overrides")] == ["7"])
+    listing = cluster.run_command("admin", "overrides", "--json", check=False)
+    assert [entry["target"] for entry in json.loads(listing.stdout)] == ["7"]
 
 
 def test_lease_groups_outlast_an_emptied_store_without_faces(cluster):
