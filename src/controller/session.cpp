@@ -221,9 +221,10 @@ bool Session::handle_forwarded_request(const Message& message) {
     }
   };
   if (header->type == MessageType::kPing) {
+    wire::StreamEnds ends;
+    context_.stream_ends.list_unstored_replacements(kMaxPingReplacementCount, *ends.mutable_replacements());
     wire::PlacementResponse response;
-    context_.stream_ends.list_unstored_replacements(kMaxPingReplacementCount,
-                                                    *response.mutable_unstored_replacements());
+    response.set_unstored_replacements(ends.SerializeAsString());
     respond(response);
     return true;
   }

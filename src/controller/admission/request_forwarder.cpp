@@ -48,13 +48,14 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
       header && message.type == MessageType::kForwardedResponse
           ? parse_proto<wire::PlacementResponse>({header->type, message.body.slice(sizeof(*header))})
           : std::nullopt;
-  if (!header || !response) {
+  wire::StreamEnds ends;
+  if (!header || !response || !ends.ParseFromString(response->unstored_replacements())) {
     disconnect();
     return;
   }
   answer_time_ = message.arrival_time;
   clock_offset_ = header->leader_time - message.arrival_time;
-  for (const wire::StreamEnds::Replacement& replacement : response->unstored_replacements()) {
+  for (const wire::StreamEnds::Replacement& replacement : ends.replacements()) {
     stream_ends_.add_replacement(StreamId{replacement.stream_id()}, CreatorId{replacement.creator_id()});
   }
   if (const auto entry = requests_.extract(header->forward_id)) {
