@@ -12,13 +12,11 @@ a closing, or to after the period (`StreamTimeline`). The heartbeat makes that h
 
 ## Has a relay of which no record was found served it?
 
-For `--stream`, not if its frames span the period and each handover has events of both epochs. Only a frame or an end shows where
-the publisher was: a relay that is cut off still writes heartbeats.
+Only the relays themselves can tell. Each archive has a table of the intervals in which it holds every frame of its relay, and one for its
+copies. A crash, a dropped record, a replaced file and a deleted block each leave a gap. Every relay must cover the period, except for the downtimes that
+the controllers have recorded. Their file also has each relay's first start, which tells an emptied disk from a new relay.
 
-Otherwise, as before a creator's first frame, only the relays themselves can tell. Each archive has a table of the intervals
-in which it holds every frame of its relay. A crash, a dropped record, a replaced file and a deleted block each leave a gap;
-a clean exit covers the time until the next start. Every relay that ran in the period must cover it. Each controller keeps
-the relays' names and first start times in a file, which tells an emptied disk from a new relay.
+The first design skipped this question if one stream's frames spanned the period. The sections below say why that failed.
 
 ## Rejected, without building them
 
@@ -34,7 +32,6 @@ the relays' names and first start times in a file, which tells an emptied disk f
 - One event every 2 s for each stream, beside 60 frame records at 30 frames/s, and one more SQLite write every 100 ms on the
   recorder's thread. The CPU time was not measured.
 - Periods within 5 s of a crash of the stream's relay are not confirmed, where it was 1 s and only with black frames.
-- By `--creator`, a period with a stream's start or end is not confirmed if any relay had a gap in it.
 - Events are a new field of the block, and coverage a new table, so earlier archives open unchanged. They have neither, so
   they confirm no start, end or handover.
 
@@ -43,20 +40,36 @@ the relays' names and first start times in a file, which tells an emptied disk f
 - **Found by** reading the rule above, and shown by `tests/regressions/audit_misses_overlapping_stream.py`.
 - **Symptom.** A replaced stream ran on cut-off relays, which were then killed. `--creator` said "no leak" from the records of its successor.
 - **Cause.** One stream that spans the period was taken as proof that the creator had no other.
-- **Fix.** That proof now holds only for `--stream`. `--creator` needs the coverage of every relay, the option that the table rejects. Two further
+- **Fix.** `audit` now needs the coverage of every relay, the option that the table rejects. Two further
   kinds of evidence keep one dead relay from leaving every period unconfirmed. Each copy request states the interval for which it has all of the sender's
   records, so the holder covers the time before a crash. Each controller reports when its last lease for a relay has ended, which covers the time from 190 s after it.
 - **Rejected, on paper.** Requiring coverage only for 180 s after a stream's start: the spanning stream may be the replaced one, and a relay that reaches
   only followers keeps a replaced stream for as long as the store is down.
-- **Cost.** From a relay's crash until its restart, or for 190 s, `--creator` confirms no period of any creator; `--stream` still does, and the verdict says so.
+- **Cost.** From a relay's crash until its restart, or for 190 s, no period of any creator is confirmed.
   A restart of most controllers extends that to their start, because their files have the last contact only to the hour. An idle relay sends a request
   every 2 s, and a holder makes one more SQLite write for each 100 ms of copies. Above about 25,000 frames/s in one process, copies have no coverage.
+
+## Late frames of the previous relay
+
+- **Found by** an independent model test of the audit, in 4 of 4 runs.
+- **Symptom.** After a failover, TCP delivered seven old frames to the former primary, 6.7 s late. With the standby and its copy down, `--stream` said "no leak" for 60 unrecorded frames.
+- **Cause.** A frame after the period was taken as proof that the publisher had not left.
+- **Fix.** `--stream` needs every relay's coverage too. Ignoring the frames just before a closing event would fail on a slow link, where old frames arrive for many seconds.
+- **Test.** `tests/regressions/audit_trusts_late_frames_of_previous_relay.py`.
+
+## A run without a log
+
+- **Found by** the same test, in 3 of 3 runs each with a disabled log and with full disks.
+- **Symptom.** A stream of a run between two clean runs had no record, and `audit` said "no leak".
+- **Cause.** A clean exit covered the time until the next process that wrote the archive.
+- **Fix.** Coverage ends at the exit. Controllers record the downtime, which any ready process of that name ends. That also keeps a dead relay's downtime after its return.
+- **Cost.** A stop that most controllers miss counts as a crash. An exit waits up to 300 ms for all of them.
+- **Test.** `tests/regressions/audit_confirms_run_without_log.py`.
 
 ## What remains
 
 Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole
-stream, though not a part of one. A process that never writes its archive leaves no gap between two clean runs; its
-copies and the handovers are then the only evidence.
+stream, though not a part of one.
 
 `tests/integration/test_audit_coverage.py` checks both directions on real processes. `PRIVACY_RELAY_AUDIT_SEEDS` selects
 the seeds of its random faults.

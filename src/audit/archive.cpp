@@ -114,8 +114,12 @@ void Archive::add_seal(const std::string& block_hash, BlockId block, const Seal&
 
 void Archive::add_coverage(std::uint64_t process_start_time, std::uint64_t first_time,
                            std::uint64_t last_time) {
-  database_.execute("UPDATE coverage SET last_time = ? WHERE last_time = ?",
-                    {process_start_time, kUnboundedTime});
+  database_.execute(
+      "UPDATE coverage SET last_time = coalesce((SELECT max(blocks.first_time) FROM blocks WHERE "
+      "blocks.first_time < ?), "
+      "first_time) "
+      "WHERE last_time = ?",
+      {process_start_time, kUnboundedTime});
   bool is_extended = false;
   database_.execute("UPDATE coverage SET last_time = ? WHERE last_time = ? RETURNING 1",
                     {last_time, first_time}, [&is_extended](const Database::Row&) { is_extended = true; });

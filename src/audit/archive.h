@@ -31,7 +31,7 @@ class Archive {
   void add_block(const Block& block);
   void add_seal(const std::string& block_hash, BlockId block, const Seal& seal);
   // States that the file has every frame that its relay emitted from `first_time` to `last_time`, in Unix
-  // nanoseconds. At an exit `last_time` is kUnboundedTime, which the next process replaces with its
+  // nanoseconds. Earlier builds left the interval of an exit unbounded; it ends at the last block before
   // `process_start_time`.
   void add_coverage(std::uint64_t process_start_time, std::uint64_t first_time, std::uint64_t last_time);
   // In order of their start. They exclude the time up to the newest deleted block.

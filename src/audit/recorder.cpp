@@ -135,7 +135,10 @@ void Recorder::run_loop() {
   copy_sender_.send_blocks();
   contact_every_controller();
   loop_.run_until(
-      [this] { return copy_sender_.is_idle() && list_unsealed_blocks().empty() && is_stop_reported_; },
+      [this] {
+        return copy_sender_.is_idle() && list_unsealed_blocks().empty() &&
+               stop_report_count_ >= controllers_.size();
+      },
       kExitTimeout);
 }
 
@@ -217,8 +220,7 @@ void Recorder::archive_own_blocks(Duration max_coverage_age) {
     coverage_time_ = is_copy_complete ? time : read_unix_nanoseconds();
   } else if (is_coverage_due) {
     archive_.try_operation([&](Archive& archive) {
-      archive.add_coverage(relay_.start_unix_nanoseconds(), coverage_time_,
-                           relay_.has_stopped() ? kUnboundedTime : time);
+      archive.add_coverage(relay_.start_unix_nanoseconds(), coverage_time_, time);
     });
     coverage_time_ = time;
   }
@@ -239,7 +241,7 @@ void Recorder::request_seals() {
         if (!parse_response(result, response) || std::cmp_not_equal(response.seals_size(), blocks.size())) {
           return;
         }
-        is_stop_reported_ |= has_stopped;
+        stop_report_count_ += has_stopped ? 1 : 0;
         copy_sender_.set_candidates({response.copy_addresses().begin(), response.copy_addresses().end()});
         auto seal = response.seals().begin();
         for (const auto& entry : blocks) {
@@ -268,9 +270,9 @@ HttpResponse Recorder::answer_query(const Query& query) {
                   query, [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
     for (Interval& interval : archive != nullptr ? archive->list_coverage() : std::vector<Interval>()) {
       if (interval.last_unix_nanoseconds() == kUnboundedTime) {
-        interval.set_last_unix_nanoseconds(
-            relay_.start_unix_nanoseconds());  // No write of this process has succeeded.
-      } else if (interval.last_unix_nanoseconds() == coverage_time_) {
+        continue;  // See Archive::add_coverage(). No write of this process has succeeded.
+      }
+      if (interval.last_unix_nanoseconds() == coverage_time_) {
         interval.set_last_unix_nanoseconds(kUnboundedTime);  // The query's period may end in the future.
       }
       *list.add_coverage() = interval;

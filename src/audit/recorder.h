@@ -47,7 +47,7 @@ class Recorder {
   RelayAddress relay_;
   std::vector<ControllerAddresses> controllers_;
   std::size_t seal_request_count_ = 0;
-  bool is_stop_reported_ = false;
+  std::size_t stop_report_count_ = 0;  // The controllers that know of the stop.
   prometheus::Counter& written_counter_;
   prometheus::Counter& dropped_counter_;
   std::deque<BlockBuilder> builders_;

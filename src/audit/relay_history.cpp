@@ -17,11 +17,28 @@ constexpr std::size_t kMaxRelayCount = 20'000;
 constexpr std::size_t kMaxFileBytes = std::size_t{32} << 20U;
 // For the times of the last contacts. Other changes are saved at once.
 constexpr std::uint64_t kSavePeriodNanoseconds = std::chrono::hours(1) / 1ns;
+// A connection is recorded at most this long after its start.
+constexpr std::uint64_t kMaxContactDelayNanoseconds = 1s / 1ns;
+constexpr int kMaxDowntimeCount = 32;
+
+void add_downtime(RelayAddress& relay, std::uint64_t first_time, std::uint64_t last_time) {
+  if (first_time >= last_time) {
+    return;
+  }
+  if (relay.downtimes_size() >= kMaxDowntimeCount) {
+    relay.mutable_downtimes()->DeleteSubrange(0, 1);
+  }
+  Interval& interval = *relay.add_downtimes();
+  interval.set_first_unix_nanoseconds(first_time);
+  interval.set_last_unix_nanoseconds(last_time);
+}
 
 }  // namespace
 
-RelayHistory::RelayHistory(std::filesystem::path path)
-    : path_(std::move(path)), start_time_(read_unix_nanoseconds()) {
+RelayHistory::RelayHistory(std::filesystem::path path, std::chrono::nanoseconds max_lease_duration)
+    : path_(std::move(path)),
+      start_time_(read_unix_nanoseconds()),
+      max_lease_nanoseconds_(max_lease_duration.count()) {
   try {
     if (!std::filesystem::exists(path_)) {
       return;
@@ -51,11 +68,21 @@ void RelayHistory::record_contact(RelayAddress relay) {
   relay.set_contact_unix_nanoseconds(read_unix_nanoseconds());
   const auto [entry, is_new] = relays_.try_emplace(relay.name());
   RelayAddress& known = entry->second;
+  *relay.mutable_downtimes() = known.downtimes();
   if (!is_new) {
+    if (!known.has_stopped()) {
+      add_downtime(relay, get_downtime_start(known),
+                   std::max(relay.start_unix_nanoseconds(),
+                            relay.contact_unix_nanoseconds() - kMaxContactDelayNanoseconds));
+    } else {
+      // Only the request of a new process has a start after the stop.
+      add_downtime(relay, get_downtime_start(known), relay.start_unix_nanoseconds());
+    }
     relay.set_start_unix_nanoseconds(
         std::min(relay.start_unix_nanoseconds(), known.start_unix_nanoseconds()));
   }
-  if (is_new || relay.http_address() != known.http_address() || relay.has_stopped() != known.has_stopped()) {
+  if (is_new || relay.http_address() != known.http_address() || relay.has_stopped() != known.has_stopped() ||
+      relay.downtimes_size() != known.downtimes_size()) {
     next_save_time_ = 0;
   }
   known = std::move(relay);
@@ -67,12 +94,24 @@ void RelayHistory::record_contact(RelayAddress relay) {
   }
 }
 
-void RelayHistory::record_connection(const std::string& name) {
+void RelayHistory::record_connection(const std::string& name, bool is_ready) {
   RelayAddress relay;
   relay.set_name(name);
   relay.set_start_unix_nanoseconds(read_unix_nanoseconds());
   const auto known = relays_.find(name);
-  record_contact(known == relays_.end() ? relay : known->second);
+  relay = known == relays_.end() ? relay : known->second;
+  // The stopped process may still be connected, but a ready one is new, and may have no audit log.
+  relay.set_has_stopped(relay.has_stopped() && !is_ready);
+  record_contact(std::move(relay));
+}
+
+std::uint64_t RelayHistory::get_downtime_start(const RelayAddress& relay) const {
+  if (relay.has_stopped()) {
+    return relay.stop_unix_nanoseconds() > 0 ? relay.stop_unix_nanoseconds()
+                                             : relay.contact_unix_nanoseconds();
+  }
+  // The file may lack the last contacts with an earlier process of this controller.
+  return std::max(relay.contact_unix_nanoseconds(), process_start_time_) + max_lease_nanoseconds_;
 }
 
 void RelayHistory::save_changes() {
@@ -103,7 +142,7 @@ RelayList RelayHistory::get_list() const {
   RelayList list;
   list.set_start_unix_nanoseconds(start_time_);
   for (const auto& [name, relay] : relays_) {
-    *list.add_relays() = relay;
+    add_downtime(*list.add_relays() = relay, get_downtime_start(relay), kUnboundedTime);
   }
   return list;
 }

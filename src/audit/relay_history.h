@@ -13,21 +13,27 @@ namespace privacy_relay::audit {
 // Without a readable file the history starts anew, which RelayList.start_unix_nanoseconds shows.
 class RelayHistory {
  public:
-  explicit RelayHistory(std::filesystem::path path);
+  // A relay holds this controller's lease for at most `max_lease_duration` after its last recorded contact.
+  RelayHistory(std::filesystem::path path, std::chrono::nanoseconds max_lease_duration);
   RelayHistory(const RelayHistory&) = delete;
   RelayHistory& operator=(const RelayHistory&) = delete;
   ~RelayHistory();
 
   void record_contact(RelayAddress relay);
   // For a relay on the wire protocol, which may emit frames without ever requesting a seal.
-  void record_connection(const std::string& name);
+  void record_connection(const std::string& name, bool is_ready);
   // Call it periodically. It writes the file on another thread if the file is outdated.
   void save_changes();
   [[nodiscard]] RelayList get_list() const;
 
  private:
+  // If the relay makes no further contact.
+  [[nodiscard]] std::uint64_t get_downtime_start(const RelayAddress& relay) const;
+
   std::filesystem::path path_;
   std::uint64_t start_time_;
+  std::uint64_t process_start_time_ = start_time_;
+  std::uint64_t max_lease_nanoseconds_;
   std::map<std::string, RelayAddress> relays_;  // By name.
   std::uint64_t next_save_time_ = 0;
   bool has_write_failed_ = false;

@@ -22,7 +22,7 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
                          std::filesystem::path history_path, Duration max_lease_duration)
     : runtime_(runtime),
       key_(std::move(key)),
-      history_(std::move(history_path)),
+      history_(std::move(history_path), max_lease_duration),
       ring_timer_(runtime, kRingPeriod, [this] {
         update_ring();
         history_.save_changes();
@@ -37,21 +37,13 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
     }
     return make_response(handle_request(request));
   });
-  // The history's file may lack the last contacts with an earlier process.
-  const std::uint64_t start_time = read_unix_nanoseconds();
-  server.add_route(
-      "POST", kRelaysPath, [this, max_lease_duration, start_time](const HttpRequest& http_request) {
-        if (RelayList body;
-            std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kAdmin, body)) {
-          return *refusal;
-        }
-        RelayList list = history_.get_list();
-        for (RelayAddress& relay : *list.mutable_relays()) {
-          relay.set_lease_end_unix_nanoseconds(std::max(relay.contact_unix_nanoseconds(), start_time) +
-                                               max_lease_duration / 1ns);
-        }
-        return make_response(list);
-      });
+  server.add_route("POST", kRelaysPath, [this](const HttpRequest& http_request) {
+    if (RelayList body;
+        std::optional<HttpResponse> refusal = find_refusal(http_request, Role::kAdmin, body)) {
+      return *refusal;
+    }
+    return make_response(history_.get_list());
+  });
 }
 
 SealResponse SealService::handle_request(const SealRequest& request) {

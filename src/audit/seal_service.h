@@ -15,7 +15,6 @@ namespace privacy_relay::audit {
 // relays for `privacy-relay audit`. It sees no record.
 class SealService {
  public:
-  // A relay holds this controller's lease for at most `max_lease_duration` after its last recorded contact.
   SealService(Runtime& runtime, HttpServer& server, SealKey key, std::filesystem::path history_path,
               Duration max_lease_duration);
 

@@ -18,18 +18,15 @@ constexpr Duration kControllerTimeout = 2s;
 constexpr Duration kRelayTimeout = 10s;
 // A relay that has not contacted a controller for this long counts as removed from then on.
 constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
-// From a relay's last frame until the controllers have seen its connections close.
-constexpr std::uint64_t kMaxExitNanoseconds = 2s / 1ns;
 
 // The union of the controllers' lists.
 struct KnownRelays {
   std::map<std::string, RelayAddress> relays;   // By name.
   std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
-  std::map<std::string, std::size_t>
-      ended_lease_counts;  // By name: the controllers whose lease ended before the period.
+  std::vector<RelayList> lists;
 };
 
-KnownRelays list_relays(EventLoop& loop, const Config& config, const Query& query) {
+KnownRelays list_relays(EventLoop& loop, const Config& config) {
   std::vector<HttpCall> calls;
   for (const ControllerAddresses& controller : config.controllers) {
     calls.push_back(make_call(controller.http_address, kRelaysPath, RelayList(), kControllerTimeout));
@@ -45,9 +42,6 @@ KnownRelays list_relays(EventLoop& loop, const Config& config, const Query& quer
       known.list_start_times.push_back(list.start_unix_nanoseconds());
     }
     for (const RelayAddress& relay : list.relays()) {
-      const std::uint64_t lease_end = relay.lease_end_unix_nanoseconds();
-      known.ended_lease_counts[relay.name()] +=
-          lease_end > 0 && lease_end < query.first_unix_nanoseconds() ? 1 : 0;
       RelayAddress& merged = known.relays.try_emplace(relay.name(), relay).first->second;
       const std::uint64_t start_time =
           std::min(merged.start_unix_nanoseconds(), relay.start_unix_nanoseconds());
@@ -61,6 +55,7 @@ KnownRelays list_relays(EventLoop& loop, const Config& config, const Query& quer
       }
       merged.set_start_unix_nanoseconds(start_time);
     }
+    known.lists.push_back(std::move(list));
   }
   if (known.relays.empty()) {
     throw std::runtime_error(fmt::format("cannot list the relays: {}; --directory needs no cluster", error));
@@ -70,9 +65,6 @@ KnownRelays list_relays(EventLoop& loop, const Config& config, const Query& quer
 
 // Whether `intervals` include every time of the period of `query` at which `relay` may have emitted a frame.
 bool covers_period(std::vector<Interval> intervals, const RelayAddress& relay, const Query& query) {
-  if (relay.has_stopped() && relay.contact_unix_nanoseconds() < query.first_unix_nanoseconds()) {
-    return true;
-  }
   std::ranges::sort(intervals, {}, &Interval::first_unix_nanoseconds);
   std::uint64_t uncovered_time = std::max(query.first_unix_nanoseconds(), relay.start_unix_nanoseconds());
   for (const Interval& interval : intervals) {
@@ -80,18 +72,39 @@ bool covers_period(std::vector<Interval> intervals, const RelayAddress& relay, c
       uncovered_time = std::max(uncovered_time, interval.last_unix_nanoseconds() + 1);
     }
   }
-  // A later contact is that of a new process without an audit log.
-  const bool is_stop_final = relay.has_stopped() && relay.contact_unix_nanoseconds() <
-                                                        relay.stop_unix_nanoseconds() + kMaxExitNanoseconds;
-  return uncovered_time > query.last_unix_nanoseconds() ||
-         (is_stop_final && uncovered_time > relay.stop_unix_nanoseconds());
+  return uncovered_time > query.last_unix_nanoseconds();
+}
+
+// `coverage` is by the name of the relay that emitted the frames.
+std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
+                                                std::map<std::string, std::vector<Interval>> coverage,
+                                                const Query& query) {
+  std::map<std::string, std::size_t> confirming_counts;  // The controllers whose downtimes fill every gap.
+  for (const RelayList& list : known.lists) {
+    for (const RelayAddress& relay : list.relays()) {
+      std::vector<Interval> intervals = coverage[relay.name()];
+      std::ranges::copy(relay.downtimes(), std::back_inserter(intervals));
+      const auto merged = known.relays.find(relay.name());
+      if (merged != known.relays.end() && covers_period(std::move(intervals), merged->second, query)) {
+        ++confirming_counts[relay.name()];
+      }
+    }
+  }
+  std::vector<std::string> sources;
+  for (const auto& [name, relay] : known.relays) {
+    // Without the leases of a majority, a relay emits only black.
+    if (2 * confirming_counts[name] < known.lists.size() && !covers_period(coverage[name], relay, query)) {
+      sources.push_back(fmt::format("relay {:?}", name));
+    }
+  }
+  return sources;
 }
 
 }  // namespace
 
 SourceErrors query_cluster(const Config& config, Report& report) {
   EventLoop loop(config.key_directory, Role::kAdmin);
-  KnownRelays known = list_relays(loop, config, report.get_query());
+  KnownRelays known = list_relays(loop, config);
   std::erase_if(known.relays, [&report](const auto& entry) {
     const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
     return contact_time > 0 &&
@@ -124,13 +137,7 @@ SourceErrors query_cluster(const Config& config, Report& report) {
       report.add_evidence(evidence, holder);
     }
   }
-  for (const auto& [name, relay] : known.relays) {
-    // Without the leases of a majority, a relay emits only black.
-    if (2 * known.ended_lease_counts[name] < config.controllers.size() &&
-        !covers_period(std::move(coverage[name]), relay, report.get_query())) {
-      errors.incomplete_sources.push_back(fmt::format("relay {:?}", name));
-    }
-  }
+  errors.incomplete_sources = list_incomplete_relays(known, std::move(coverage), report.get_query());
   // The period itself may begin before the cluster's first start.
   const std::uint64_t first_time =
       std::max(report.get_first_record_time(), report.get_query().first_unix_nanoseconds());

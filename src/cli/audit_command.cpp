@@ -49,8 +49,7 @@ audit::Query make_query(const AuditFlags& flags) {
 }
 
 // Returns the reasons why the records do not settle the question.
-std::vector<std::string> list_unconfirmed_reasons(const audit::Query& query,
-                                                  const audit::Report::Summary& summary,
+std::vector<std::string> list_unconfirmed_reasons(const audit::Report::Summary& summary,
                                                   const std::vector<std::string>& incomplete_sources) {
   std::vector<std::string> reasons = summary.alterations;
   if (summary.missing_count > 0) {
@@ -69,11 +68,12 @@ std::vector<std::string> list_unconfirmed_reasons(const audit::Query& query,
     reasons.push_back(
         fmt::format("the records do not span the period, and these sources are unavailable or incomplete: {}",
                     fmt::join(incomplete_sources, ", ")));
-  } else if (!incomplete_sources.empty() && !query.has_stream_id()) {
-    // A replaced stream overlaps its successor for as long as its relay has not learned of the replacement.
+  } else if (!incomplete_sources.empty()) {
+    // A relay that was cut off still emits a replaced stream, or the delayed frames of a publisher that has
+    // left.
     reasons.push_back(fmt::format(
-        "a simultaneous stream of the creator may have left no record, because these sources are unavailable "
-        "or incomplete: {}; --stream ID confirms one stream without them",
+        "the records span the period, but a simultaneous stream or connection may have left none, "
+        "because these sources are unavailable or incomplete: {}",
         fmt::join(incomplete_sources, ", ")));
   }
   if (summary.unsealed_count > 0) {
@@ -122,8 +122,7 @@ void run_audit(const AuditFlags& flags) {
   }
 
   const audit::Report::Summary summary = report.summarize_frames();
-  const std::vector<std::string> reasons =
-      list_unconfirmed_reasons(report.get_query(), summary, errors.incomplete_sources);
+  const std::vector<std::string> reasons = list_unconfirmed_reasons(summary, errors.incomplete_sources);
   if (summary.frame_count == 0 && reasons.empty()) {
     throw std::runtime_error(
         "no record matches: the stream emitted nothing then, or its records have been deleted");

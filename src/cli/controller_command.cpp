@@ -92,7 +92,7 @@ void run_controller(const ControllerFlags& flags) {
       config.state_directory / ("audit-relays-" + std::to_string(flags.index)), max_lease_duration);
   const PeriodicTimer relay_history_timer(loop, kRelayHistoryPeriod, [&] {
     for (const controller::RelaySummary& relay : controller.list_relays()) {
-      seal_service.get_history().record_connection(relay.endpoint.node_name());
+      seal_service.get_history().record_connection(relay.endpoint.node_name(), relay.load.is_ready());
     }
   });
   node.set_secret_reload([&] {

@@ -144,20 +144,22 @@ def test_stream_that_left_no_record_is_not_confirmed_by_the_next_one(cluster):
     assert 'incomplete: relay "relay-0", relay "relay-1"\n' in result.stderr
 
 
-def test_dead_relay_without_the_stream_matters_only_by_creator_and_until_its_leases_end(start_cluster):
+def test_dead_relay_without_the_stream_matters_until_its_leases_end(start_cluster):
     cluster = start_cluster(relays=3, failure_domains=3, settings="[registry]\nmax_outage_ms = 4000")
     stream = WatchedStream(cluster, 1)
     earlier_time = time.time()
     stream.wait_for_confirmation(earlier_time + 3)  # An idle relay reports its coverage every 2 s.
     primary = stream.get_primary()
-    next(relay for relay in cluster.relays if relay is not primary).kill()
+    dead_relay = next(relay for relay in cluster.relays if relay is not primary)
+    dead_relay.kill()
     kill_time = time.time()
     stream.wait_for_confirmation(earlier_time)
-    wait_until(lambda: cluster.run_command("audit", "--stream", stream.outputs[0][1]["stream_id"], "--time",
-                                           int(kill_time + 2), check=False).returncode == 0)
-    result = stream.audit_period(kill_time)
-    assert result.returncode == 2 and "a simultaneous stream" in result.stderr
+    wait_until(lambda: "a simultaneous stream" in stream.audit_period(kill_time).stderr)
     wait_until(lambda: stream.audit_period(time.time() - 4).returncode == 0, timeout=60)
+    down_time = time.time() - 2
+    start_nodes([dead_relay])
+    stream.wait_for_confirmation(down_time)
+    assert stream.audit_period(kill_time).returncode == 2
 
 
 @pytest.mark.parametrize("seed", SEEDS)

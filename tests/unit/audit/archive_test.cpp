@@ -191,7 +191,7 @@ TEST_F(ArchiveTest, CoverageExcludesCrashesAndDeletedBlocks) {
   archive_->add_coverage(10, 10, kUnboundedTime);
   archive_->add_coverage(20, 20, 30);
   archive_->add_coverage(40, 40, 50);
-  EXPECT_THAT(list_times(), testing::ElementsAre(10, 30, 40, 50));
+  EXPECT_THAT(list_times(), testing::ElementsAre(10, 10, 20, 30, 40, 50));
 
   const std::uint64_t frame_time = read_unix_nanoseconds();
   add_frames(builder_, 0, 1);
