@@ -9,3 +9,6 @@
 - **Cost.** Three optional fields, which earlier releases ignore. Frames beyond the relay's retention of 500 ms are black, not missing.
 - **What remains.** A stream that is replaced before the subscriber has located it has no stored end, and is skipped.
 - **Tests.** `tests/regressions/waiting_subscriber_misses_first_frames.py` and `waiting_subscriber_misses_short_stream.py`.
+
+A later model test found the same loss after an abandoned grant, and that `--grace` ran out on such a grant before `--wait` did. Until the first frame,
+the later of the two deadlines now applies. `unopened_grant_costs_waiting_subscriber_frames.py` shows both.

@@ -94,12 +94,13 @@ class SubscribeJob : private SubscriptionHandler {
     }
     write_frame(frame);
     next_sequence_ = frame.sequence + 1;
+    ++frame_count_;
     restart_grace_period();
     if (frame.black_reason) {
       ++black_count_;
       ++black_counts_[get_name(*frame.black_reason)];
     }
-    if (++frame_count_ == flags_.max_frame_count) {
+    if (frame_count_ == flags_.max_frame_count) {
       client_.loop.stop();
     }
   }
@@ -155,6 +156,8 @@ class SubscribeJob : private SubscriptionHandler {
       stream_failure_.reset();
       request_failure_.clear();
       grace_deadline_ = client_.loop.now() + std::chrono::seconds(flags_.grace_seconds);
+      // Before the first frame, the stream may be a grant that no publisher opens.
+      grace_deadline_ = frame_count_ == 0 ? std::max(grace_deadline_, wait_deadline_) : grace_deadline_;
       schedule_filler(client_.loop.now() + kMaxStall);
     }
   }

@@ -8,6 +8,7 @@ namespace {
 // Each acknowledgment without a queue raises the rate by this factor, until it no longer limits the stream.
 constexpr double kProbeFactor = 1.25;
 constexpr double kUnlimitedRateFactor = 2;
+constexpr Duration kMinDelayDecrease = 50ms;
 
 }  // namespace
 
@@ -42,7 +43,11 @@ void UplinkController::record_acknowledgment(const Transmission& newest, TimePoi
     }
     return;
   }
-  queue_start_time_ = queue_start_time_.value_or(now);
+  // While the delay falls, the link is faster than the stream and is delivering the backlog of a stall.
+  if (!queue_start_time_ || (!bytes_per_second_ && queue_delay < queue_start_delay_ - kMinDelayDecrease)) {
+    queue_start_time_ = now;
+    queue_start_delay_ = queue_delay;
+  }
   // TCP needs some round trips to clear the backlog of a stall.
   const bool is_standing = now - *queue_start_time_ >= kInterval + 2 * base_latency_;
   if (bytes_per_second_ || is_standing) {

@@ -50,6 +50,7 @@ class UplinkController {
   std::uint64_t acknowledged_offset_ = 0;
   Duration base_latency_{};  // Of an acknowledgment without a queue of this stream.
   std::optional<TimePoint> queue_start_time_;
+  Duration queue_start_delay_{};
   std::optional<double> bytes_per_second_;
   bool has_excessive_queue_ = false;
 };

@@ -19,7 +19,7 @@ from harness.phone_link import PhoneLink
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=35, core_count=2)]
 
 
 def main():

@@ -263,7 +263,7 @@ class Publisher:
         error = link.connection.error
         if error and error.code not in _LOST_CODES:
             raise error
-        if now - self._progress_time > self._timeout:
+        if now - self._progress_time > self._timeout and not (link.has_answered() and link.is_answering()):
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{error or f'relay {self.relay_address} does not answer'}")
         if now > self._end_deadline:

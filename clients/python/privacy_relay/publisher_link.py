@@ -33,6 +33,9 @@ class PublisherLink:
     def is_answering(self) -> bool:
         return not self.connection.error and self.silence_start_time == math.inf
 
+    def has_answered(self) -> bool:
+        return self._open_time is None
+
     def send_message(self, message: object) -> None:
         """Send a message after which the relay is expected to send one."""
         self._unanswered_send_time = min(self._unanswered_send_time, self._clock.now)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 _TARGET_DELAY = 0.25
 _INTERVAL = 0.5
 _MAX_DELAY = 2
+_MIN_DELAY_DECREASE = 0.05
 _PROBE_FACTOR = 1.25
 _UNLIMITED_RATE_FACTOR = 2
 
@@ -24,6 +25,7 @@ class UplinkController:
         self.bytes_per_second: float | None = None  # The measured rate, while the uplink is the bottleneck.
         self._declared_bytes_per_second = declared_bytes_per_second
         self._sent_offset = 0
+        self._queue_start_delay = 0.0
         self.reset_connection()
 
     def reset_connection(self) -> None:
@@ -55,7 +57,10 @@ class UplinkController:
                 if self.bytes_per_second >= _UNLIMITED_RATE_FACTOR * self._declared_bytes_per_second:
                     self.bytes_per_second = None
             return
-        self._queue_start_time = min(self._queue_start_time, now)
+        # While the delay falls, the link is faster than the stream and is delivering the backlog of a stall.
+        is_falling = queue_delay < self._queue_start_delay - _MIN_DELAY_DECREASE
+        if self._queue_start_time == math.inf or (is_falling and self.bytes_per_second is None):
+            self._queue_start_time, self._queue_start_delay = now, queue_delay
         is_standing = now - self._queue_start_time >= _INTERVAL + 2 * self.base_latency
         if is_standing or self.bytes_per_second is not None:
             self.bytes_per_second = (newest.end_offset - newest.acknowledged_offset) / latency

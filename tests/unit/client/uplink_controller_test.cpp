@@ -62,6 +62,12 @@ TEST_F(UplinkControllerTest, StallAndLongRoundTripDropNothing) {
   EXPECT_FALSE(uplink.has_excessive_queue());
 }
 
+TEST_F(UplinkControllerTest, StallOnAFiniteLinkDropsNothing) {
+  run_stream(750'000, 2);
+  idle_time = now + 3500ms;
+  EXPECT_EQ(run_stream(750'000, 15).dropped_count, 0);
+}
+
 TEST_F(UplinkControllerTest, CollapsedLinkIsReportedAndBoundedOnTheNextConnection) {
   run_stream(37'500, 4);
   ASSERT_TRUE(uplink.has_excessive_queue());
