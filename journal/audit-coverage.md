@@ -66,6 +66,8 @@ The first design skipped this question if one stream's frames spanned the period
 - **Cost.** A stop that most controllers miss counts as a crash. An exit waits up to 300 ms for all of them.
 - **Test.** `tests/regressions/audit_confirms_run_without_log.py`.
 
+With 21 faults in 22 s on four relays, `audit_under_random_faults.py` gets 19 confirmations in 459 queries. With graceful restarts only, every period is confirmed in the end.
+
 ## What remains
 
 Coverage is not sealed, so root on a relay and on its copy's holder can hide a whole

@@ -12,3 +12,4 @@
 
 A later model test found the same loss after an abandoned grant, and that `--grace` ran out on such a grant before `--wait` did. Until the first frame,
 the later of the two deadlines now applies. `unopened_grant_costs_waiting_subscriber_frames.py` shows both.
+If the stream starts 13 s after the grant, its first 47 frames are still black; why the subscriber is that late was not traced.

@@ -155,8 +155,9 @@ def test_dead_relay_without_the_stream_matters_until_its_leases_end(start_cluste
     kill_time = time.time()
     stream.wait_for_confirmation(earlier_time)
     wait_until(lambda: "a simultaneous stream" in stream.audit_period(kill_time).stderr)
-    wait_until(lambda: stream.audit_period(time.time() - 4).returncode == 0, timeout=60)
-    down_time = time.time() - 2
+    down_time = kill_time + 14 + WINDOW_SECONDS  # After max_outage_ms and twice lease_ms.
+    time.sleep(max(0, down_time - time.time()))
+    stream.wait_for_confirmation(down_time)
     start_nodes([dead_relay])
     stream.wait_for_confirmation(down_time)
     assert stream.audit_period(kill_time).returncode == 2
