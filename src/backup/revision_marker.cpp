@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
+#include <regex>
 
 #include "database/database.h"
 #include "process/system_call.h"
@@ -53,6 +55,18 @@ void RevisionMarker::raise_position(const wire::LogPosition& position) {
   path_ = new_path;
   sync_directory(path_.parent_path());
   position_ = position;
+}
+
+std::uint64_t find_highest_marked_revision(const fs::path& directory) {
+  const std::regex marker_pattern("(.+)-revision-[0-9]{20}-[0-9a-f]{16}");
+  std::uint64_t revision = 0;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    const std::string name = path.filename();
+    if (std::smatch match; std::regex_match(name, match, marker_pattern)) {
+      revision = std::max(revision, RevisionMarker(directory / match.str(1)).get_revision());
+    }
+  }
+  return revision;
 }
 
 }  // namespace privacy_relay::backup

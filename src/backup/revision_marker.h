@@ -27,4 +27,7 @@ class RevisionMarker {
   wire::LogPosition position_;
 };
 
+// The highest revision among the markers of all files in `directory`, or 0 without a marker.
+[[nodiscard]] std::uint64_t find_highest_marked_revision(const std::filesystem::path& directory);
+
 }  // namespace privacy_relay::backup

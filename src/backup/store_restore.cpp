@@ -136,14 +136,15 @@ class Restore {
     }
   }
 
-  // Without complete records, only the marker beside the backup knows the earlier restores from it.
+  // Without complete records, only the markers in the backup's directory record the earlier restores.
   void skip_earlier_restore() {
     if (options_.backup_path.empty() || summary_.incompleteness.empty()) {
       return;
     }
-    const RevisionMarker marker(std::filesystem::absolute(options_.backup_path));
+    const std::uint64_t revision =
+        find_highest_marked_revision(std::filesystem::absolute(options_.backup_path).parent_path());
     // A restore's revision is that of the second after its time.
-    const sys_seconds earlier_time = sys_seconds(seconds(marker.get_revision() / kRevisionsPerSecond)) - 1s;
+    const sys_seconds earlier_time = sys_seconds(seconds(revision / kRevisionsPerSecond)) - 1s;
     if (time_ < earlier_time) {
       time_ = earlier_time + kClockErrorMargin;
     }
