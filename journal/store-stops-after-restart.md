@@ -13,6 +13,9 @@ ends there, the disk is current and etcd starts on it.
 
 `status` now shows why a supervisor waits, instead of etcd's refused connection.
 
+An independent model test of that fix froze the third member's disk instead of killing it, and no write succeeded: its supervisor still reported `voting`, so there were two voters.
+A member that reports a stall now counts as unreachable, both when the token is deposited and when it is consumed. In the few seconds before it reports the stall, it can still get the token.
+
 ## What remains, and why
 
 After a crash the member waits. Let A run, B restart and C be down. B and C may have acknowledged a write that A never received. B with a disk from just before that write
@@ -28,4 +31,4 @@ A stop takes up to 2 s longer if another member does not answer. One route betwe
 
 ## Tests
 
-The regression case `store_stops_after_restart_with_member_down`, whose variant `--crash` is an expected failure, and `test_stop_token_admits_no_old_disk`.
+The regression case `store_stops_after_restart_with_member_down`, whose variant `--crash` is an expected failure, `stop_token_unused_beside_stalled_member`, and `test_stop_token_admits_no_old_disk`.

@@ -187,10 +187,12 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
   }
 }
 
+// A voter reports a `detail` only while its disk is stalled. It then cannot vote, and counts as unreachable.
 std::vector<std::size_t> StoreSupervisor::list_other_voters(const Statuses& statuses) const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
-    if (index != options_.index && statuses[index] && statuses[index]->state == MemberState::kVoting) {
+    if (index != options_.index && statuses[index] && statuses[index]->state == MemberState::kVoting &&
+        statuses[index]->detail.empty()) {
       indexes.push_back(index);
     }
   }
