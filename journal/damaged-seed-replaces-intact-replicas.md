@@ -32,7 +32,7 @@ side is wrong. The supervisor depends on a second file format of etcd 3.4.
 
 I expected a leader whose file changes while it runs to serve the deleted face. It returned a record that could not be decrypted, for as long as it led. `VoterMonitor` now compares
 `HashKV` of the three members at one revision. A member that differs twice from both others stops and goes through the join above, so a false alarm costs only a rejoin. In the
-regression case, `face get` reported the deletion after 3.8 s. Each member's etcd hashes about 12 MiB a second on average for this, and less for a database under 12 MiB.
+regression case, `face get` reported the deletion after 3.8 s. Each member's etcd hashes up to 12 MiB a second on average for this, and [writes wait meanwhile](database-hash-stalls-writes.md).
 
 Until the next comparison, a member that joins with an empty disk still copies the damage. That takes two faulty disks at once; the intact member then keeps its replica and waits for an operator.
 

@@ -106,15 +106,22 @@ void VoterMonitor::check_database(const Statuses& statuses, const std::stop_toke
                            kMinHashPeriod, kMaxHashPeriod);
   const auto revision =
       static_cast<std::int64_t>(std::ranges::min(statuses, {}, &store::EtcdStatus::revision).revision);
-  std::vector<store::DatabaseHash> hashes;
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    sleep_unless_stopped(stop_token, {});
-    hashes.push_back(client_.hash_database(index, revision));
+  const store::DatabaseHash own_hash = client_.hash_database(own_index_, revision);
+  std::vector<store::DatabaseHash> hashes{own_hash};
+  const auto has_majority = [&](const store::DatabaseHash& hash) {
+    return std::ranges::count(hashes, hash) > std::ssize(statuses) / 2;
+  };
+  // etcd applies no write while it hashes, so the leader is requested last, and only if the result needs it.
+  for (const bool is_leader : {false, true}) {
+    for (std::size_t index = 0; index < statuses.size() && !has_majority(own_hash); ++index) {
+      if (index != own_index_ && statuses[index].is_leader() == is_leader) {
+        sleep_unless_stopped(stop_token, {});
+        hashes.push_back(client_.hash_database(index, revision));
+      }
+    }
   }
-  const store::DatabaseHash own_hash = hashes[own_index_];
   const bool has_mismatch = std::ranges::any_of(hashes, [&](const store::DatabaseHash& other) {
-    return other.compact_revision == own_hash.compact_revision && other != own_hash &&
-           std::ranges::count(hashes, other) > std::ssize(hashes) / 2;
+    return other.compact_revision == own_hash.compact_revision && other != own_hash && has_majority(other);
   });
   hash_mismatch_count_ = has_mismatch ? hash_mismatch_count_ + 1 : 0;
   if (has_mismatch) {
