@@ -98,8 +98,9 @@ lost group but not for how long it had been lost, so each restart began the wait
 in steps of a 32nd. A wall clock time would have needed no rewriting, but leases rely on no wall clock. With a bound of 30 s and a restart after
 25 s, a write waited 56 s before and 31 s after, in one run each.
 
-If no relay was left to form a new group, a restart still began the wait again: the lost group was then the current one, and the record cannot
-say that no grant has named it. A controller now replaces it with an empty group after two leases without a grant. In `restart_repeats_wait_for_lost_relays`, an override is acknowledged
+If no relay was left to form a new group, a restart still begins the wait again: the lost group is then the current one, and the record cannot
+say that no grant has named it. That bug is open, and `restart_repeats_wait_for_lost_relays` is an expected failure. An empty group after two leases without a grant fixed it, but
+[blanked running streams](empty-group-ends-group-leases.md) and was reverted.
 31 s after the loss, with a bound of 30 s. The cost: relays that return after such a silence have no group lease from that controller until it has stored a new group.
 
 The wait itself cannot be shorter, because the lost members may renew each other's leases behind a partition. The wait of new relays still begins again at a restart: a grant needs no store, so no record bounds the time of the last one.

@@ -393,16 +393,14 @@ void LeaseGroups::advance_serial() {
 void LeaseGroups::select_group() {
   GroupMembers members = select_group_members(list_member_candidates());
   // Relays reconnect to a restarted controller at different times, and the first ones must not form the
-  // group. Only a group that has ended has a stored expiry, so an empty one replaces it after a long silence.
-  const bool is_silence_short = serial_ <= last_grant_serial_ + count_periods(2 * options_.lease);
-  if (serial_ <= first_serial_ + kFenceLagPeriods || (members.empty() && is_silence_short) ||
+  // group. A controller that hears no relay may be the one that is cut off.
+  if (serial_ <= first_serial_ + kFenceLagPeriods || members.empty() ||
       history_.get_groups().size() >= kMaxGroupCount) {
     members = get_members();
   }
   if (members != get_members() && members == selected_members_ && stored_groups_.is_stored()) {
     spdlog::info("the lease group is now [{}]", fmt::join(members, ", "));
-    const Duration delegation = std::min(options_.max_outage, get_remaining_delegation(last_grant_serial_));
-    history_.start_group(members, serial_, get_granter_expiry(delegation, runtime_.now()));
+    history_.start_group(members, serial_, get_granter_expiry(options_.max_outage, runtime_.now()));
     sent_fences_.clear();
   }
   selected_members_ = std::move(members);

@@ -13,7 +13,7 @@ from harness.environment import IS_CONTROL
 from harness.operations import kill_nodes, run_checked, start_nodes_without_waiting, wait_for_lease_groups
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45)]
+VARIANTS = [Variant(seconds=65, xfail="strict")]
 MAX_OUTAGE_SECONDS = 30
 
 
