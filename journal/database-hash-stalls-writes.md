@@ -6,7 +6,7 @@ of 19 ms took 0.65 to 1.44 s, two or three times every 56 s. Without the compari
 **Cause.** Each member requested `HashKV` from all three, so the leader hashed three times in a period. That etcd applies no write while it hashes is inferred from the period of the stalls.
 
 **Partial fix.** A member requests the leader's hash last, and stops once a majority has its own hash. Among intact members, only the leader's supervisor then requests it. Every
-mismatch is still found. One stall in each period remains.
+mismatch is still found. One stall in each period remains: 0.68 and 0.71 s, 56 s apart, in one run of 1,712 writes.
 
 | Option, not built | Why |
 | --- | --- |
