@@ -75,3 +75,6 @@ stream, though not a part of one.
 
 `tests/integration/test_audit_coverage.py` checks both directions on real processes. `PRIVACY_RELAY_AUDIT_SEEDS` selects
 the seeds of its random faults.
+
+An independent model test found that a downtime starts too early if the controllers restart with a lower `max_outage_ms` than that of their last grants.
+The file should keep the largest value; that has not been tried. `audit_trusts_lowered_max_outage.py` is an expected failure.

@@ -6,3 +6,4 @@
 - **Failed.** Ending Python's report with the deadline: with `timeout=2` it no longer outlasted a restart of the controllers. It now continues in the background.
 - **Cost.** `publish` gives up after 20 s offline, where it could succeed after up to 60 s. Its viewers then wait for their own timeout.
 - **Test.** `tests/regressions/end_timeout_is_exceeded.py`.
+- **Regression.** An independent model test found that a Python program which exits lost that report. `finish()` now awaits it until the deadline (`python_exit_loses_end_report.py`).

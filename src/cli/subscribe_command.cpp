@@ -127,7 +127,8 @@ class SubscribeJob : private SubscriptionHandler {
 
   void on_finished(const std::optional<wire::Error>& result) override {
     std::optional<wire::Error> error = result;
-    if (!error && !is_subscribed_) {
+    const bool is_located_after_end = subscription_->get_placement().has_end_sequence();
+    if (!error && (!is_subscribed_ || (is_located_after_end && frame_count_ == 0))) {
       options_.previous_stream = StreamId{subscription_->get_placement().stream_id()};
       error = make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} ended before the first requested frame",
                                                            to_integer(options_.previous_stream)));

@@ -1,6 +1,7 @@
 """A TLS connection that carries framed messages."""
 import asyncio
 import contextlib
+import ipaddress
 import socket
 import struct
 import time
@@ -23,6 +24,15 @@ def split_address(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or int(port) > 65535:
         raise ValueError(f"address is {address!r}, expected host:port or [ipv6]:port")
     return host.strip("[]"), int(port)
+
+
+def _get_connect_timeout(host: str) -> float:
+    """The timeout includes the lookup of a name, which takes 5 s if the first name server is down."""
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return _HANDSHAKE_TIMEOUT
+    return _CONNECT_TIMEOUT
 
 
 class Connection(asyncio.Protocol):
@@ -120,7 +130,7 @@ class Connection(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         try:
             host, port = split_address(self.address)
-            async with asyncio.timeout(_CONNECT_TIMEOUT):
+            async with asyncio.timeout(_get_connect_timeout(host)):
                 transport, _ = await loop.create_connection(asyncio.Protocol, host, port,
                                                             happy_eyeballs_delay=_NEXT_ADDRESS_DELAY)
             with contextlib.closing(transport):

@@ -190,7 +190,8 @@ class Publisher:
             if self._is_ending and self._confirms_end(error.end_sequence):
                 return  # A relay has emitted every frame, and only its confirmation was lost.
             if self._is_ending and error.code in _LOST_CODES:
-                self._start_end_report()
+                self._stop_probing()
+                await asyncio.wait([self._start_end_report()], timeout=self._end_deadline - self._clock.now)
             raise
         finally:
             if self._report_task and self._is_ended:
@@ -339,12 +340,13 @@ class Publisher:
         return stored_frame_count == self._next_sequence and (
             not self._report_task or self._acknowledged_count == self._next_sequence)
 
-    def _start_end_report(self) -> None:
+    def _start_end_report(self) -> asyncio.Task[None]:
         if not self._report_task:
             request = self._create_resume_request(self._next_sequence)
             self._report_task = asyncio.create_task(self._report_end(request))
             _REPORT_TASKS.add(self._report_task)
             self._report_task.add_done_callback(_REPORT_TASKS.discard)
+        return self._report_task
 
     async def _report_end(self, request: messages.ResumeRequest) -> None:
         """With the frame count, subscribers complete the stream with black frames."""
