@@ -16,3 +16,8 @@ creator from a photograph of the creator.
 
 **Test.** `StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrames`. `test_face_inside_the_creators_ellipse_is_covered` and
 `tests/regressions/creator_hidden.py` are expected failures. A false match has no test, because the project has no such pair of photographs.
+
+## A moving creator was held as a stranger
+
+An independent model test found that one failed match hid part of a moving creator's face for up to 10 frames. The unmatched box was compared with the creator's current position.
+It is now compared with the first matched position after it. Test: `tests/regressions/moving_creator_is_held_as_stranger.py`.

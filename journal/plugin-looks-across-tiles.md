@@ -23,3 +23,11 @@ take under 57 ms for one copy. The simulator's service time does not depend on t
 **Open.** Two copies of over about 8,200 tiles exceed the worker protocol's limit, so such frames are dispatched as before. A model that scales its whole input sees the copy at half its height.
 
 **Test.** `tests/unit/verify/cross_tile_test.cpp` and `test_face_that_spans_tiles_is_never_emitted`, whose large frame is an expected failure.
+
+## Open regressions
+
+An independent model test of the intact copy found two. The copy stays, because the old bug was a leak.
+
+- A plugin whose time follows the tile count has half the capacity, and is all black above about 57 ms a frame (`intact_copy_blanks_slow_plugin.py`).
+- Differing copies count as a fault of the workers, so one stream's cross-tile faces raise the quorum and blank the relay's other streams (`cross_tile_frame_blanks_other_streams.py`).
+  Not counting them fixed that, but then a real fault no longer raised the quorum. Untried: not counting them only if two workers' outputs are equal.

@@ -13,3 +13,6 @@ The end is an error if no packet has arrived for libsrt's idle timeout. The time
 later. A sender that pauses for 5 s and then closes is reported too.
 
 The test is `tests/regressions/silent_srt_peer_succeeds.py`.
+
+**An open regression.** An independent model test found that a sender with a latency of 5 s, which waits that long before it closes, is taken for silent: only data packets count as arrivals.
+No frame is lost, and the old bug was a false success, so the fix stays. `tests/regressions/srt_close_after_latency_is_a_timeout.py` is the expected failure.

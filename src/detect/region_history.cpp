@@ -91,12 +91,17 @@ std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, 
 std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNumber sequence,
                                                     PictureSize size, const Box& creator_face) {
   std::vector<Box> held_boxes;
-  for (auto [entry, end] = find_held_pictures(stream, sequence); entry != end; ++entry) {
-    const std::optional<PictureBoxes>& boxes = entry->second.boxes;
+  // Backward, so that each picture is compared with the creator's next known position.
+  Box next_face = creator_face;
+  for (auto [begin, entry] = find_held_pictures(stream, sequence); entry != begin;) {
+    const std::optional<PictureBoxes>& boxes = (--entry)->second.boxes;
+    if (boxes && boxes->has_creator) {
+      next_face = scale_box(boxes->creator_face, boxes->size, size);
+    }
     if (!boxes || boxes->strangers.empty()) {
       continue;
     }
-    const auto get_overlap = std::bind_front(compute_overlap, scale_box(creator_face, size, boxes->size));
+    const auto get_overlap = std::bind_front(compute_overlap, scale_box(next_face, size, boxes->size));
     const Box nearest_face = std::ranges::max(boxes->strangers, {}, get_overlap);
     const bool is_creator = !boxes->has_creator && get_overlap(nearest_face) >= kMinTrackOverlap;
     for (const Box& face : boxes->strangers) {

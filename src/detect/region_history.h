@@ -23,6 +23,7 @@ class RegionHistory {
     std::vector<Box> covers;
     std::vector<Box> strangers;  // The faces that may be in front of the creator's.
     bool has_creator = false;    // If false, one of `strangers` may be the creator's own face.
+    Box creator_face;
   };
 
   // Marks the picture as pending, at most until the result is destroyed.

@@ -55,16 +55,6 @@ void AttemptSender::start_canary(PendingFrame& canary, const PendingFrame& frame
   }
 }
 
-// True if the canary would wait for the slot of `attempt`, and then end after the deadline.
-bool AttemptSender::is_own_canary_too_late(const PendingFrame& frame, const SentAttempt& attempt,
-                                           TimePoint now) const {
-  // Two service times, and 20% for their variance.
-  constexpr double kServiceFactor = 2.4;
-  return attempt.is_held_by_link() && attempt.link->get_pending_count() >= attempt.link->get_slot_count() &&
-         kServiceFactor * attempt.link->get_load().get_service_seconds(now, context_.pool.get_averages()) >
-             to_seconds(frame.deadline - attempt.send_time);
-}
-
 // A leak needs a fault on every worker of the frame, so any one of them can expose it.
 void AttemptSender::start_own_canary_if_due(FrameTable& frames, PendingFrame& frame, TimePoint now) {
   using CanaryState = SentAttempt::CanaryState;
@@ -97,11 +87,6 @@ void AttemptSender::start_own_canary_if_due(FrameTable& frames, PendingFrame& fr
   }
   if (selected_member == nullptr) {
     return;
-  }
-  if (is_own_canary_too_late(frame, frame.attempts[selected_index], now) &&
-      frame.verifier->accepts_parallel_canary(frame.verification)) {
-    const WorkerChoice other = select_worker(frame, frame.verifier, context_.pool, now);
-    selected_member = other.member != nullptr ? other.member : selected_member;
   }
   if (is_first) {
     context_.pool.get_meter().record_own_canary();

@@ -19,8 +19,6 @@ class AttemptSender {
   void run_maintenance(Duration elapsed, std::size_t stream_count);
 
  private:
-  [[nodiscard]] bool is_own_canary_too_late(const PendingFrame& frame, const SentAttempt& attempt,
-                                            TimePoint now) const;
   void prepare_canary(PendingFrame& canary, const PendingFrame& frame, TimePoint now);
   [[nodiscard]] bool should_keep_previous_face(const PendingFrame& frame, TimePoint now) const;
   [[nodiscard]] WorkerChoice select_and_prepare(PendingFrame& frame, TimePoint now);

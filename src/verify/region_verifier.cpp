@@ -139,7 +139,7 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
   // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
   history_->record_boxes(
       binding.stream, binding.sequence,
-      {size, mask.hidden_boxes, list_strangers_in_front(mask), !mask.creator_outlines.empty()},
+      {size, mask.hidden_boxes, list_strangers_in_front(mask), !mask.creator_outlines.empty(), creator_face},
       policy_ == MaskingPolicy::kCreatorOnly || has_own_canary(verification));
   const bool needs_history = policy_ == MaskingPolicy::kStrangers || !mask.creator_outlines.empty();
   if (needs_history && !is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {

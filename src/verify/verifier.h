@@ -111,10 +111,6 @@ class Verifier {
     return std::nullopt;
   }
 
-  // True if a canary on another worker may replace an own canary that would end after the deadline.
-  [[nodiscard]] virtual bool accepts_parallel_canary(const Verification& /*verification*/) const {
-    return false;
-  }
   // True if a frame without a reference face would not reveal a worker that uses another one.
   [[nodiscard]] virtual bool needs_reference() const { return false; }
   // True if workers must never receive a reference face.

@@ -56,11 +56,6 @@ bool WitnessVerifier::requires_own_canary(const Verification& verification) cons
   return !get_transform().has_checker() || monitor_.has_recent_fault(verification.start_index);
 }
 
-// The intact copy exposes a worker that skips one tile, which is the fault that only an own canary found.
-bool WitnessVerifier::accepts_parallel_canary(const Verification& verification) const {
-  return Decoys::has_intact_copy(get_transform(), parse_dimensions(verification.input.view()).value());
-}
-
 // The vote of a worker that has since been wrong on another frame still dissents, but confirms nothing.
 WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verification) const {
   const std::uint32_t quorum_size = monitor_.get_quorum_size(verification.start_index);

@@ -19,7 +19,6 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Verdict verify_result(Verification& verification, const AttemptResult& result) override;
   [[nodiscard]] std::optional<VerifiedFrame> release_frame(const Verification& verification, TimePoint now,
                                                            bool is_near_deadline) override;
-  [[nodiscard]] bool accepts_parallel_canary(const Verification& verification) const override;
   // Without a reference, no decoy has to stay visible.
   [[nodiscard]] bool needs_reference() const override { return true; }
 

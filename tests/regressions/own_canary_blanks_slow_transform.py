@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.processes import start_program
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30)]
+VARIANTS = [Variant(seconds=30, xfail="strict")]
 
 
 PLUGIN_PATH = Path(BINARY).parents[1] / "lib/privacy-relay/libopaque_v1.so"

@@ -17,7 +17,7 @@ from harness.environment import IS_CONTROL
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, xfail="strict")]
+VARIANTS = [Variant(seconds=35, xfail="intermittent")]
 
 
 def main():

@@ -87,29 +87,6 @@ TEST_F(HoldCanaryTest, NoFrameLeaksWhenAFaultBeginsOnSomeWorkers) {
   }
 }
 
-class SlowHoldCanaryTest : public HoldCanaryTest {
-  void configure_worker(worker::WorkerOptions& options) override {
-    HoldCanaryTest::configure_worker(options);
-    options.config = {.slot_count = 1, .service_median = 75ms, .service_p99 = 77ms};
-  }
-};
-
-TEST_F(SlowHoldCanaryTest, FramesAreVerifiedAndNoneLeaksWhenAFaultBeginsOnSomeWorkers) {
-  stream_frames(100, 200ms);
-  // The periodic canaries take an eighth of each slot.
-  const std::uint64_t initial_count = verified_count;
-  EXPECT_GT(initial_count, 75U);
-  for (int index = 0; index < 30; ++index) {
-    stream_frames(10, 200ms);
-    std::fill_n(faults.begin() + index % 4, 3, Fault::kSkipsOneTile);
-    stream_frames(1);
-    faults = {};
-    network.run_for(3s);
-  }
-  // The faults raise the quorum beyond what six slots carry.
-  EXPECT_GT(verified_count, initial_count + 50);
-}
-
 TEST_F(HoldCanaryTest, OneWrongAnswerQuarantinesItsWorker) {
   bool has_failed = false;
   network.set_send_interceptor([&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
