@@ -12,3 +12,6 @@ busy relays serve, and would not cover relays that are added later.
 **Cost.** In that state an added or restarted relay receives only new streams, and no stream returns to its zone.
 
 **Test.** `tests/regressions/added_relay_sheds_witness_streams.py`.
+
+**Own canaries were counted twice.** This test failed after [the change of the capacity estimate](capacity-of-each-worker.md), with 14 streams admitted instead of 27. An own canary was
+charged to its frame and also subtracted from the capacity, probably hidden until then by the overestimate at half load. It is now only charged, and 4 of 4 runs admit 27.
