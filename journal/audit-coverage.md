@@ -77,4 +77,4 @@ stream, though not a part of one.
 the seeds of its random faults.
 
 An independent model test found that a downtime starts too early if the controllers restart with a lower `max_outage_ms` than that of their last grants.
-The file should keep the largest value; that has not been tried. `audit_trusts_lowered_max_outage.py` is an expected failure.
+That is fixed: the file keeps the largest value for each relay (`audit_trusts_lowered_max_outage.py`).

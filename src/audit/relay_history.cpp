@@ -69,6 +69,7 @@ void RelayHistory::record_contact(RelayAddress relay) {
   const auto [entry, is_new] = relays_.try_emplace(relay.name());
   RelayAddress& known = entry->second;
   *relay.mutable_downtimes() = known.downtimes();
+  relay.set_max_lease_nanoseconds(std::max(known.max_lease_nanoseconds(), max_lease_nanoseconds_));
   if (!is_new) {
     if (!known.has_stopped()) {
       add_downtime(relay, get_downtime_start(known),
@@ -111,7 +112,8 @@ std::uint64_t RelayHistory::get_downtime_start(const RelayAddress& relay) const 
                                              : relay.contact_unix_nanoseconds();
   }
   // The file may lack the last contacts with an earlier process of this controller.
-  return std::max(relay.contact_unix_nanoseconds(), process_start_time_) + max_lease_nanoseconds_;
+  return std::max(relay.contact_unix_nanoseconds(), process_start_time_) +
+         std::max(relay.max_lease_nanoseconds(), max_lease_nanoseconds_);
 }
 
 void RelayHistory::save_changes() {

@@ -19,7 +19,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70, xfail="strict")]
+VARIANTS = [Variant(seconds=70)]
 WINDOW_SECONDS = 2
 MARGIN_SECONDS = WINDOW_SECONDS + 6  # `audit` also reads 5 s before and after the period.
 SEAL_TIMEOUT_SECONDS = 20
