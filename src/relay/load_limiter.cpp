@@ -22,6 +22,7 @@ constexpr double kMinIncrease = 0.002;
 
 void LoadLimiter::apply_limit(double frames_per_second) {
   limit_ = std::max(std::min(limit_.value_or(frames_per_second), frames_per_second), 1.0);
+  applied_limit_ = *limit_;
 }
 
 void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
@@ -45,9 +46,11 @@ void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
   if (backlog_duration_ >= (limit_ ? kInterval / 2 : kInterval) && rates.kept_frames_per_second > 0) {
     limit_ = kDecreaseFactor * rates.kept_frames_per_second;
     backlog_duration_ = {};
+    applied_limit_ = 0;
   } else if (limit_ && is_busy && sample.queue_wait > kQueueTarget) {
     // The last increase has filled the pool. Taking it back before frames are late spares the kept streams.
-    limit_ = std::min(*limit_, kBusyUtilization * std::max(rates.kept_frames_per_second, 1.0));
+    limit_ = std::min(
+        *limit_, std::max(kBusyUtilization * std::max(rates.kept_frames_per_second, 1.0), applied_limit_));
   } else if (limit_ && !is_late && sample.utilization < kMaxUtilization) {
     // With few streams, the limit is far above the kept rate before the next stream fits.
     const double growth =
@@ -55,6 +58,7 @@ void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
     *limit_ *= 1 + std::max(kBusyUtilization - utilization_ * growth, kMinIncrease);
     if (kDecreaseFactor * *limit_ > rates.offered_frames_per_second) {
       limit_.reset();
+      applied_limit_ = 0;
     }
   }
 }

@@ -34,7 +34,7 @@ class LoadLimiter {
   // Call it every kSweepPeriod, or after each iteration of a loop that is slower.
   void record_sample(Sample sample, StreamRates rates);
 
-  // Lowers the limit to `frames_per_second`, from where it rises as usual.
+  // Lowers the limit to `frames_per_second`, from where it rises as usual. Only a backlog lowers it further.
   void apply_limit(double frames_per_second);
 
   // In frames per second. Absent unless the relay has been overloaded recently.
@@ -50,6 +50,7 @@ class LoadLimiter {
   bool has_backlog_ = false;
   double utilization_ = 0;
   std::optional<double> limit_;
+  double applied_limit_ = 0;  // Of apply_limit(), until a backlog or the end of the limit.
 };
 
 }  // namespace privacy_relay::relay

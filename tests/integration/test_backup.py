@@ -203,6 +203,7 @@ def test_restore_keeps_a_direct_override_that_only_the_controllers_have(cluster,
     assert list_registered_creators(cluster, [7]) == [7]
     listing = cluster.run_command("admin", "overrides", "--json", check=False)
     assert [entry["target"] for entry in json.loads(listing.stdout)] == ["7"]
+    assert listing.returncode == 0 or "no relay has reported" in listing.stderr
 
 
 def test_lease_groups_outlast_an_emptied_store_without_faces(cluster):

@@ -9,6 +9,7 @@ then joins at once and shows the creator, although the holders have not been dow
 --control: the store's disks are put back instead of a restore.
 """
 
+import json
 import time
 
 from harness.case import run_main
@@ -42,7 +43,8 @@ def main():
         )
         print(run_checked(cluster, "admin", "force-black", 7, "--relay", cluster.get_address("relay-1")))
         wait_until(
-            lambda: '"7"' in cluster.run_command("admin", "overrides", "--json").stdout,
+            lambda: json.loads(cluster.run_command("admin", "overrides", "--json").stdout)
+            == [{"kind": "force-black", "target": "7"}],
             10,
             "the override on the controllers",
         )
