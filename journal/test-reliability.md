@@ -130,3 +130,8 @@ Four tests failed that way after changes to the registry and the leader. None of
 
 `test_workers_with_one_certificate_never_confirm_each_other` failed once because none of 90 frames went to workers 0 and 1 together. A relay selects the cheapest workers, so it
 need not use every pair. The test now stops the third worker during that control. Its assertions are unchanged.
+
+## A put that committed after its timeout
+
+`test_stop_token_admits_no_old_disk` once read the earlier of two values. Its first put had timed out in the paused leader, and committed after the second when that member resumed.
+Pausing the leader repeats this without any restart in 5 of 6 runs, and the key's version then counts the extra put. The registry's writes are conditional, so they cannot do that. The test now writes before the pause.

@@ -27,7 +27,7 @@ REPORT_KEYS = (
 Sample = collections.namedtuple("Sample", "time cpu_ticks idle_ticks")
 
 
-def find_controller_pid(host_process):
+def find_controller_pid(host_process: subprocess.Popen[bytes]) -> str | None:
     for path in Path(f"/proc/{host_process.pid}/task").glob("*/children"):
         for pid in path.read_text().split():
             if "controller" in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
@@ -35,25 +35,25 @@ def find_controller_pid(host_process):
     return None
 
 
-def read_cpu_ticks(host_process):
+def read_cpu_ticks(host_process: subprocess.Popen[bytes]) -> int | None:
     with contextlib.suppress(OSError):
         pid = find_controller_pid(host_process)
         return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15]))
     return None
 
 
-def read_idle_ticks(cores):
+def read_idle_ticks(cores: list[int]) -> float:
     rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
     return sum(int(rows[f"cpu{core}"][4]) + int(rows[f"cpu{core}"][5]) for core in cores) / len(cores)
 
 
-def print_cpu_use(samples, start_time):
+def print_cpu_use(samples: list[Sample], start_time: float) -> None:
     samples = [sample for sample in samples if sample.time >= start_time and None not in sample.cpu_ticks]
     intervals = list(zip(samples[::4], samples[4::4] + samples[-1:]))
     intervals = [(first, last) for first, last in intervals if first is not last]
     for index in range(CONTROLLER_COUNT):
-        def get_percentage(first, last):
-            return round((last.cpu_ticks[index] - first.cpu_ticks[index]) / (last.time - first.time))
+        def get_percentage(first: Sample, last: Sample) -> int:
+            return int(round((last.cpu_ticks[index] - first.cpu_ticks[index]) / (last.time - first.time)))
 
         peak = max(map(get_percentage, samples, samples[1:]), default=0)
         print(f"controller-{index} CPU %/4 s:", *(get_percentage(*pair) for pair in intervals),
@@ -62,8 +62,8 @@ def print_cpu_use(samples, start_time):
     print("load cores idle %:", *idle_percentages)
 
 
-def print_log_summary(directory, start_time):
-    elections, message_counts = [], collections.Counter()
+def print_log_summary(directory: Path, start_time: float) -> None:
+    elections, message_counts = [], collections.Counter[str]()
     for path in directory.glob("*/logs/controller-*.log"):
         for line in path.read_text().splitlines():
             with contextlib.suppress(ValueError):
@@ -77,7 +77,7 @@ def print_log_summary(directory, start_time):
     print("log:", message_counts.most_common(4))
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("binary")
     parser.add_argument("scenario")

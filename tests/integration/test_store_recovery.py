@@ -144,8 +144,10 @@ def test_two_members_restart_while_the_third_runs(store):
 @pytest.mark.parametrize("old_disk", ["before_stop", "earlier_stop"])
 def test_stop_token_admits_no_old_disk(store, old_disk, tmp_path):
     member_a, member_b, member_c = store.stores
-    member_c.pause()
+    # A put that times out in a paused leader commits when that resumes, so this one precedes the pause.
     write_value(member_b, KEY, "registered")
+    member_c.pause()
+    write_value(member_b, "barrier", "paused")
     if old_disk == "before_stop":
         copy_disk(member_b, tmp_path / "old")
     else:
