@@ -20,3 +20,26 @@ the median write. These scenarios use the stand-in transform. The large costs ar
 
 `witness.toml --transform opaque` does not fit 24 cores of a shared host, with either commit. In three alternating runs, c7dc7ce had 392,000, 373,000 and 152,000 blanks per million,
 and 3b3e966 had 361,000, 296,000 and 99,000, after one run with 497,000 beside a build. None had a wrong frame. That says nothing about the cost on a host that can carry it.
+
+## Fan-out limits and the capacity of each worker
+
+0ef6d18 and b560111 ran alternately, three times each, on a 32-core AMD EPYC. `corruption`, `witness` and `admission` had 20 cores, and the others ran beside them on 12.
+
+| Scenario | Commit | Runs passed | Blanks per million | p99 delay, ms | Relay CPU for each frame, µs |
+| --- | --- | --- | --- | --- | --- |
+| `smoke` | 0ef6d18 | 3 | 0; 0; 0 | 29; 28; 29 | 330; 322; 333 |
+| | b560111 | 3 | 0; 0; 0 | 28; 29; 28 | 320; 341; 325 |
+| `popular_stream` | 0ef6d18 | 1 | 0; 10,720; 8,027 | 38; 203; 58 | 139; 138; 136 |
+| | b560111 | 2 | 4,612; 0; 0 | 45; 41; 37 | 144; 137; 127 |
+| `corruption` | 0ef6d18 | 0 | 36; 30,815; 33,783 | 52; 191; 186 | 97; 96; 97 |
+| | b560111 | 1 | 32,208; 3,379; 0 | 195; 92; 42 | 96; 98; 94 |
+| `witness` | 0ef6d18 | 3 | 0; 0; 0 | 47; 43; 47 | 184; 175; 187 |
+| | b560111 | 2 | 0; 0; 4 | 48; 45; 55 | 183; 181; 191 |
+| `admission` | 0ef6d18 | 3 | 0; 0; 0 | 39; 38; 38 | 116; 111; 100 |
+| | b560111 | 3 | 0; 0; 0 | 38; 38; 38 | 105; 103; 108 |
+
+Relay CPU time and dispatches did not change measurably. `admission` admitted 1,126, 1,140 and 1,127 streams before, and 1,137, 1,137 and 1,123 after.
+In the failed runs of `corruption` the load generator lagged by 8 to 37 ms, so 20 cores were too few. The misses of `popular_stream` and `witness` are not traced.
+None of these scenarios uses a transform without a checker, whose dispatches now have twice the tiles.
+
+`reconnect_storm.py` admitted 1.22 to 1.31 times the reported room before, and 1.12 to 1.15 after. Its limit is 1.15, so it remains an intermittent expected failure.
