@@ -43,3 +43,6 @@ In the failed runs of `corruption` the load generator lagged by 8 to 37 ms, so 2
 None of these scenarios uses a transform without a checker, whose dispatches now have twice the tiles.
 
 `reconnect_storm.py` admitted 1.22 to 1.31 times the reported room before, and 1.12 to 1.15 after. Its limit is 1.15, so it remains an intermittent expected failure.
+
+Alone on all 32 cores, `popular_stream` passed 3 of 3 runs on 0697e57 and 1 of 3 on 0ef6d18. `corruption` passed 1 of 3 on each, with 0, 31,252 and 397 blanks per million against 0, 2,018 and 0.
+The host withheld 78 to 175 core-seconds in the failed runs, and 3 and 18 in the others. The worst run shed 23,909 frames, which is not traced.

@@ -135,3 +135,7 @@ need not use every pair. The test now stops the third worker during that control
 
 `test_stop_token_admits_no_old_disk` once read the earlier of two values. Its first put had timed out in the paused leader, and committed after the second when that member resumed.
 Pausing the leader repeats this without any restart in 5 of 6 runs, and the key's version then counts the extra put. The registry's writes are conditional, so they cannot do that. The test now writes before the pause.
+
+## A relay that had nothing left to write
+
+`test_relay_killed_in_the_middle_of_a_frame…` once missed its precondition: all 12 MiB had reached the subscriber. By calculation, the sockets (4 and 6 MiB) and the read buffer (4 MiB) can hold that much. It now waits for 17 MiB.

@@ -139,7 +139,8 @@ def test_relay_killed_in_the_middle_of_a_frame_leaves_no_partial_frame_and_no_ga
     publisher = cluster.start_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
     primary = find_primary(cluster)
     # Nothing reads the subscriber's pipe, so its socket fills and the relay's write stops inside a frame.
-    wait_until(lambda: primary.get_metric("egress_bytes_total") > 12 * len(inputs[0]))
+    # The two sockets and the subscriber's read buffer hold up to 14 frames of 1 MiB.
+    wait_until(lambda: primary.get_metric("egress_bytes_total") > 17 * len(inputs[0]))
     primary.kill()
     output, error_output = subscriber.communicate(timeout=30)
     assert (publisher.wait(30), subscriber.returncode) == (0, 0), error_output
