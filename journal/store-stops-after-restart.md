@@ -14,7 +14,11 @@ ends there, the disk is current and etcd starts on it.
 `status` now shows why a supervisor waits, instead of etcd's refused connection.
 
 An independent model test of that fix froze the third member's disk instead of killing it, and no write succeeded: its supervisor still reported `voting`, so there were two voters.
-A member that reports a stall now counts as unreachable, both when the token is deposited and when it is consumed. In the few seconds before it reports the stall, it can still get the token.
+A member that reports a stall now counts as unreachable, both when the token is deposited and when it is consumed.
+
+That case then failed once in CI, and in 3 of 8 runs side by side. A stalled etcd does not always answer its supervisor, and a missing answer was not reported as a stall.
+It is now, which also gives `status` a cause. No report is needed any more, though: a member that finds no leader for 1.5 s offers its token to every voter. None of 24 runs failed.
+Using the token at every restart was rejected, because the rejoin is what compares the database. A restart in the 3 s before a stall is reported can still propose its own removal, and the store then waits for the stalled disk.
 
 ## What remains, and why
 

@@ -138,4 +138,4 @@ Pausing the leader repeats this without any restart in 5 of 6 runs, and the key'
 
 ## A relay that had nothing left to write
 
-`test_relay_killed_in_the_middle_of_a_frame…` once missed its precondition: all 12 MiB had reached the subscriber. By calculation, the sockets (4 and 6 MiB) and the read buffer (4 MiB) can hold that much. It now waits for 17 MiB.
+`test_relay_killed_in_the_middle_of_a_frame…` once missed its precondition: all 12 MiB had reached the subscriber. The kernel sizes the receive buffer, up to `tcp_rmem`, which was 32 MiB, so no fixed number is enough. The test now subtracts what both sockets hold, and waits until 8 MiB are elsewhere; the subscriber has room for 5.

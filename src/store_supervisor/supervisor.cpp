@@ -140,17 +140,22 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
                       .log = replicas.empty() ? std::nullopt : std::optional(replicas[0].log),
                       .is_bootstrapping = directory_.is_bootstrapping(),
                       .reserved_term = directory_.get_reserved_term()};
+  const TimePoint start_time = loop_.now();
   for (std::uint64_t term = 0;;) {
     publish_status(status);
     const Statuses statuses = client_.get_supervisor_statuses();
-    if (replicas.size() == 1 && consume_stop_token(statuses, replicas[0])) {
+    const std::optional<std::size_t> contact_index = find_contact(statuses);
+    // Two voters that elect no leader have no quorum either, whatever they report.
+    const bool has_quorum = list_other_voters(statuses).size() > 1 &&
+                            (contact_index || loop_.now() - start_time < kLeaderTimeout);
+    if (!has_quorum && replicas.size() == 1 && consume_stop_token(statuses, replicas[0])) {
       spdlog::info("another member confirms that this disk is current; restarting etcd with it");
       publish_status({.state = MemberState::kVoting});
       recoveries_ = replicas[0].history.recoveries;
       etcd_.start(replicas[0].path, true);
       return replicas[0].path;
     }
-    if (const std::optional<std::size_t> contact_index = find_contact(statuses)) {
+    if (contact_index) {
       return join_cluster(*contact_index, statuses, replicas);
     }
     const std::optional<SeedDecision> decision = agree_on_seed(statuses, status);
@@ -187,7 +192,7 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
   }
 }
 
-// A voter reports a `detail` only while its disk is stalled. It then cannot vote, and counts as unreachable.
+// A voter reports a `detail` only while it is stalled. It then cannot vote, and counts as unreachable.
 std::vector<std::size_t> StoreSupervisor::list_other_voters(const Statuses& statuses) const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
@@ -217,9 +222,10 @@ void StoreSupervisor::deposit_stop_token() {
 }
 
 bool StoreSupervisor::consume_stop_token(const Statuses& statuses, const Replica& replica) {
-  const std::vector<std::size_t> voter_indexes = list_other_voters(statuses);
-  return voter_indexes.size() == 1 &&
-         client_.send_stop_token(voter_indexes[0], "DELETE", make_stop_token(options_.index, replica.log));
+  const std::string token = make_stop_token(options_.index, replica.log);
+  return std::ranges::any_of(list_other_voters(statuses), [&](std::size_t index) {
+    return client_.send_stop_token(index, "DELETE", token);
+  });
 }
 
 // A member that cannot write stays in its session, so that the others can recover with its agreement.
@@ -478,10 +484,11 @@ std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
   const std::int64_t erasure_time = eraser_ ? eraser_->get_erasure_time() : read_erasure_time(replica_path);
   const bool is_stalled = monitor_ && monitor_->is_stalled();
   const bool has_leader = status && status->leader_id != 0 && !is_stalled;
+  const char* const stall_description = status ? store::kStallDescription : "its etcd does not answer";
   publish_status({.state = state,
                   .is_leader = status && status->is_leader() && !is_stalled,
                   .has_leader = has_leader,
-                  .detail = is_stalled ? store::kStallDescription : "",
+                  .detail = is_stalled || !status ? stall_description : "",
                   .erasure_time = erasure_time,
                   .is_erasing = eraser_ && eraser_->is_erasing(),
                   .history = {.recoveries = recoveries_}});

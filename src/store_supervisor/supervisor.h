@@ -66,7 +66,7 @@ class StoreSupervisor {
   std::optional<store::EtcdStatus> poll_etcd(MemberState state, const std::filesystem::path& replica_path);
   void hand_over_leadership();
   void deposit_stop_token();
-  // Returns true if the others have no quorum, and one of them confirms that `replica` is current.
+  // Returns true if another voter confirms that `replica` is current.
   [[nodiscard]] bool consume_stop_token(const Statuses& statuses, const Replica& replica);
   [[nodiscard]] std::vector<std::size_t> list_other_voters(const Statuses& statuses) const;
 

@@ -132,6 +132,13 @@ def test_refusal_names_its_cause(shared_cluster, arguments, expected):
     assert result.returncode == 1 and expected in result.stderr
 
 
+def count_socket_bytes(node):
+    """Return the bytes in the kernel's queues, at both ends, of the connections to `node`."""
+    output = subprocess.check_output(
+        ["ss", "-Htn", "state", "established", f"( src {node.address} or dst {node.address} )"], text=True)
+    return sum(int(count) for line in output.splitlines() for count in line.split()[:2])
+
+
 def test_relay_killed_in_the_middle_of_a_frame_leaves_no_partial_frame_and_no_gap(cluster, tmp_path):
     inputs = [create_frame(index, 64, 64) for index in range(40)]
     (tmp_path / "input").write_bytes(b"".join(inputs))
@@ -139,8 +146,9 @@ def test_relay_killed_in_the_middle_of_a_frame_leaves_no_partial_frame_and_no_ga
     publisher = cluster.start_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
     primary = find_primary(cluster)
     # Nothing reads the subscriber's pipe, so its socket fills and the relay's write stops inside a frame.
-    # The two sockets and the subscriber's read buffer hold up to 14 frames of 1 MiB.
-    wait_until(lambda: primary.get_metric("egress_bytes_total") > 17 * len(inputs[0]))
+    # Beside the sockets, whose size varies, the subscriber holds up to 5 frames of 1 MiB.
+    wait_until(lambda: primary.get_metric("egress_bytes_total") - count_socket_bytes(primary)
+               > 8 * len(inputs[0]))
     primary.kill()
     output, error_output = subscriber.communicate(timeout=30)
     assert (publisher.wait(30), subscriber.returncode) == (0, 0), error_output
