@@ -9,6 +9,8 @@ PREFIX ?= /usr/local
 # Debian has neither the face recognition model nor MediaMTX. Without micromamba, the tests that need them are
 # skipped and the demo hides the creator too.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
+# The upgrade tests run earlier releases, which are built from the Git history. Without it they are skipped.
+RELEASE_COMMITS := $(foreach commit,933004a c7dc7ce,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(commit)))
 
 .PHONY: build build-tests build-address build-thread test test-address test-thread demo demo-video bench-peers \
   test-regressions lint install package clean
@@ -18,9 +20,15 @@ build:
 	cmake --preset release
 	cmake --build build/release --parallel $(CORE_COUNT) --target privacy-relay
 
-build-tests: build $(VIDEO_DIRECTORY)
+build-tests: build $(VIDEO_DIRECTORY) $(RELEASE_COMMITS:%=build/releases/%/build/release/bin/privacy-relay)
 	scripts/install-packages demo demo-video test
 	cmake --build build/release --parallel $(CORE_COUNT)
+
+build/releases/%/build/release/bin/privacy-relay: | build
+	mkdir --parents build/releases/$*
+	git archive $* | tar --extract --directory build/releases/$*
+	cd build/releases/$* && cmake --preset release
+	cmake --build build/releases/$*/build/release --parallel $(CORE_COUNT) --target privacy-relay
 
 test: build-tests
 	ctest --test-dir build/release --parallel $(CORE_COUNT) --output-on-failure

@@ -690,7 +690,7 @@ components:
       required: [creator_id, version, error]
       properties:
         creator_id: {$ref: '#/components/schemas/Decimal'}
-        version: {$ref: '#/components/schemas/Decimal', description: The current version}
+        version: {$ref: '#/components/schemas/Decimal', description: 'The current version, except in a 409 with stale_conflict'}
         error: {type: string}
         may_have_applied:
           description: Present in a 409 if an earlier attempt of this write would no longer be recognized

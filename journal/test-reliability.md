@@ -139,3 +139,8 @@ Pausing the leader repeats this without any restart in 5 of 6 runs, and the key'
 ## A relay that had nothing left to write
 
 `test_relay_killed_in_the_middle_of_a_frame…` once missed its precondition: all 12 MiB had reached the subscriber. The kernel sizes the receive buffer, up to `tcp_rmem`, which was 32 MiB, so no fixed number is enough. The test now subtracts what both sockets hold, and waits until 8 MiB are elsewhere; the subscriber has room for 5.
+
+## Upgrade tests that restarted one build
+
+An independent model review found that CI had no earlier executable, so the upgrade tests restarted the current one, and five regression cases were skipped.
+`make build-tests` now builds 933004a and c7dc7ce from the Git history. Without the history these tests are skipped, with the reason.

@@ -1,7 +1,7 @@
 """Every node is replaced as in docs/deployment.md, under streams and writes from clients of both builds.
 
-PRIVACY_RELAY_0_2_BINARY and PRIVACY_RELAY_0_3_BINARY are the executables of those releases. Without them,
-nodes are only restarted.
+`make build-tests` builds 933004a (release 0.3.0) and c7dc7ce. PRIVACY_RELAY_0_2_BINARY is the executable of
+that release; without it, its upgrade only restarts the nodes.
 """
 import base64
 import contextlib
@@ -16,12 +16,11 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, wait_until
+from cluster import BINARY, SOURCE_DIRECTORY, wait_until
 from controller_support import get_worker_states, list_admin_records
 from test_streams import read_records
 
 BINARY_0_2 = Path(os.environ.get("PRIVACY_RELAY_0_2_BINARY", BINARY))
-BINARY_0_3 = Path(os.environ.get("PRIVACY_RELAY_0_3_BINARY", BINARY))
 STREAM_COUNT = int(os.environ.get("PRIVACY_RELAY_UPGRADE_STREAM_COUNT", 6))
 IMPORTED_FACES = {creator: b"face of creator %d" % creator for creator in range(1, 301)}
 FORCED_CREATOR, SHORT_STREAM_CREATOR, WRITTEN_CREATOR = 1001, 1002, 1003
@@ -29,6 +28,15 @@ SHORT_STREAM_FRAME_COUNT = 15
 # The streams are black from the stop of the relays until the new ones hold a lease and the publishers resume.
 MAX_BLACK_SECONDS = 20
 FRAME_RATE = 30
+
+
+def find_binary(release):
+    if release in ("current", "0.2.0"):
+        return BINARY if release == "current" else BINARY_0_2
+    path = SOURCE_DIRECTORY / "build/releases" / release / "build/release/bin/privacy-relay"
+    if not path.exists():
+        pytest.skip(f"requires the build of {release} by `make build-tests`")
+    return path
 
 
 def start_stream(cluster, binary, creator):
@@ -93,18 +101,19 @@ def run_clients(cluster, binaries, expected_faces):
     expected_faces[WRITTEN_CREATOR] = last_face.result()
 
 
-def test_up_writes_no_key_that_released_clients_refuse(start_cluster):
+@pytest.mark.parametrize("release", ["0.2.0", "933004a", "c7dc7ce"])
+def test_up_writes_no_key_that_released_clients_refuse(start_cluster, release):
+    binary = find_binary(release)
     cluster = start_cluster(controllers=1, settings="[worker]\nslot_count = 7")
     config = tomllib.loads(cluster.config_path.read_text())
     assert config.keys() <= {"key_directory", "transforms", "controllers", "stores", "worker"}
     assert config["worker"] == {"slot_count": 7}
-    for binary in {BINARY_0_2, BINARY_0_3}:
-        cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 5, binary=binary)
+    cluster.run_command("publish", "--creator", 1, "--synthetic", "--frames", 5, binary=binary)
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True], ids=["rolling_restart", "upgrade"])
-def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster, is_upgrade):
-    client_binaries = [BINARY_0_2 if is_upgrade else BINARY_0_3, BINARY]
+@pytest.mark.parametrize("release", ["current", "c7dc7ce", "933004a", "0.2.0"])
+def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster, release):
+    client_binaries = [find_binary(release), BINARY]
     cluster = start_cluster(binary=client_binaries[0], relays=3, failure_domains=3)
     # The changelog's step for the configuration.
     cluster.config_path.write_text(re.sub(r"use_openssl_cipher = .*\n", "", cluster.config_path.read_text()))
@@ -125,7 +134,11 @@ def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster
     cluster.binary = BINARY
     expected_faces = {**IMPORTED_FACES, 1: b""}
     black_ranges = [range(0)] * STREAM_COUNT
-    if is_upgrade:
+    remaining_nodes = cluster.controllers + cluster.stores + cluster.relays + cluster.workers
+    if release == "current":
+        remaining_nodes = cluster.nodes
+    elif release == "0.2.0":
+        remaining_nodes = cluster.workers
         restart_together(cluster.stores)
         start_sequences = count_frames()
         restart_together(cluster.controllers + cluster.relays)
@@ -135,7 +148,7 @@ def test_streams_and_records_outlast_the_replacement_of_every_node(start_cluster
         black_ranges = [range(start, min(end, start + MAX_BLACK_SECONDS * FRAME_RATE))
                         for start, end in zip(start_sequences, count_frames())]
     with run_clients(cluster, client_binaries, expected_faces):
-        restart_in_turn(cluster, cluster.workers if is_upgrade else cluster.nodes)
+        restart_in_turn(cluster, remaining_nodes)
 
     for (publisher, subscriber, path), first, black_range in zip(streams, first_sequences, black_ranges):
         publisher.terminate()

@@ -1,6 +1,6 @@
 """During a rolling upgrade of the store, one disk that is absent and returns loses acknowledged writes.
 
-Only store-0 is upgraded; --previous=PATH is the binary of the others. Every clock is correct.
+Only store-0 is upgraded. Every clock is correct.
 1. The whole store restarts, and crashes again while store-0 is seeding.
 2. It restarts without the disk of store-0. A face is deleted, and another is registered.
 3. It restarts once more, and store-0 has its disk again.
@@ -17,10 +17,10 @@ import time
 from harness.case import run_main
 from harness.clock import wait_until
 from harness.cluster import LocalCluster
-from harness.environment import BINARY, IS_CONTROL, get_option
+from harness.environment import BINARY, IS_CONTROL, find_release_binary
 from harness.faces import register_face
 from harness.operations import kill_nodes, run_checked, start_nodes, start_nodes_without_waiting
-from harness.outcome import MissingPrerequisiteError, require_condition
+from harness.outcome import require_condition
 from harness.store import describe_stores
 from harness.variant import Variant
 
@@ -29,8 +29,7 @@ IS_LATE_UPGRADE = "--late-upgrade" in sys.argv
 
 
 def main():
-    if not (previous_binary := get_option("previous", "")):
-        raise MissingPrerequisiteError("--previous is not given")
+    previous_binary = find_release_binary("c7dc7ce")
 
     def select_previous_release(cluster):
         for name in cluster.list_nodes("store"):

@@ -1,22 +1,21 @@
 """One write by a controller of the previous release erases the override IDs that upgraded ones stored.
 
-A repeated PUT then sets a removed override again. --previous=PATH is the binary of the previous release.
+A repeated PUT then sets a removed override again.
 --control: an upgraded controller makes that write.
 """
 
 from harness.case import run_main
 from harness.cluster import LocalCluster
-from harness.environment import IS_CONTROL, get_option
+from harness.environment import IS_CONTROL, find_release_binary
 from harness.operations import list_forced_creators
-from harness.outcome import MissingPrerequisiteError, require_condition
+from harness.outcome import require_condition
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=10, xfail="strict")]
 
 
 def main():
-    if not (previous_binary := get_option("previous", "")):
-        raise MissingPrerequisiteError("--previous is not given")
+    previous_binary = find_release_binary("c7dc7ce")
 
     def select_previous_release(cluster):
         cluster.commands["controller-2"][0] = previous_binary

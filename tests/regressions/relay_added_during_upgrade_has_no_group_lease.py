@@ -2,22 +2,19 @@
 controller outage.
 
 The controllers are upgraded first, as the changelog says, and two relays of the new release are added. They
-discard the grants of the 0.3.0 members, which do not repeat their holder_disk_id. PRIVACY_RELAY_0_3_BINARY
-names that release's executable.
+discard the grants of the 0.3.0 members, which do not repeat their holder_disk_id.
 
 --control: the three earlier relays are upgraded before the outage.
 """
 
-import os
 import time
 
 from harness.case import run_main
 from harness.clock import get_time
 from harness.cluster import LocalCluster
-from harness.environment import BINARY, IS_CONTROL
+from harness.environment import BINARY, IS_CONTROL, find_release_binary
 from harness.load import Load
 from harness.operations import start_nodes
-from harness.outcome import skip_unless
 from harness.summaries import count_blanks, format_summary
 from harness.variant import Variant
 
@@ -25,9 +22,9 @@ VARIANTS = [Variant(seconds=40, core_count=2)]
 
 
 def main():
-    skip_unless(os.environ.get("PRIVACY_RELAY_0_3_BINARY"), "release 0.3.0 in PRIVACY_RELAY_0_3_BINARY")
+    previous_binary = find_release_binary("933004a")
 
-    def set_binary(cluster, binary=os.environ["PRIVACY_RELAY_0_3_BINARY"]):
+    def set_binary(cluster, binary=previous_binary):
         for command in cluster.commands.values():
             command[0] = binary
 

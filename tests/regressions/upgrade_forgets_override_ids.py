@@ -1,23 +1,21 @@
 """After an upgrade of the controllers, a repeated PUT with the same override_id sets a removed override.
 
---previous=PATH is the binary of the previous release, which stores the ID only in merged_ids.
+The previous release stores the ID only in merged_ids.
 --control: the controllers are upgraded before the first PUT, and only restart afterwards.
 """
 
 from harness.case import run_main
 from harness.clock import wait_until
 from harness.cluster import LocalCluster
-from harness.environment import BINARY, IS_CONTROL, get_option
+from harness.environment import BINARY, IS_CONTROL, find_release_binary
 from harness.operations import list_forced_creators, run_checked, start_nodes
-from harness.outcome import MissingPrerequisiteError
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=25, xfail="strict")]
 
 
 def main():
-    if not (previous_binary := get_option("previous", "")):
-        raise MissingPrerequisiteError("--previous is not given")
+    previous_binary = find_release_binary("c7dc7ce")
 
     def select_previous_release(cluster):
         for name in cluster.list_nodes("controller"):

@@ -10,6 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .outcome import skip_unless
+
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
 DEFAULT_BINARY = os.environ.get("PRIVACY_RELAY_BINARY", SOURCE_DIRECTORY / "build/release/bin/privacy-relay")
 PATH_ARGUMENTS = [argument for argument in sys.argv[1:] if not argument.startswith("--")]
@@ -30,3 +32,10 @@ def get_option(name, default):
     """Return the value of the argument --NAME=VALUE, with the type of `default`."""
     values = [argument.partition("=")[2] for argument in sys.argv if argument.startswith(f"--{name}=")]
     return type(default)(values[-1]) if values else default
+
+
+def find_release_binary(commit):
+    """Return the executable of an earlier release, or skip the case."""
+    path = SOURCE_DIRECTORY / "build/releases" / commit / "build/release/bin/privacy-relay"
+    skip_unless(path.exists(), f"the build of {commit} by `make build-tests`")
+    return str(path)
