@@ -1,6 +1,6 @@
 #include "simulation/admission_checker.h"
 
-#include <cmath>
+#include <algorithm>
 
 namespace privacy_relay::simulation {
 namespace {
@@ -10,14 +10,6 @@ constexpr double kMaxUtilization = 0.9;
 // A failed worker still counts for this long: one probe interval, and the 2 s of P3.
 constexpr Duration kDetectionTime = 3s;
 constexpr Duration kSampleInterval = 50ms;
-constexpr double kStandardNormalP99 = 2.3263;
-
-double get_worker_capacity(const bench::Scenario& scenario, std::uint32_t worker_index) {
-  const double median = to_seconds(scenario.worker.service_median);
-  const double sigma = std::log(to_seconds(scenario.worker.service_p99) / median) / kStandardNormalP99;
-  const double mean = median * std::exp(sigma * sigma / 2) * scenario.get_worker_slowdown(worker_index);
-  return scenario.worker.slot_count / mean / (scenario.verifier == VerifierKind::kWitness ? 2 : 1);
-}
 
 }  // namespace
 
@@ -28,14 +20,6 @@ AdmissionChecker::AdmissionChecker(SimulatedCluster& cluster, const bench::Scena
       violations_(violations),
       workers_(scenario.worker_count),
       sample_timer_(cluster.get_driver(), kSampleInterval, [this] { sample_workers(); }) {}
-
-double AdmissionChecker::get_pool_capacity(const bench::Scenario& scenario) {
-  double capacity = 0;
-  for (std::uint32_t index = 0; index < scenario.worker_count; ++index) {
-    capacity += get_worker_capacity(scenario, index);
-  }
-  return capacity;
-}
 
 void AdmissionChecker::sample_workers() {
   for (std::uint32_t index = 0; index < workers_.size(); ++index) {
@@ -49,12 +33,9 @@ void AdmissionChecker::sample_workers() {
 
 void AdmissionChecker::check_admission(double frames_per_second, TimePoint request_time) {
   sample_workers();
-  double capacity = 0;
-  for (std::uint32_t index = 0; index < workers_.size(); ++index) {
-    if (request_time < workers_[index].last_usable_time + kDetectionTime) {
-      capacity += get_worker_capacity(scenario_, index);
-    }
-  }
+  const double capacity = get_pool_capacity(scenario_, cluster_.get_layout(), [&](std::uint32_t index) {
+    return request_time < workers_[index].last_usable_time + kDetectionTime;
+  });
   const double relay_capacity =
       static_cast<double>(scenario_.relay_count + cluster_.count_running_added_relays()) *
       cluster_.get_config().relay.max_frames_per_second;

@@ -20,9 +20,6 @@ class AdmissionChecker {
   // The decision was made at some time after `request_time`.
   void check_admission(double frames_per_second, TimePoint request_time);
 
-  // In frames per second, with every worker healthy.
-  [[nodiscard]] static double get_pool_capacity(const bench::Scenario& scenario);
-
  private:
   struct WorkerRecord {
     bool is_corrupt = false;

@@ -72,8 +72,10 @@ class CheckedStream::Receiver : private SubscriptionHandler {
       context.frame_counts.verified += is_blank || is_forced ? 0 : 1;
       stream_.last_activity_time_ = context.network.now();
       if (is_blank) {
+        stream_.last_blank_time_ = context.network.now();
+        stream_.last_blank_reason_ = frame.black_reason ? get_name(*frame.black_reason) : "late";
         spdlog::trace("stream {:x} frame {} is {}", to_integer(frame.stream), to_integer(frame.sequence),
-                      frame.black_reason ? get_name(*frame.black_reason) : "late");
+                      stream_.last_blank_reason_);
       }
     }
   }
@@ -167,9 +169,12 @@ void CheckedStream::abandon_stream() {
   publisher_.reset();
 }
 
+bool CheckedStream::is_admitted() const {
+  return publisher_ && !receivers_.empty() && !is_finish_requested_ && is_complete_output_required_;
+}
+
 bool CheckedStream::is_live() const {
-  return publisher_ && !is_finish_requested_ && is_complete_output_required_ &&
-         context_.network.now() < last_activity_time_ + kMaxLiveOutputAge;
+  return is_admitted() && context_.network.now() < last_activity_time_ + kMaxLiveOutputAge;
 }
 
 bool CheckedStream::is_finished() const {
@@ -183,6 +188,10 @@ std::string CheckedStream::format_state() const {
   for (const Receiver& receiver : receivers_) {
     text += fmt::format(", subscriber {} at {}", receiver.is_finished() ? "finished" : "running",
                         receiver.get_next_sequence());
+  }
+  if (!last_blank_reason_.empty()) {
+    text += fmt::format(", last blank frame ({}) {:.2f} s ago", last_blank_reason_,
+                        to_seconds(context_.network.now() - last_blank_time_));
   }
   return text;
 }

@@ -64,6 +64,10 @@ class CheckedStream : private PublisherHandler {
 
   // True while the stream is admitted, has not been ended in any way, and has had recent output.
   [[nodiscard]] bool is_live() const;
+  // True from the admission until the stream is ended in any way.
+  [[nodiscard]] bool is_admitted() const;
+  // True if the stream is live and its first subscriber has received no blank frame since `time`.
+  [[nodiscard]] bool is_visible_since(TimePoint time) const { return is_live() && last_blank_time_ < time; }
   [[nodiscard]] bool is_replacement_expected() const { return !is_complete_output_required_; }
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
   // True once the publisher and every subscriber have finished.
@@ -87,6 +91,8 @@ class CheckedStream : private PublisherHandler {
   wire::Placement placement_;
   TimePoint request_time_;
   TimePoint last_activity_time_;
+  TimePoint last_blank_time_;
+  std::string_view last_blank_reason_;
   TimePoint next_capture_time_;  // On the publisher's clock.
   bool is_abandoned_ = false;
   bool is_finish_requested_ = false;

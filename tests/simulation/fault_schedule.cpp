@@ -24,6 +24,9 @@ class ScheduleGenerator {
     std::vector<std::function<void(Duration)>> generators = {
         [this](Duration start) { add_host_stalls(start); },
         [this](Duration start) { add_site_partition(start); },
+        [this](Duration start) { add_pool_partition(start); },
+        [this](Duration start) { add_domain_partition(start); },
+        [this](Duration start) { add_client_partition(start); },
         [this](Duration start) { add_controller_outage(start, kMaxNodeFaultDuration * 2, 1); }};
     for (std::size_t index = 0; index < kFaultActionCount; ++index) {
       generators.emplace_back(
@@ -77,7 +80,84 @@ class ScheduleGenerator {
     }
   }
 
+  // Cuts some relays off from all workers, from one failure domain, from all others, or from random workers.
+  void add_pool_partition(Duration start) {
+    const std::uint32_t domain = random_.generate_below(cluster_.get_scenario().failure_domain_count);
+    const auto is_in_domain = [&](NodeId id) { return cluster_.get_failure_domain(id) == domain; };
+    const NodeFilter is_cut_worker = select_element(std::to_array<NodeFilter>(
+        {[](NodeId /*id*/) { return true; }, is_in_domain, std::not_fn(is_in_domain), draw_node_filter()}));
+    const std::vector<SimulatedRuntime*> workers = list_hosts({NodeKind::kWorker}, is_cut_worker);
+    add_partition(start, draw_log_uniform(random_, 1s, kMaxNodeFaultDuration), workers,
+                  list_hosts({NodeKind::kRelay}, draw_node_filter()));
+  }
+
+  // Pauses, isolates or slows a random share of the workers, or gives them a fault mode.
+  void add_pool_shortage(Duration start) {
+    ScheduledFault fault{.start = start,
+                         .duration = draw_log_uniform(random_, 1s, kMaxNodeFaultDuration),
+                         .action = select_element(std::array{FaultAction::kPause, FaultAction::kIsolate,
+                                                             FaultAction::kWorkerFault}),
+                         .worker_fault = draw_worker_fault()};
+    const NodeFilter is_target = draw_node_filter();
+    for (; fault.node.index < cluster_.get_scenario().worker_count; ++fault.node.index) {
+      if (is_target(fault.node)) {
+        fault.host = cluster_.get_node(fault.node).runtime;
+        add_fault(fault);
+      }
+    }
+  }
+
  private:
+  using NodeFilter = std::function<bool(NodeId)>;
+
+  // The filter accepts each node with one probability, between 0.3 and 1.
+  NodeFilter draw_node_filter() {
+    return [this, probability = 0.3 + 0.7 * random_.generate_fraction()](NodeId /*id*/) {
+      return random_.generate_fraction() < probability;
+    };
+  }
+
+  std::vector<SimulatedRuntime*> list_hosts(const std::vector<NodeKind>& kinds, const NodeFilter& filter) {
+    std::vector<SimulatedRuntime*> hosts;
+    for (const NodeKind kind : kinds) {
+      for (NodeId id{kind, 0}; id.index < cluster_.get_nodes(kind).size(); ++id.index) {
+        if (filter(id)) {
+          hosts.push_back(cluster_.get_node(id).runtime);
+        }
+      }
+    }
+    return hosts;
+  }
+
+  // Cuts every link between `first_hosts` and `second_hosts`, in both directions.
+  void add_partition(Duration start, Duration duration, const std::vector<SimulatedRuntime*>& first_hosts,
+                     const std::vector<SimulatedRuntime*>& second_hosts) {
+    ScheduledFault fault{.start = start, .duration = duration, .action = FaultAction::kSplit};
+    for (SimulatedRuntime* first : first_hosts) {
+      for (SimulatedRuntime* second : second_hosts) {
+        fault.cut_links.insert(fault.cut_links.end(), {{first, second}, {second, first}});
+      }
+    }
+    add_fault(fault);
+  }
+
+  // Cuts the nodes of one failure domain off from all other nodes. Clients reach both sides.
+  void add_domain_partition(Duration start) {
+    const std::uint32_t domain = random_.generate_below(cluster_.get_scenario().failure_domain_count);
+    const auto is_in_domain = [&](NodeId id) { return cluster_.get_failure_domain(id) == domain; };
+    const std::vector kinds(kSimulatedNodeKinds.begin(), kSimulatedNodeKinds.end());
+    add_partition(start, draw_log_uniform(random_, 1s, kMaxNodeFaultDuration),
+                  list_hosts(kinds, is_in_domain), list_hosts(kinds, std::not_fn(is_in_domain)));
+  }
+
+  // Cuts one client off from some relays and controllers.
+  void add_client_partition(Duration start) {
+    SimulatedRuntime* const client = select_element(clients_);
+    const Duration duration = draw_log_uniform(random_, 300ms, kMaxClientFaultDuration);
+    add_partition(start, duration, {client},
+                  list_hosts({NodeKind::kRelay, NodeKind::kController}, draw_node_filter()));
+  }
+
   template <typename Container>
   typename Container::value_type select_element(const Container& elements) {
     return elements.at(random_.generate_below(elements.size()));
@@ -112,9 +192,7 @@ class ScheduleGenerator {
 
   // Splits the relays and the controllers into two sides, both of which reach the workers.
   void add_site_partition(Duration start) {
-    ScheduledFault fault{.start = start,
-                         .duration = draw_log_uniform(random_, 4s, 2 * kMaxNodeFaultDuration),
-                         .action = FaultAction::kSplit};
+    const Duration duration = draw_log_uniform(random_, 4s, 2 * kMaxNodeFaultDuration);
     std::array<std::vector<SimulatedRuntime*>, 2> sides;
     for (const auto& [kind, probability] :
          {std::pair(NodeKind::kRelay, 0.6), std::pair(NodeKind::kController, 0.25)}) {
@@ -122,12 +200,7 @@ class ScheduleGenerator {
         sides.at(random_.generate_fraction() < probability ? 1 : 0).push_back(node.runtime);
       }
     }
-    for (SimulatedRuntime* first : sides[0]) {
-      for (SimulatedRuntime* second : sides[1]) {
-        fault.cut_links.insert(fault.cut_links.end(), {{first, second}, {second, first}});
-      }
-    }
-    add_fault(fault);
+    add_partition(start, duration, sides[0], sides[1]);
   }
 
   NodeKind select_target_kind(FaultAction action) {
@@ -251,6 +324,13 @@ std::vector<ScheduledFault> draw_controller_outage(bench::Random& random, Simula
   const std::vector<SimulatedRuntime*> clients;
   ScheduleGenerator generator(random, cluster, clients, 2 * kMaxOutageDuration);
   generator.add_controller_outage(1ms, kMaxOutageDuration, cluster.get_scenario().relay_count);
+  return generator.take_faults();
+}
+
+std::vector<ScheduledFault> draw_pool_outage(bench::Random& random, SimulatedCluster& cluster) {
+  const std::vector<SimulatedRuntime*> clients;
+  ScheduleGenerator generator(random, cluster, clients, 2 * kMaxNodeFaultDuration);
+  random.generate_below(2) == 0 ? generator.add_pool_partition(1ms) : generator.add_pool_shortage(1ms);
   return generator.take_faults();
 }
 

@@ -20,6 +20,10 @@ namespace privacy_relay::simulation {
 [[nodiscard]] std::vector<ScheduledFault> draw_controller_outage(bench::Random& random,
                                                                  SimulatedCluster& cluster);
 
+// Returns simultaneous faults that cut relays off from workers or reduce the pool's capacity, and restart no
+// process.
+[[nodiscard]] std::vector<ScheduledFault> draw_pool_outage(bench::Random& random, SimulatedCluster& cluster);
+
 // Returns a duration whose logarithm is uniform between those of `minimum` and `maximum`.
 [[nodiscard]] Duration draw_log_uniform(bench::Random& random, Duration minimum, Duration maximum);
 

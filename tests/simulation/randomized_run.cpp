@@ -21,6 +21,8 @@ constexpr Duration kClientTimeout = 30s;
 // A subscriber waits 70 s for a crashed publisher, which may resume for 60 s.
 constexpr Duration kAbandonedSubscriberTimeout = 75s;
 constexpr Duration kSettlingTime = 5s;
+// From the end of the faults until every admitted stream must be visible.
+constexpr Duration kMaxRecoveryTime = 5s;
 constexpr Duration kLivenessWindow = 2s;
 constexpr Duration kMaxForceBlackTime = 2s;
 constexpr Duration kPollInterval = 100ms;
@@ -55,7 +57,7 @@ NetworkOptions draw_network_options(bench::Random& random) {
 Config draw_config(bench::Random& random, const bench::Scenario& scenario) {
   Config config;
   config.registry.lease = draw_log_uniform(random, 1s, 6s);
-  config.relay.max_frames_per_second = AdmissionChecker::get_pool_capacity(scenario) *
+  config.relay.max_frames_per_second = get_pool_capacity(scenario, draw_layout(scenario)) *
                                        (2 + 3 * random.generate_fraction()) / scenario.relay_count;
   // The stand-in has a checker, so only the opaque transform leaves the result to the votes.
   if (scenario.verifier == VerifierKind::kWitness && random.generate_below(2) == 0) {
@@ -70,9 +72,9 @@ RandomizedRun::RandomizedRun(std::uint64_t seed)
     : random_({seed}),
       scenario_(draw_cluster_shape(random_, seed)),
       network_(seed, draw_network_options(random_)),
-      cluster_(network_, scenario_, draw_config(random_, scenario_)),
+      cluster_(network_, scenario_, draw_config(random_, scenario_), draw_layout(scenario_)),
       context_{network_, cluster_, random_, violations_, [this](TimePoint time) { check_admission(time); }} {
-  const double capacity = AdmissionChecker::get_pool_capacity(scenario_);
+  const double capacity = get_pool_capacity(scenario_, cluster_.get_layout());
   // Without a checker, a frame on a quiet relay takes three dispatches. The steady creators must always fit.
   const double steady_capacity =
       cluster_.get_config().transforms.front() == kOpaqueV1Path ? capacity * 2 / 3 : capacity;
@@ -109,6 +111,7 @@ void RandomizedRun::run_all_phases() {
   check_recovery();
   check_fault_masking();
   check_controller_outage();
+  check_pool_outage();
   check_scaling();
   check_shutdown();
 }
@@ -119,8 +122,14 @@ void RandomizedRun::start_load() {
       "{:.1f} s",
       scenario_.seed, scenario_.relay_count, scenario_.worker_count, scenario_.worker.slot_count,
       scenario_.verifier == VerifierKind::kWitness ? "witness" : "checker",
-      cluster_.get_config().transforms.at(0), AdmissionChecker::get_pool_capacity(scenario_),
+      cluster_.get_config().transforms.at(0), get_pool_capacity(scenario_, cluster_.get_layout()),
       to_seconds(cluster_.get_config().registry.lease));
+  for (const WorkerProfile& worker : cluster_.get_layout().workers) {
+    spdlog::info("a worker in domain {}: {} slots of {:.1f} ms", worker.failure_domain, worker.slot_count,
+                 1e3 * worker.slowdown * to_seconds(scenario_.worker.service_median));
+  }
+  spdlog::info("failure domains of the relays: {}",
+               fmt::join(cluster_.get_layout().relay_failure_domains, ", "));
   if (!faces_.register_creators(network_, scenario_, creators_.size()) || !cluster_.start_data_plane()) {
     violations_.record_violation(Property::kLiveness, "the cluster did not start");
   }
@@ -220,6 +229,12 @@ void RandomizedRun::set_fault_active(const ScheduledFault& fault, bool is_active
   }
 }
 
+void RandomizedRun::set_faults_active(const std::vector<ScheduledFault>& faults, bool is_active) {
+  for (const ScheduledFault& fault : faults) {
+    set_fault_active(fault, is_active);
+  }
+}
+
 void RandomizedRun::check_admission(TimePoint request_time) {
   double frames_per_second = 0;
   for (SimulatedCreator* creator : creators_) {
@@ -271,6 +286,7 @@ void RandomizedRun::check_recovery() {
   context_.is_join_blocked = true;
   wait_for_lost_relays(&MandatoryWaits::join_count, kControllerMinorityCount);
   context_.is_join_blocked = false;
+  check_visibility("after the random faults");
   if (!wait_until_ready() || !wait_until_live()) {
     return;
   }
@@ -396,9 +412,7 @@ void RandomizedRun::check_controller_outage() {
   const std::vector<ScheduledFault> faults = draw_controller_outage(random_, cluster_);
   const std::string situation = "with the controller outage " + format_fault(faults.back());
   const TimePoint end_time = network_.now() + faults.back().duration;
-  for (const ScheduledFault& fault : faults) {
-    set_fault_active(fault, true);
-  }
+  set_faults_active(faults, true);
   network_.run_for(faults.back().duration / 2);
   administrator_.force_black_at_relays(select_steady_creator());
   if (!network_.run_until([this] { return administrator_.is_forced(); }, kMaxForceBlackTime)) {
@@ -406,13 +420,48 @@ void RandomizedRun::check_controller_outage() {
                                                           administrator_.describe_failures());
   }
   network_.run_until(end_time);
-  for (const ScheduledFault& fault : faults) {
-    set_fault_active(fault, false);
-  }
+  set_faults_active(faults, false);
   network_.run_for(2 * kSettlingTime);
   remove_override();
   network_.run_for(kLivenessWindow);
   expect_intact_streams(earlier_counts, situation);
+}
+
+void RandomizedRun::check_pool_outage() {
+  const std::vector<ScheduledFault> faults = draw_pool_outage(random_, cluster_);
+  if (faults.empty()) {
+    return;
+  }
+  const std::vector<ScheduledFault> controller_faults = random_.generate_below(3) == 0
+                                                            ? std::vector<ScheduledFault>{}
+                                                            : draw_controller_outage(random_, cluster_);
+  // The controllers fail before the pool does, or after the leader has reacted.
+  const Duration controller_fault_delay = from_seconds(
+      std::max(0.0, 1.25 * random_.generate_fraction() - 0.25) * to_seconds(faults.back().duration));
+  set_faults_active(faults, true);
+  network_.run_for(controller_fault_delay);
+  set_faults_active(controller_faults, true);
+  network_.run_for(faults.back().duration - controller_fault_delay);
+  set_faults_active(faults, false);
+  check_visibility(controller_faults.empty() ? "after a pool outage"
+                                             : "after a pool outage without controllers");
+  set_faults_active(controller_faults, false);
+  if (wait_until_ready() && wait_until_live()) {
+    network_.run_for(2 * kSettlingTime);
+  }
+}
+
+void RandomizedRun::check_visibility(const std::string& situation) {
+  const TimePoint deadline = network_.now() + kMaxRecoveryTime;
+  network_.run_until(deadline + kLivenessWindow);
+  for (const SimulatedCreator& creator : steady_creators_) {
+    if (creator.is_impaired_since(deadline)) {
+      violations_.record_violation(
+          Property::kRecovery,
+          fmt::format("{} s {}, a stream is not visible: {}; {}", to_seconds(kMaxRecoveryTime), situation,
+                      creator.format_state(), cluster_.format_state()));
+    }
+  }
 }
 
 void RandomizedRun::expect_intact_streams(FrameCounts earlier_counts, const std::string& situation) {

@@ -28,10 +28,13 @@ class RandomizedRun {
   void check_recovery();
   void check_fault_masking();
   void check_controller_outage();
+  void check_pool_outage();
   void check_scaling();
   void check_shutdown();
   // Asks the standby of every stream in the leader's table whether it holds that stream.
   void check_standbys();
+  // Call it when the faults have ended. Checks that every admitted stream is visible a few seconds later.
+  void check_visibility(const std::string& situation);
   // Checks that a face write is acknowledged within one lease.
   void check_write_latency();
 
@@ -56,6 +59,7 @@ class RandomizedRun {
   void create_creators(std::list<SimulatedCreator>& creators, double total_frames_per_second,
                        double rate_factor);
   void set_fault_active(const ScheduledFault& fault, bool is_active);
+  void set_faults_active(const std::vector<ScheduledFault>& faults, bool is_active);
   // Issues force-black at the relays during the longest split of `faults`, from one side of it.
   void schedule_partitioned_override(std::vector<ScheduledFault>& faults);
   void check_admission(TimePoint request_time);

@@ -20,9 +20,11 @@ constexpr std::size_t kKeyBytes = 32;
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config)
+SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config,
+                                   ClusterLayout layout)
     : network_(network),
       scenario_(scenario),
+      layout_(std::move(layout)),
       config_(std::move(config)),
       transform_(Transform::load(config_.transforms.at(0))),
       driver_(network.add_node("driver", Role::kClient)),
@@ -118,18 +120,29 @@ bool SimulatedCluster::has_reservation(CreatorId creator) const {
   });
 }
 
+std::uint32_t SimulatedCluster::get_failure_domain(NodeId id) const {
+  if (id.kind == NodeKind::kWorker) {
+    return layout_.workers.at(id.index).failure_domain;
+  }
+  return id.kind == NodeKind::kRelay ? layout_.relay_failure_domains.at(id.index)
+                                     : scenario_.get_failure_domain(id.index);
+}
+
 void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
   SimulatedRuntime& runtime = *node.runtime;
-  const std::string failure_domain = fmt::format("domain-{}", scenario_.get_failure_domain(id.index));
+  const std::string failure_domain = fmt::format("domain-{}", get_failure_domain(id));
   if (id.kind == NodeKind::kWorker) {
+    const WorkerProfile& profile = layout_.workers.at(id.index);
+    WorkerConfig worker_config = config_.worker;
+    worker_config.slot_count = profile.slot_count;
     node.worker = std::make_unique<worker::Worker>(
         runtime,
         worker::WorkerOptions{.name = runtime.get_name(),
                               .listen_address = node.address,
                               .failure_domain = failure_domain,
                               .controller_addresses = config_.get_controller_addresses(),
-                              .config = config_.worker,
-                              .slowdown = scenario_.get_worker_slowdown(id.index),
+                              .config = worker_config,
+                              .slowdown = profile.slowdown,
                               .transform = transform_},
         metrics_);
   } else if (id.kind == NodeKind::kRelay) {

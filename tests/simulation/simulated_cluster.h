@@ -12,6 +12,7 @@
 #include "bench/scenario.h"
 #include "controller/controller.h"
 #include "relay/relay.h"
+#include "simulation/cluster_layout.h"
 #include "support/memory_state_file.h"
 #include "support/memory_store.h"
 #include "support/permissive_authorizer.h"
@@ -49,7 +50,10 @@ struct SimulatedNode {
 class SimulatedCluster {
  public:
   // Starts the controllers. Only the cluster shape and [worker] table of `scenario` are used.
-  SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config = {});
+  SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config = {})
+      : SimulatedCluster(network, scenario, std::move(config), create_uniform_layout(scenario)) {}
+  SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config,
+                   ClusterLayout layout);
 
   // Starts every relay and worker. Returns false unless all become ready.
   [[nodiscard]] bool start_data_plane();
@@ -95,6 +99,8 @@ class SimulatedCluster {
   [[nodiscard]] bool has_reservation(CreatorId creator) const;
   [[nodiscard]] MemoryStoreBackend& get_store() { return store_; }
   [[nodiscard]] const bench::Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] const ClusterLayout& get_layout() const { return layout_; }
+  [[nodiscard]] std::uint32_t get_failure_domain(NodeId id) const;
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] bench::KnownTransform get_known_transform() const {
     return transform_.is_built_in() ? bench::KnownTransform::kStandIn : bench::KnownTransform::kOpaque;
@@ -112,6 +118,7 @@ class SimulatedCluster {
 
   SimulatedNetwork& network_;
   const bench::Scenario& scenario_;
+  ClusterLayout layout_;
   Config config_;
   Transform transform_;
   SimulatedRuntime& driver_;

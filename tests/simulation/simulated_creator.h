@@ -22,6 +22,10 @@ class SimulatedCreator {
   void check_registration();
 
   [[nodiscard]] bool is_live() const { return !streams_.empty() && streams_.back().is_live(); }
+  // True if the newest stream is admitted, but lacks recent output or has had a blank frame since `time`.
+  [[nodiscard]] bool is_impaired_since(TimePoint time) const {
+    return !streams_.empty() && streams_.back().is_admitted() && !streams_.back().is_visible_since(time);
+  }
   // True if no write or read is in progress, and no stream except those whose publisher crashed.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool has_registry_call() const { return has_registry_call_; }

@@ -20,12 +20,13 @@ enum class Property : std::uint8_t {
   kOverride,
   kStandby,
   kWriteLatency,
+  kRecovery,
   kLiveness
 };
 
-inline constexpr auto kPropertyNames =
-    std::to_array<std::string_view>({"P1 no leak", "P2 order", "P3 quarantine", "P4 registration",
-                                     "P5 admission", "force-black", "standby", "write latency", "liveness"});
+inline constexpr auto kPropertyNames = std::to_array<std::string_view>(
+    {"P1 no leak", "P2 order", "P3 quarantine", "P4 registration", "P5 admission", "force-black", "standby",
+     "write latency", "recovery", "liveness"});
 
 // Keeps the first violation of each property; later ones usually have the same cause.
 class ViolationLog {

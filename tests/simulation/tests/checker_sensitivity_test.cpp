@@ -104,6 +104,14 @@ TEST_F(CheckerSensitivityTest, DetectsSlowWrite) {
   EXPECT_TRUE(run.get_violations().has_violation(Property::kWriteLatency));
 }
 
+TEST_F(CheckerSensitivityTest, DetectsStreamThatStaysBlack) {
+  run.check_visibility("after the start");
+  ASSERT_EQ(run.get_violations().format_violations(), "");
+  intercept_messages(MessageType::kResult, [](Message& /*message*/) { return false; });
+  run.check_visibility("after the start");
+  EXPECT_TRUE(run.get_violations().has_violation(Property::kRecovery));
+}
+
 TEST_F(CheckerSensitivityTest, DetectsFailureToRecover) {
   run.get_cluster().kill_node({NodeKind::kRelay, 0});
   run.check_recovery();
