@@ -36,8 +36,4 @@ Simulated with `--frame-bytes 2000`, seeds 1 to 3:
 
 Of 60 runs of 20 scenarios, one missed a limit before (`slow_face_loads_surge.toml`) and one after (the 476).
 
-## Tried, and not merged
-
-`RaisedQuorumThatDoesNotFitThePool…` fails for 8 of 22 starting seeds. It failed for none when the shedder's `kCertainOverload` fell linearly to 1 as the mean queue wait rose to `kQueueTarget`, and a queue
-during the recovery did not update `queue_utilization_`. That variant also relaxed the test for runs whose quorum rose late, so the gain of each part is unknown.
-Remembering the highest quorum for 5 s did not help `RaisedQuorumRefusesNewStreams`, which fails for one seed in six. `AdmissionCountsTheCanariesUnlessTheRelayIsBusy` fails for 3 of 64.
+A raised quorum has its own rules: [raised-quorum-admits-and-sheds-late.md](raised-quorum-admits-and-sheds-late.md).

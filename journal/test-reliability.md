@@ -124,7 +124,7 @@ Four tests failed that way after changes to the registry and the leader. None of
 | `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
 
 `GrowsWithLoadAndShrinksAfterIt`: the subset's size uses the lowest mean service time of the last minutes, and a mean of only 30 results could set it. With 256, 0 of 64 seeds fail instead of 6.
-`OutageOfEveryWorkerMovesNothing` is [fixed too](healthy-relay-shed-for-cut-off-peers.md).
+`OutageOfEveryWorkerMovesNothing` is [fixed too](healthy-relay-shed-for-cut-off-peers.md), and so is [the first](raised-quorum-admits-and-sheds-late.md).
 
 ## A control that depended on the choice of workers
 

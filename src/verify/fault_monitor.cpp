@@ -16,6 +16,8 @@ constexpr double kMaxLeaksPerFrame = 1e-10;
 // This many events give the rate within a factor of 1.5, and a few faulty workers cannot cause as many before
 // they are blocked.
 constexpr std::size_t kKnownRateEventCount = 32;
+// Fewer events after the first say too little about the rate for a prediction.
+constexpr std::size_t kMinPredictionEventCount = 3;
 // An episode ends after a gap of this many times the median of its recent gaps. At a constant rate, the
 // probability of such a gap is 4e-7 for each event.
 constexpr std::uint64_t kEpisodeEndFactor = 64;
@@ -49,6 +51,7 @@ void FaultMonitor::record_result() {
   if (++result_count_ == episode_end_index_) {
     event_indices_.clear();
     last_event_domains_.clear();
+    predicted_end_indices_ = {};
     for (std::uint64_t& end_index : unsafe_end_indices_) {
       end_index = std::min(end_index, result_count_);
     }
@@ -72,6 +75,12 @@ std::uint32_t FaultMonitor::get_quorum_size(std::uint64_t start_index) const {
     --quorum_size;
   }
   return quorum_size;
+}
+
+std::uint32_t FaultMonitor::predict_quorum_size() const {
+  return kMinQuorumSize + std::ranges::count_if(predicted_end_indices_, [this](std::uint64_t end_index) {
+           return result_count_ < end_index;
+         });
 }
 
 bool FaultMonitor::has_fault_since(const ResultSource& source, std::uint64_t start_index) const {
@@ -101,6 +110,7 @@ void FaultMonitor::record_event(DomainSet domains) {
   event_indices_.resize(std::min(event_indices_.size(), kKnownRateEventCount + 1));
   if (event_indices_.size() > 1) {
     update_quorums();
+    update_prediction();
     update_episode_end();
   }
 }
@@ -116,6 +126,16 @@ void FaultMonitor::update_quorums() {
         end_index = std::max(end_index, event_indices_[event_count] + span);
       }
     }
+  }
+}
+
+void FaultMonitor::update_prediction() {
+  const std::size_t event_count = event_indices_.size() - 1;
+  for (std::size_t index = 0;
+       index < predicted_end_indices_.size() && event_count >= kMinPredictionEventCount; ++index) {
+    const auto span = static_cast<std::uint64_t>(
+        compute_safe_span(kKnownRateEventCount, static_cast<double>(kMinQuorumSize + index)));
+    predicted_end_indices_.at(index) = event_indices_.back() + span * event_count / kKnownRateEventCount;
   }
 }
 

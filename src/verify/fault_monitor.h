@@ -29,6 +29,9 @@ class FaultMonitor {
   [[nodiscard]] std::uint64_t get_result_count() const { return result_count_; }
   // The largest quorum that was required since get_result_count() returned `start_index`, or kNoSafeQuorum.
   [[nodiscard]] std::uint32_t get_quorum_size(std::uint64_t start_index) const;
+  // The quorum that the episode will require if its rate lasts, at most kMaxQuorumSize. It rises before
+  // get_quorum_size(), which waits until the expected leaks are significant.
+  [[nodiscard]] std::uint32_t predict_quorum_size() const;
   [[nodiscard]] bool has_fault_since(const ResultSource& source, std::uint64_t start_index) const;
   // True if any worker was subtly wrong after `start_index` or shortly before it.
   [[nodiscard]] bool has_recent_fault(std::uint64_t start_index) const {
@@ -44,6 +47,7 @@ class FaultMonitor {
 
   void record_event(DomainSet domains);
   void update_quorums();
+  void update_prediction();
   void update_episode_end();
 
   std::uint64_t result_count_ = 0;
@@ -53,6 +57,8 @@ class FaultMonitor {
   std::uint64_t recent_fault_end_index_ = 0;
   // Element i is the result count below which a quorum of kMinQuorumSize + i is too small.
   std::array<std::uint64_t, kMaxQuorumSize - kMinQuorumSize + 1> unsafe_end_indices_{};
+  // The same for predict_quorum_size().
+  std::array<std::uint64_t, kMaxQuorumSize - kMinQuorumSize> predicted_end_indices_{};
   std::deque<WorkerFault> worker_faults_;  // Newest first.
 };
 

@@ -13,18 +13,20 @@ namespace privacy_relay::verify {
 // later.
 class OnsetGuard {
  public:
-  OnsetGuard() { frame_start_times_.fill(TimePoint::min()); }
+  OnsetGuard() {
+    frame_start_times_.fill(TimePoint::min());
+    window_end_times_.fill(TimePoint::min());
+  }
 
   // In frames per second.
   [[nodiscard]] static double get_min_busy_rate() { return kLaterFrameCount / to_seconds(kMaxHoldTime); }
 
   void record_confirmed_frame(TimePoint start_time) {
     last_frame_start_time_ = std::max(last_frame_start_time_, start_time);
-    if (++frame_count_ % (kRateWindowFactor * kLaterFrameCount) == 0) {
-      const TimePoint end_time = last_frame_start_time_ + kRateWindowFactor * kMaxHoldTime;
-      busy_end_time_ =
-          last_frame_start_time_ < std::exchange(window_end_time_, end_time) ? end_time : TimePoint::min();
-    }
+    const TimePoint end_time = last_frame_start_time_ + kRateWindowFactor * kMaxHoldTime;
+    TimePoint& window_end_time = window_end_times_[frame_count_++ % window_end_times_.size()];
+    busy_end_time_ =
+        last_frame_start_time_ < std::exchange(window_end_time, end_time) ? end_time : TimePoint::min();
     if (start_time > frame_start_times_.front()) {
       std::ranges::pop_heap(frame_start_times_, std::greater());
       frame_start_times_.back() = start_time;
@@ -63,8 +65,8 @@ class OnsetGuard {
   TimePoint canary_start_time_ = TimePoint::min();
   TimePoint last_frame_start_time_ = TimePoint::min();
   std::uint64_t frame_count_ = 0;
-  TimePoint window_end_time_ =
-      TimePoint::min();  // The relay is busy if it fills the current window before this.
+  // A ring. Each frame starts a window, and the relay is busy if it fills that window before this time.
+  std::array<TimePoint, kRateWindowFactor * kLaterFrameCount> window_end_times_{};
   TimePoint busy_end_time_ = TimePoint::min();
 };
 

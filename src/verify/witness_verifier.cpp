@@ -11,6 +11,11 @@ bool is_canary(const Verification& verification) {
 
 }  // namespace
 
+std::uint32_t WitnessVerifier::predict_raised_quorum_size() const {
+  const std::uint32_t quorum_size = monitor_.predict_quorum_size();
+  return quorum_size > FaultMonitor::kMinQuorumSize ? quorum_size : 0;
+}
+
 Verification WitnessVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                             FacePointer face, std::uint64_t secret_seed) {
   const Decoys decoys(get_transform(), parse_dimensions(input.view()).value(), face->reference, secret_seed);

@@ -13,6 +13,7 @@ class WitnessVerifier final : public TransformVerifier {
  public:
   using TransformVerifier::TransformVerifier;
 
+  [[nodiscard]] std::uint32_t predict_raised_quorum_size() const override;
   [[nodiscard]] Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) override;
   [[nodiscard]] Demand get_demand(const Verification& verification) const override;

@@ -12,7 +12,7 @@ from harness.environment import SOURCE_DIRECTORY
 from harness.simulator import simulate_scenario
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict")]
+VARIANTS = [Variant(seconds=70)]
 SCENARIO_PATH = "tests/simulation/tests/raised_quorum.toml"
 
 

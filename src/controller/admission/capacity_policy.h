@@ -30,7 +30,9 @@ inline constexpr double kSheddingUtilization = 0.92;
 class LoadShedder {
  public:
   // Moves the table's shedding threshold. `capacity` is in frames per second. See PoolCapacity::has_queue().
-  void update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue);
+  // `has_lasting_faults` means that a raised quorum has lowered `capacity`, or soon will.
+  void update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue,
+                        bool has_lasting_faults);
 
   [[nodiscard]] bool has_decided() const { return has_decided_; }
 
@@ -44,6 +46,7 @@ class LoadShedder {
   // The utilization at which the last queue began. Once that has cleared, the target follows it. With a fixed
   // target, a brief overload would keep streams shed for as long as the load stayed between the two.
   double queue_utilization_ = kSheddingUtilization;
+  TimePoint quorum_overload_time_ = TimePoint::min();
   bool had_queue_ = false;
   bool has_decided_ = false;
 };

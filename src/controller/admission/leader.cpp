@@ -212,7 +212,8 @@ void Leader::on_tick() {
   rebalancer_.run_round(may_spread_load());
   const std::optional<StreamId> previous_threshold = table_.get_first_shed_id();
   const bool is_first_decision = !shedder_.has_decided();
-  shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity(), capacity_.has_queue());
+  shedder_.update_threshold(runtime_.now(), table_, get_frame_shedding_capacity(), capacity_.has_queue(),
+                            capacity_.get_predicted_quorum_size() > 0);
   capacity_.set_kept_load(table_.get_first_shed_id()
                               ? std::optional(table_.get_kept_frames_per_second() * dispatches_per_frame_)
                               : std::nullopt);

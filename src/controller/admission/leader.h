@@ -90,7 +90,8 @@ class Leader {
     return std::max(dispatches_per_frame_, capacity_.get_quorum_size());
   }
   [[nodiscard]] double get_frame_limit() const {
-    return get_admission_limit(capacity_) / get_mean_quorum_size();
+    return get_admission_limit(capacity_) /
+           std::max(get_mean_quorum_size(), capacity_.get_predicted_quorum_size());
   }
   // The part of get_frame_limit() that the measurements so far support, for a stream that adds `added_rate`.
   [[nodiscard]] double get_supported_frame_limit(double added_rate) const;

@@ -153,6 +153,7 @@ void PoolCapacity::update_size(TimePoint now, const Membership& membership) {
   worker_count_ = select_median(reports, &wire::PoolReport::worker_count);
   slot_count_ = select_median(reports, &wire::PoolReport::slot_count);
   face_load_seconds_ = select_median(reports, &wire::PoolReport::face_load_seconds);
+  predicted_quorum_size_ = select_median(reports, &wire::PoolReport::predicted_quorum_size);
   unpaired_fraction_ =
       1 - select_median(reports, [](auto* report) { return 1 - report->unpaired_fraction(); });
 }

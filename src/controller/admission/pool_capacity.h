@@ -29,6 +29,9 @@ class PoolCapacity {
   [[nodiscard]] double get_quorum_size() const {
     return rates_.frames > 0 ? rates_.frame_results / rates_.frames : 0;
   }
+  // The raised quorum that lasting faults will require, or 0. Relays share the workers, so what half of them
+  // predict applies to all.
+  [[nodiscard]] double get_predicted_quorum_size() const { return predicted_quorum_size_; }
   // True if frames wait for slots, or for their workers' event loops. Shedding would cure that.
   [[nodiscard]] bool has_queue() const { return has_queue_; }
   // The share of the pool's recent slots that is usable.
@@ -77,11 +80,12 @@ class PoolCapacity {
   Rates rates_;
   TimePoint next_read_time_ = TimePoint::min();
   TimePoint update_time_;
-  // These four are medians over the ready relays, and keep their values while there is none.
+  // These five are medians over the ready relays, and keep their values while there is none.
   double worker_count_ = 0;
   double slot_count_ = 0;
   double face_load_seconds_ = 0;
   double unpaired_fraction_ = 0;
+  double predicted_quorum_size_ = 0;
   bool is_discovering_ = false;   // They are from relays that have just connected.
   double peak_worker_count_ = 0;  // Falls slowly, because reports include the results of lost workers.
   double peak_slot_count_ = 0;    // Falls slowly, until a loss is the pool's new size. A drain is no loss.

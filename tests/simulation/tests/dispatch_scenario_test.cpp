@@ -64,7 +64,9 @@ TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewes
   event.start = scenario.warmup;
   event.end.reset();
   event.probability = 0.001;
-  // The time of the first fault is random, and determines for how long a run sheds.
+  // In one run of ten, the random faults of the first 2 s are too few to raise the quorum.
+  // FaultMonitorTest.RareFaultsArePredictedAndRaiseTheQuorumInTime limits that delay.
+  scenario.duration = scenario.stream_groups.at(0).stop = 16s;
   constexpr int kSeedCount = 3;
   double mean_dispatched_fraction = 0;
   for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
@@ -75,7 +77,7 @@ TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewes
     const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
     EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction);
     EXPECT_GT(dispatched_fraction, 0.77);
-    EXPECT_GT(shed_count, 1000);
+    EXPECT_GT(shed_count, 2000);
     EXPECT_LE(report.at("kept_blank_frames"), 5);
     mean_dispatched_fraction += dispatched_fraction / kSeedCount;
   }

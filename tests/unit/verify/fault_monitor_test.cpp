@@ -38,6 +38,29 @@ TEST_F(FaultMonitorTest, QuorumReturnsToTwoSoonAfterAnEpisodeButNotForItsFrames)
   EXPECT_EQ(monitor.get_quorum_size(start_index), FaultMonitor::kNoSafeQuorum);
 }
 
+TEST_F(FaultMonitorTest, RareFaultsArePredictedAndRaiseTheQuorumInTime) {
+  constexpr int kEpisodeCount = 1000;
+  int raised_count = 0;
+  int predicted_count = 0;
+  for (int index = 0; index < kEpisodeCount; ++index) {
+    monitor = {};
+    raised_count += record_results(10'000, 1e-3) > 2 ? 1 : 0;
+    predicted_count += monitor.predict_quorum_size() > 2 ? 1 : 0;
+  }
+  EXPECT_GT(raised_count, 0.55 * kEpisodeCount);
+  EXPECT_GT(predicted_count, 0.95 * kEpisodeCount);
+  record_results(200'000, 0);
+  EXPECT_EQ(monitor.predict_quorum_size(), 2U);
+}
+
+TEST_F(FaultMonitorTest, ThreeFaultyWorkersPredictNothing) {
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    record_results(50, 0);
+    monitor.record_fault({index, index});
+  }
+  EXPECT_EQ(monitor.predict_quorum_size(), 2U);
+}
+
 TEST_F(FaultMonitorTest, OneFailureDomainDoesNotRaiseTheQuorum) {
   EXPECT_EQ(record_results(10'000, 0.5, 1), 2U);
 }
