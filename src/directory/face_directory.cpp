@@ -66,6 +66,10 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     return now + lease_duration_ / kHandOverDivisor >= leases_.get_expiry();
   }
 
+  [[nodiscard]] bool has_controller_majority(TimePoint now) const override {
+    return leases_.has_majority_grants(now);
+  }
+
   void add_admin_connection(std::unique_ptr<Connection> connection) override {
     relay_overrides_.add_connection(std::move(connection));
   }

@@ -35,6 +35,8 @@ class FaceDirectory {
   [[nodiscard]] virtual bool has_quorum_lease(TimePoint now) const = 0;
   // True if renewals have failed for so long that the streams should move while the lease still lasts.
   [[nodiscard]] virtual bool is_lease_ending(TimePoint now) const = 0;
+  // True if a majority of the controllers grant leases, without which no further face comes into use.
+  [[nodiscard]] virtual bool has_controller_majority(TimePoint now) const = 0;
   // Takes an accepted connection whose peer has Role::kAdmin.
   virtual void add_admin_connection(std::unique_ptr<Connection> connection) = 0;
   // Gives up the leases and the lease groups for good, so that no write waits for this process. The caller

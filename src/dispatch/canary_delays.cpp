@@ -46,6 +46,11 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
       samples.push_back(sample);
     }
   }
+  // Answers from workers that cannot verify a frame together are no better than none.
+  usable_time_ = has_usable_worker ? now : usable_time_;
+  if (now - usable_time_ > kWindow) {
+    samples.clear();
+  }
   // With few workers, it still takes three to make a relay gray.
   const double later_count =
       std::max(kWidespreadWorkerFraction * static_cast<double>(worker_maximums.size()), 2.0);

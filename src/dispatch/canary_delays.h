@@ -19,7 +19,7 @@ class CanaryDelays {
     std::uint64_t worker = 0;  // Its incarnation.
   };
 
-  explicit CanaryDelays(TimePoint now) : samples_{{now, {}}} {}
+  explicit CanaryDelays(TimePoint now) : samples_{{now, {}}}, usable_time_(now) {}
 
   void add_sample(TimePoint now, Sample sample) { samples_.emplace_back(now, sample); }
   // `samples` has the delays so far of the outstanding canaries.
@@ -28,6 +28,7 @@ class CanaryDelays {
 
  private:
   std::deque<std::pair<TimePoint, Sample>> samples_;  // With their completion times.
+  TimePoint usable_time_;                             // When has_usable_worker was last true.
 };
 
 }  // namespace privacy_relay::dispatch

@@ -65,7 +65,7 @@ wire::CanaryDelay CanaryProber::measure_delay() {
       outstanding_samples.push_back({now - probe.due_time, now - probe.send_time, incarnation});
     }
   }
-  return delays_.compute_percentiles(now, std::move(outstanding_samples), pool_.get_usable_count() > 0);
+  return delays_.compute_percentiles(now, std::move(outstanding_samples), pool_.has_usable_quorum());
 }
 
 CanaryProber::Probe& CanaryProber::get_probe(WorkerLink& link) {

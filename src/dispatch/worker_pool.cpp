@@ -85,12 +85,17 @@ void WorkerPool::run_maintenance(Duration elapsed) {
                                                : 0,
                         .workers_per_relay = directory_.get_workers_per_relay()};
   usable_count_ = 0;
+  WitnessPairFinder usable_pairs;
   for (auto& [incarnation, member] : members_) {
     has_changed |= refresh_state(member, now);
-    usable_count_ += member.link->get_health().is_usable(now) ? 1 : 0;
+    if (member.link->get_health().is_usable(now)) {
+      ++usable_count_;
+      usable_pairs.add_worker(*member.link);
+    }
     healthy_count += member.state == State::kHealthy ? 1 : 0;
     load.frames_per_slot += member.link->take_frame_count() / member.link->get_slot_count();
   }
+  has_usable_quorum_ = quorum_size_ > 1 ? usable_pairs.has_pair() : usable_count_ > 0;
   healthy_gauge_.Set(healthy_count);
   if (subset_size_.record_load(elapsed, load) || has_changed) {
     select_members(now);

@@ -45,6 +45,8 @@ class WorkerPool {
   }
   // The members that passed a recent canary, at the last maintenance.
   [[nodiscard]] std::uint32_t get_usable_count() const { return usable_count_; }
+  // True if some of those can verify a frame together.
+  [[nodiscard]] bool has_usable_quorum() const { return has_usable_quorum_; }
   // The healthy members, plus the workers outside the subset at the members' rate of health.
   [[nodiscard]] PoolSize get_pool_size() const { return pool_size_; }
 
@@ -84,6 +86,7 @@ class WorkerPool {
   std::vector<AffinityCandidate> affinity_candidates_;
   std::uint64_t eligibility_version_ = 1;
   std::uint32_t usable_count_ = 0;
+  bool has_usable_quorum_ = false;
   PoolSize pool_size_;
   absl::btree_map<std::uint64_t, double> sampled_counts_;  // The workers behind pool_size_, by domain hash.
   FaceLoadPacer face_load_pacer_;

@@ -1,6 +1,7 @@
 #include "dispatch/worker_ranking.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/mix_bits.h"
 
@@ -16,7 +17,39 @@ std::size_t count_in_domain(const WorkerRanking& ranking, std::uint64_t failure_
   });
 }
 
+WitnessPairFinder find_pair(const WorkerRanking& ranking) {
+  WitnessPairFinder finder;
+  for (WorkerLink* link : ranking) {
+    finder.add_worker(*link);
+  }
+  return finder;
+}
+
+// Replaces the last workers of `ranking`.
+void include_pair(WorkerRanking& ranking, const std::array<WorkerLink*, 2>& pair) {
+  for (WorkerLink* link : pair) {
+    if (std::ranges::count(ranking, link) == 0) {
+      *std::find_if(ranking.rbegin(), ranking.rend(),
+                    [&](const WorkerLink* other) { return std::ranges::count(pair, other) == 0; }) = link;
+    }
+  }
+}
+
 }  // namespace
+
+void WitnessPairFinder::add_worker(WorkerLink& link) {
+  if (has_pair()) {
+    return;
+  }
+  const auto* const first = std::ranges::find_if(first_workers_, [&](const WorkerLink* other) {
+    return &other->get_verifier() == &link.get_verifier();
+  });
+  if (first == first_workers_.end()) {
+    first_workers_.push_back(&link);
+  } else if ((*first)->get_source().failure_domain_hash != link.get_source().failure_domain_hash) {
+    pair_ = {*first, &link};
+  }
+}
 
 WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate> candidates,
                            std::size_t count) {
@@ -39,17 +72,19 @@ WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate>
       }
     }
   }
-  // Witness needs a second domain even if one domain holds nearly all workers.
-  if (count_in_domain(ranking, shortlist[0].failure_domain_hash) == count) {
-    const AffinityCandidate* best = nullptr;
-    for (const AffinityCandidate& candidate : candidates) {
-      if (candidate.failure_domain_hash != shortlist[0].failure_domain_hash &&
-          (best == nullptr || is_better(candidate, *best))) {
-        best = &candidate;
-      }
+  // One domain may hold nearly all workers, and during an upgrade each domain may contribute another version.
+  WitnessPairFinder finder = find_pair(ranking);
+  const auto is_in_other_domain = [&](const AffinityCandidate& candidate) {
+    return candidate.failure_domain_hash != shortlist[0].failure_domain_hash;
+  };
+  if (!finder.has_pair() && std::ranges::any_of(candidates, is_in_other_domain)) {
+    std::vector<AffinityCandidate> others(candidates.begin(), candidates.end());
+    std::ranges::sort(others, is_better);
+    for (const AffinityCandidate& candidate : others) {
+      finder.add_worker(*candidate.link);
     }
-    if (best != nullptr) {
-      ranking.back() = best->link;
+    if (finder.has_pair()) {
+      include_pair(ranking, finder.get_pair());
     }
   }
   return ranking;

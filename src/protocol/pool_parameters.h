@@ -16,4 +16,7 @@ inline constexpr Duration kQueueTarget = kFrameDeadline / 10;
 // A worker sends a heartbeat at least this often.
 inline constexpr Duration kWorkerHeartbeatPeriod = 20s;
 
+// Subscribers that follow a stream from its other relay may exceed the egress capacity by this factor.
+inline constexpr double kResumeHeadroom = 1.25;
+
 }  // namespace privacy_relay

@@ -153,7 +153,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
     idle_duration_ = {};
   }
   wire::Pong pong;
-  pong.set_is_ready(context_.accepts_moves);
+  pong.set_is_ready(context_.accepts_moves && (stream == nullptr || stream->has_face()));
   pong.set_has_stream(stream != nullptr && stream->can_open());
   send_proto(*connection_, MessageType::kPong, pong);
   send_acknowledgment(context_.runtime.now());

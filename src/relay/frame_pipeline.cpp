@@ -38,13 +38,19 @@ void FramePipeline::open_route() {
     return;
   }
   route_ = context_.dispatcher.open_route(stream_, creator_, frames_per_second_, *this);
-  face_subscription_ =
-      context_.faces.subscribe(creator_, [this](FacePointer face) { route_->set_face(std::move(face)); });
+  face_subscription_ = context_.faces.subscribe(creator_, [this](FacePointer face) {
+    const bool had_face = std::exchange(has_face_, face != nullptr);
+    route_->set_face(std::move(face));
+    if (has_face_ != had_face && face_subscription_) {
+      delegate_.on_face_change();
+    }
+  });
 }
 
 void FramePipeline::close_route() {
   face_subscription_.reset();
   route_.reset();
+  has_face_ = false;
   while (const OutputSlot* head = window_.get_head_slot()) {
     on_frame_failed(head->sequence, BlackReason::kNoWorker);
   }

@@ -19,6 +19,8 @@ class FramePipeline : private dispatch::OutcomeSink {
     virtual ~Delegate() = default;
     // The window's emitted end has advanced. It may run inside a method of the pipeline.
     virtual void on_output() = 0;
+    // has_face() has changed, other than inside open_route() or close_route().
+    virtual void on_face_change() = 0;
     // Adds the objects that on_output() accesses.
     virtual void list_output_working_set(WorkingSet& working_set) const = 0;
   };
@@ -50,6 +52,7 @@ class FramePipeline : private dispatch::OutcomeSink {
   // Adds the objects that ingest_frame() accesses, apart from the pipeline itself.
   void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
+  [[nodiscard]] bool has_face() const { return has_face_; }
 
  private:
   void on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) override;
@@ -71,6 +74,7 @@ class FramePipeline : private dispatch::OutcomeSink {
   ArrivalEstimator arrival_estimator_;
   bool is_forced_black_ = false;
   bool is_shed_ = false;
+  bool has_face_ = false;
   // Never cleared: a publisher may obey omit_payloads after shedding has ended, even between whole frames.
   bool may_omit_payloads_ = false;
   OutputWindow window_;

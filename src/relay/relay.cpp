@@ -167,6 +167,7 @@ class Relay::Server : private ControllerLinks::Observer {
     is_readiness_unstable_ = now < recovery_end_time_;
     // An ejected relay that is no longer gray accepts the publishers that have no other.
     context_.accepts_moves = drain_redirect == wire::REDIRECT_NONE && !is_readiness_unstable_ &&
+                             load_.canary_delay().has_usable_worker() &&
                              !(ejection_.is_ejected() && ejection_.is_gray());
     if (std::exchange(context_.redirect, redirect) == redirect) {
       if (load_.is_readiness_unstable() != is_readiness_unstable_ ||
@@ -204,6 +205,12 @@ class Relay::Server : private ControllerLinks::Observer {
                                  context_.reserved_egress_bytes_per_second);
 
     if (on_drained_ && (now >= drain_deadline_ || streams_.is_drained()) && faces_->leave_cluster()) {
+      if (const auto count = std::ranges::count_if(
+              streams_.get_streams(), [](const auto& entry) { return entry.second.has_publisher(); });
+          count > 0) {
+        spdlog::warn("relay {} stops with {} streams whose publishers found no ready relay within {} s",
+                     options_.endpoint.address(), count, to_seconds(kDrainTimeout));
+      }
       std::exchange(on_drained_, nullptr)();
     }
   }
@@ -216,6 +223,8 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_is_suspect(ejection_.is_suspect());
     ejection_.record_report();
     reported_health_ = ejection_.get_health();
+    load_.set_lacks_controller_majority(!faces_->has_controller_majority(context_.runtime.now()));
+    fill_egress_report(context_, streams_, load_);
     overload_guard_.fill_load(load_);
     const dispatch::PoolSize pool_size = dispatcher_->get_pool_size();
     load_.mutable_pool()->set_worker_count(pool_size.worker_count);

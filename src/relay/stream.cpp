@@ -21,6 +21,8 @@ constexpr int kStaleEpochRecoveryRatio = 50;
 // Each PublishOpen costs the leader a placement and every subscription an update.
 constexpr double kOpensPerSecond = 2;
 constexpr Duration kOpenBurst = 15s;
+// After this time without the face, the publisher is asked to move. It does once its other relay is ready.
+constexpr Duration kFaceTimeout = 3 * kSweepPeriod;
 constexpr std::uint64_t kMaxStandbyConnectionCount = 4;
 // Subscribers expand each skipped number into a black frame, so gaps are limited to this many numbers plus
 // twice the declared frame rate.
@@ -277,9 +279,9 @@ void Stream::update_publisher() {
   }
   wire::PublishUpdate update;
   *update.mutable_placement() = assignment_.placement();
-  const bool is_moved_by_leader =
-      (is_released_ || is_handing_over_) && context_.redirect == wire::REDIRECT_NONE;
-  update.set_redirect(is_moved_by_leader ? wire::REDIRECT_GRACEFUL : context_.redirect);
+  const bool should_move = is_released_ || is_handing_over_ || faceless_duration_ >= kFaceTimeout;
+  update.set_redirect(should_move && context_.redirect == wire::REDIRECT_NONE ? wire::REDIRECT_GRACEFUL
+                                                                              : context_.redirect);
   update.set_is_ended(phase_ == Phase::kEnded);
   update.set_is_end_recorded(phase_ == Phase::kEnded);
   update.set_omit_payloads(omits_payloads_);
@@ -308,6 +310,15 @@ void Stream::on_output() {
   complete_end();
 }
 
+void Stream::on_face_change() {
+  if (!is_closed() && phase_ != Phase::kAbandoned) {
+    delegate_.on_status_change(*this);
+  }
+  if (std::exchange(faceless_duration_, {}) >= kFaceTimeout) {
+    update_publisher();
+  }
+}
+
 void Stream::update_subscriptions() {
   wire::SubscriptionUpdate status;
   *status.mutable_placement() = assignment_.placement();
@@ -333,6 +344,10 @@ void Stream::sweep(TimePoint now) {
     record_closing_event();
   }
   audit_events_.record_heartbeat_if_due(get_emitted_end(), now);
+  faceless_duration_ = publisher_ != nullptr && !has_face() ? faceless_duration_ + kSweepPeriod : Duration{};
+  if (faceless_duration_ == kFaceTimeout) {
+    update_publisher();
+  }
   const Wait wait = get_wait();
   wait_duration_ = std::exchange(wait_, wait) == wait ? wait_duration_ + kSweepPeriod : kSweepPeriod;
   stale_epoch_duration_ =
@@ -389,6 +404,7 @@ wire::StreamStatus Stream::get_status() const {
   status.set_state(get_state());
   status.set_is_abandoned(phase_ == Phase::kAbandoned && epoch_ != Epoch{});
   status.set_epoch(to_integer(epoch_));
+  status.set_lacks_face(!has_face());
   return status;
 }
 

@@ -28,7 +28,7 @@ class Stream : private FramePipeline::Delegate {
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // get_status() has changed because of the publisher or a timeout.
+    // get_status() has changed because of the publisher, the face or a timeout.
     virtual void on_status_change(const Stream& stream) = 0;
     // The publisher's last frame has been emitted. The delegate answers with confirm_end().
     virtual void on_end(const wire::StreamEnd& end) = 0;
@@ -73,6 +73,7 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] SequenceNumber get_emitted_end() const { return pipeline_.get_window().get_emitted_end(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
+  [[nodiscard]] bool has_face() const { return pipeline_.has_face(); }
   [[nodiscard]] bool can_open() const;
   [[nodiscard]] bool has_started_within(std::uint64_t milliseconds) const;
   [[nodiscard]] Fanout& get_fanout() { return fanout_; }
@@ -114,6 +115,7 @@ class Stream : private FramePipeline::Delegate {
   void complete_end();
   void record_closing_event();
   void on_output() override;
+  void on_face_change() override;
   void list_output_working_set(WorkingSet& working_set) const override;
   void update_subscriptions();
 
@@ -135,6 +137,7 @@ class Stream : private FramePipeline::Delegate {
   SequenceNumber epoch_first_sequence_{};
   bool is_handing_over_ = false;
   bool omits_payloads_ = false;
+  Duration faceless_duration_{};     // With a publisher.
   Duration stale_epoch_duration_{};  // Grows while has_stale_publisher(), and otherwise decays slowly.
   TimePoint first_open_time_;
   std::uint64_t skipped_count_ = 0;

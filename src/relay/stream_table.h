@@ -20,6 +20,7 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
 
   // Returns null if the relay does not have the stream.
   [[nodiscard]] Stream* find_stream(StreamId stream);
+  [[nodiscard]] std::map<StreamId, Stream>& get_streams() { return streams_; }
   void update_publishers();
   void sweep();
   // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.

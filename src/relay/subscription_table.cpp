@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/codec.h"
+#include "protocol/pool_parameters.h"
 #include "protocol/stream_token.h"
 
 namespace privacy_relay::relay {
@@ -16,8 +17,6 @@ constexpr double kFreeMessageRatio = 1.0 / 9;
 // An eighth of the connections is left for publishers and for each stream's first subscriber.
 constexpr std::size_t kReservedConnectionDivisor = 8;
 constexpr std::uint32_t kCapacityRetryMilliseconds = 1000;
-// Subscribers that follow a stream from its other relay may exceed the egress capacity by this factor.
-constexpr double kResumeHeadroom = 1.25;
 // A stream's viewers leave this fraction of their own egress free, for the viewers of other streams.
 constexpr double kFreeEgressRatio = 1.0 / 9;
 
@@ -33,6 +32,26 @@ double get_message_capacity(const RelayConfig& config) {
 }
 
 }  // namespace
+
+void fill_egress_report(const RelayContext& context, StreamTable& streams, wire::RelayLoad& load) {
+  load.mutable_egress_capacity()->set_bytes_per_second(context.options.config.max_egress_bytes_per_second);
+  load.mutable_egress_capacity()->set_messages_per_second(get_message_capacity(context.options.config));
+  load.mutable_reserved_egress()->set_bytes_per_second(context.reserved_egress_bytes_per_second);
+  load.mutable_reserved_egress()->set_messages_per_second(context.reserved_messages_per_second);
+  load.clear_stream_egress();
+  for (auto& [id, stream] : streams.get_streams()) {
+    const auto viewer_count = static_cast<double>(stream.get_fanout().get_receiver_count());
+    if (viewer_count > 1) {
+      const wire::Assignment& assignment = stream.get_assignment();
+      wire::StreamEgress& egress = *load.add_stream_egress();
+      egress.set_stream_id(to_integer(id));
+      egress.mutable_rates()->set_bytes_per_second((1 + kFreeEgressRatio) * viewer_count *
+                                                   assignment.bytes_per_second());
+      egress.mutable_rates()->set_messages_per_second((1 + kFreeMessageRatio) * viewer_count *
+                                                      get_message_rate(assignment.frames_per_second()));
+    }
+  }
+}
 
 SubscriptionTable::~SubscriptionTable() {
   while (!subscriptions_.empty()) {
@@ -214,6 +233,7 @@ SubscriptionTable::Entry SubscriptionTable::erase_subscription(Entry entry) {
   }
   --context_.subscription_count;
   context_.receiver_count -= subscription.is_watch ? 0 : 1;
+  context_.reserved_messages_per_second -= subscription.reserved_messages_per_second;
   context_.reserved_egress_bytes_per_second -= subscription.reserved_bytes_per_second;
   egress_.add_subscribed_rate(-subscription.reserved_bytes_per_second);
   return subscriptions_.erase(entry);

@@ -6,6 +6,9 @@
 
 namespace privacy_relay::relay {
 
+// Sets the egress capacity, its reservations and the streams' shares.
+void fill_egress_report(const RelayContext& context, StreamTable& streams, wire::RelayLoad& load);
+
 // The subscriptions of one connection, and their share of the relay's egress capacity.
 class SubscriptionTable {
  public:

@@ -17,7 +17,7 @@ from harness.environment import IS_CONTROL
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=2)]
 
 
 VIEWER_COUNT, BYTES_PER_SECOND, MEASURED_SECONDS = 9, 375_000, 15

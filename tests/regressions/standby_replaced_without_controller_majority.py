@@ -16,7 +16,7 @@ from harness.load import Load
 from harness.summaries import count_blanks, format_summary
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="strict")]
+VARIANTS = [Variant(seconds=45)]
 
 
 def main():

@@ -16,7 +16,7 @@ from harness.load import Load
 from harness.summaries import format_summary
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, xfail="intermittent")]
+VARIANTS = [Variant(seconds=45)]
 
 
 CREATORS = [3, 6, 9, 12]  # The recorder's zone is the creator ID modulo 3.

@@ -16,7 +16,7 @@ from harness.load import Load
 from harness.summaries import count_blanks, format_summary, list_frames
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=40, core_count=2)]
 
 
 CUT_SECONDS = 25

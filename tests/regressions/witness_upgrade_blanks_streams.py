@@ -20,7 +20,7 @@ from harness.outcome import require_condition
 from harness.summaries import format_admissions
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30, core_count=2)]
 
 
 PLUGIN_PATHS = [

@@ -67,6 +67,7 @@ class FakeDispatcher : public dispatch::Dispatcher {
     wire::CanaryDelay delay;
     delay.set_widespread_microseconds(state_.is_isolated ? 1'000'000 : 15'000);
     delay.set_p95_microseconds(state_.has_late_canaries ? 1'000'000 : delay.widespread_microseconds());
+    delay.set_has_usable_worker(!state_.is_isolated);
     return delay;
   }
   [[nodiscard]] dispatch::PoolLoad get_pool_load() override { return {}; }
@@ -92,6 +93,7 @@ class FakeFaceDirectory : public directory::FaceDirectory {
   }
   [[nodiscard]] bool has_quorum_lease(TimePoint /*now*/) const override { return state_.has_lease; }
   [[nodiscard]] bool is_lease_ending(TimePoint /*now*/) const override { return state_.is_lease_ending; }
+  [[nodiscard]] bool has_controller_majority(TimePoint /*now*/) const override { return true; }
   void add_admin_connection(std::unique_ptr<Connection> /*connection*/) override {}
   [[nodiscard]] bool leave_cluster() override { return true; }
 

@@ -21,16 +21,19 @@ struct StreamRecord {
   struct Installation {
     std::uint64_t sent_generation = 0;
     std::uint64_t confirmed_generation = 0;
+    bool has_face = false;
   };
 
   wire::Assignment assignment;
   RelayPair relays;
   Installation on_primary;
   Installation on_standby;
+  // A connected relay outside the placement, which replaces the standby once it has the face.
+  RelayAllocation* candidate = nullptr;
   std::uint32_t epoch = 0;              // The highest with which a publisher has opened it.
   std::uint32_t epoch_relay_index = 0;  // The RelayAllocation::index of the relay that reported it first.
-  // The Rebalancer tries once per epoch. Each try restarts the primary's absence timeout, so repeating it
-  // would keep a stream without a publisher reserved forever.
+  // The Rebalancer requests one hand-over per epoch. Each restarts the primary's absence timeout, so
+  // repeating it would keep a stream without a publisher reserved forever.
   std::uint32_t rebalanced_epoch = 0;
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
@@ -43,6 +46,7 @@ struct StreamRecord {
   [[nodiscard]] StreamLoad get_load() const {
     return {assignment.frames_per_second(), assignment.bytes_per_second(), 1};
   }
+  [[nodiscard]] ViewerLoad get_viewer_load() const { return relays.primary->get_viewer_load(get_id()); }
   [[nodiscard]] bool is_grant_of(std::uint64_t request_id) const {
     return request_id != 0 && assignment.request_id() == request_id;
   }

@@ -163,7 +163,8 @@ void Leader::fill_status(RelaySummary& status) {
   const RelayAllocation& allocation = allocations_.get_allocation(status.endpoint);
   status.primary_stream_count = static_cast<std::size_t>(allocation.primary_load.stream_count);
   status.ejection_reason = outliers_.describe_ejection(allocation);
-  status.standby_stream_count = static_cast<std::size_t>(allocation.standby_load.stream_count);
+  status.standby_stream_count =
+      static_cast<std::size_t>(allocation.standby_load.stream_count) - allocation.candidate_streams.size();
 }
 
 std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limit) const {
@@ -229,6 +230,7 @@ void Leader::on_tick() {
 
 void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
+  reconciler_.check_viewer_room();
   reconciler_.expire_removed_streams();
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();

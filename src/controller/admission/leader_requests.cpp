@@ -150,6 +150,9 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   }
   if (pair.primary == nullptr) {
     send_refusal(reply, make_no_relay_error());
+  } else if (!pair.primary->can_load_faces()) {
+    send_refusal(reply, make_retry_error(wire::UNAVAILABLE,
+                                         "no relay reaches a majority of the controllers, to load the face"));
   } else if (!has_capacity && !is_within_previous_load && is_shortage_provisional(pair)) {
     send_refusal(reply,
                  make_retry_error(wire::UNAVAILABLE, "the relays are short of CPU time at the moment"));

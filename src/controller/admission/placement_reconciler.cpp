@@ -1,6 +1,9 @@
 #include "controller/admission/placement_reconciler.h"
 
+#include <tuple>
 #include <utility>
+
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -22,14 +25,36 @@ bool is_available(const RelayAllocation* relay) {
   return relay != nullptr && relay->is_available();
 }
 
-// A relay that still reports may be unavailable only because a majority of the controllers is or was down.
-bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacement) {
-  const bool is_live = relay != nullptr && relay->node != nullptr && relay->node->is_live;
-  return replacement != nullptr && (replacement->is_stable() || !is_live);
+bool is_live(const RelayAllocation* relay) {
+  return relay != nullptr && relay->node != nullptr && relay->node->is_live;
 }
 
-bool is_separated(RelayPair pair) {
-  return pair.standby != nullptr && pair.standby->domain_index != pair.primary->domain_index;
+bool can_start_stream(const RelayAllocation& relay) {
+  return relay.is_available() && relay.can_load_faces();
+}
+
+// A relay that still reports may be unavailable only because a majority of the controllers is or was down.
+bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacement) {
+  return replacement != nullptr && (replacement->is_stable() || !is_live(relay));
+}
+
+// Whether a standby is available, has room for the viewers, and is in another failure domain than the
+// primary.
+using StandbyQuality = std::tuple<bool, bool, bool>;
+constexpr StandbyQuality kBestQuality{true, true, true};
+
+StandbyQuality get_standby_quality(const StreamRecord& stream, const RelayAllocation* standby) {
+  if (!is_available(standby)) {
+    return {};
+  }
+  return {true, standby->has_viewer_room(stream.get_viewer_load(), kResumeHeadroom),
+          standby->domain_index != stream.relays.primary->domain_index};
+}
+
+// The publisher of an unavailable primary may be moving to the standby now.
+bool should_keep_standby(const StreamRecord& stream) {
+  return get_standby_quality(stream, stream.relays.standby) == kBestQuality ||
+         (is_available(stream.relays.standby) && !is_available(stream.relays.primary));
 }
 
 bool is_valid(const wire::Assignment& assignment) {
@@ -95,6 +120,7 @@ void PlacementReconciler::handle_status(RelayAllocation& relay, const wire::Stre
 
 void PlacementReconciler::handle_connection(const RelayMember& node) {
   RelayAllocation& relay = allocations_.get_allocation(node.hello.endpoint());
+  withdraw_candidates(relay);
   // The relay may have restarted with another name or failure domain, which key the takeover loads.
   const absl::btree_set<StreamId> streams = relay.streams;
   for (const StreamId id : streams) {
@@ -111,8 +137,36 @@ void PlacementReconciler::handle_connection(const RelayMember& node) {
 void PlacementReconciler::handle_disconnection(RelayAllocation& relay) {
   relay.node = nullptr;
   relay.has_inventory = false;
+  withdraw_candidates(relay);
   get_orphaned_load(relay).expiry = runtime_.now() + kOrphanReservationDuration;
   repair_queue_.insert(relay.streams.begin(), relay.streams.end());
+}
+
+void PlacementReconciler::withdraw_candidates(const RelayAllocation& relay) {
+  for (const absl::btree_set<StreamId>& ids : {relay.candidate_streams, relay.streams}) {
+    for (const StreamId id : ids) {
+      StreamRecord& stream = *table_.find_stream(id);
+      if (stream.candidate != nullptr && (stream.candidate == &relay || stream.relays.primary == &relay)) {
+        installer_.withdraw_candidate(stream);
+        repair_queue_.insert(id);
+      }
+    }
+  }
+}
+
+void PlacementReconciler::check_viewer_room() {
+  for (const auto& [address, relay] : allocations_.get_all()) {
+    if (!relay.is_available()) {
+      continue;
+    }
+    for (const wire::StreamEgress& egress : relay.node->load.stream_egress()) {
+      const StreamRecord* stream = table_.find_stream(StreamId{egress.stream_id()});
+      if (stream != nullptr && stream->candidate == nullptr && is_available(stream->relays.standby) &&
+          !stream->relays.standby->has_viewer_room(stream->get_viewer_load(), kResumeHeadroom)) {
+        repair_queue_.insert(stream->get_id());
+      }
+    }
+  }
 }
 
 void PlacementReconciler::repair_streams() {
@@ -244,9 +298,19 @@ void PlacementReconciler::resume_stream(StreamRecord& stream) {
     stream.on_primary.sent_generation = 0;
     stream.on_standby.sent_generation = 0;
     repair_stream(stream);
-  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
-             can_replace(stream.relays.primary, pair.primary)) {
+  } else if (is_live(stream.relays.primary)) {
+    repair_stream(stream);  // The primary may be draining, and serves until a standby has the face.
+  } else if (RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
+             pair.primary != nullptr) {
+    // The new primary may not get the face, so a relay that has it and may recover stays until a candidate
+    // does.
+    for (RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
+      if (relay != nullptr && relay->node != nullptr && relay->node_index != pair.primary->node_index) {
+        pair.standby = relay;
+      }
+    }
     installer_.place_stream(stream, pair);
+    repair_stream(stream);
   }
 }
 
@@ -260,6 +324,16 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
   if (status.epoch() > 0) {
     remove_replaced_stream(stream);
   }
+  if (&relay == stream.candidate && status.state() != wire::STREAM_ENDED) {
+    if (!status.lacks_face() && relay.is_available()) {
+      replace_standby(stream, relay);
+    }
+    return;
+  }
+  if (&relay == stream.candidate) {
+    installer_.withdraw_candidate(stream);
+    return;
+  }
   StreamRecord::Installation* installation = stream.find_installation(relay);
   if (installation == nullptr) {
     // Even if it is active: a resumed relay may not know yet that the publisher has left.
@@ -267,6 +341,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
     return;
   }
   installation->confirmed_generation = generation;
+  installation->has_face = !status.lacks_face();
   installation->sent_generation = std::max(installation->sent_generation, generation);
 
   if (status.state() == wire::STREAM_ENDED) {
@@ -358,15 +433,16 @@ void PlacementReconciler::detect_availability_changes() {
   for (auto& [address, relay] : allocations_.get_all()) {
     const bool was_stable = std::exchange(relay.was_stable, relay.is_stable());
     has_new_relay = has_new_relay || (relay.was_stable && !was_stable);
-    if (std::exchange(relay.was_available, relay.is_available()) == relay.is_available()) {
-      continue;
+    const bool was_available = std::exchange(relay.was_available, relay.is_available());
+    has_new_relay = has_new_relay || (relay.was_available && !was_available);
+    if (relay.was_available != was_available || (was_stable && !relay.was_stable)) {
+      repair_queue_.insert(relay.streams.begin(), relay.streams.end());
+      repair_queue_.insert(relay.candidate_streams.begin(), relay.candidate_streams.end());
     }
-    has_new_relay = has_new_relay || relay.was_available;
-    repair_queue_.insert(relay.streams.begin(), relay.streams.end());
   }
   if (has_new_relay) {
     for (const auto& [id, stream] : table_.get_streams()) {
-      if (!is_available(stream.relays.standby) || !is_separated(stream.relays)) {
+      if (!stream.is_disclosed || !should_keep_standby(stream)) {
         repair_queue_.insert(id);
       }
     }
@@ -374,21 +450,12 @@ void PlacementReconciler::detect_availability_changes() {
 }
 
 void PlacementReconciler::repair_stream(StreamRecord& stream) {
-  RelayPair pair = stream.relays;
-  if (!stream.is_disclosed && !is_available(pair.primary)) {
-    pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
-  } else if (!is_available(pair.standby) || (!is_separated(pair) && is_available(pair.primary))) {
-    // A failed primary stays in the placement: only the publisher can move a stream, and it may be
-    // moving to the standby now. An unavailable standby stays while there is no better one.
-    const RelayPair candidate{pair.primary, allocations_.select_standby(*pair.primary, stream.get_load())};
-    if (can_replace(pair.standby, candidate.standby) &&
-        (!is_available(pair.standby) || is_separated(candidate))) {
-      standby_replacement_counter_.Increment();
-      pair = candidate;
-    }
-  }
-  if (pair.primary != nullptr &&
-      (pair.primary != stream.relays.primary || pair.standby != stream.relays.standby)) {
+  if (stream.is_disclosed || can_start_stream(*stream.relays.primary)) {
+    // A failed primary stays in the placement: only the publisher can move a stream, and it may be moving to
+    // the standby now.
+    repair_standby(stream);
+  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
+             pair.primary != nullptr && can_start_stream(*pair.primary)) {
     installer_.place_stream(stream, pair);
   }
   installer_.send_assignments(stream);
@@ -396,6 +463,34 @@ void PlacementReconciler::repair_stream(StreamRecord& stream) {
   if (stream.relays.primary->node == nullptr) {
     orphaned_since_.try_emplace(stream.get_id(), runtime_.now());
   }
+}
+
+void PlacementReconciler::repair_standby(StreamRecord& stream) {
+  if (should_keep_standby(stream)) {
+    installer_.withdraw_candidate(stream);
+    return;
+  }
+  if (stream.candidate != nullptr && stream.candidate->is_stable()) {
+    return;
+  }
+  installer_.withdraw_candidate(stream);
+  const RelayAllocation* standby = stream.relays.standby;
+  RelayAllocation* best =
+      allocations_.select_standby(*stream.relays.primary, stream.get_load(), stream.get_viewer_load());
+  if (!can_replace(standby, best) ||
+      get_standby_quality(stream, best) <= get_standby_quality(stream, standby)) {
+    return;
+  }
+  if (standby == nullptr || !stream.is_disclosed) {
+    replace_standby(stream, *best);  // No client can lose a standby by this.
+  } else {
+    installer_.propose_standby(stream, *best);
+  }
+}
+
+void PlacementReconciler::replace_standby(StreamRecord& stream, RelayAllocation& replacement) {
+  standby_replacement_counter_.Increment();
+  installer_.place_stream(stream, {stream.relays.primary, &replacement});
 }
 
 }  // namespace privacy_relay::controller

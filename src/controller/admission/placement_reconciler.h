@@ -30,6 +30,8 @@ class PlacementReconciler {
   void handle_disconnection(RelayAllocation& relay);
   // Repairs a bounded number of the streams whose relays have failed or returned.
   void repair_streams();
+  // Schedules a repair of the streams whose standby would refuse some of their viewers.
+  void check_viewer_room();
   // Ends the streams whose primary is gone and has no lease, unless the publisher has moved or asked to
   // resume.
   void expire_orphans();
@@ -40,7 +42,7 @@ class PlacementReconciler {
   void remove_duplicate_grant(StreamRecord& stream);
   // Makes room for another stream of `creator`. A publisher that has the released grant can resume it.
   void release_successor(CreatorId creator);
-  // Gives a stream whose publisher is still there a new pair if both relays are lost.
+  // Gives a stream whose publisher is still there a new primary if both relays are lost.
   void resume_stream(StreamRecord& stream);
 
   [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
@@ -73,6 +75,10 @@ class PlacementReconciler {
   void adopt_placement(StreamRecord& stream, const wire::Placement& placement);
   void detect_availability_changes();
   void repair_stream(StreamRecord& stream);
+  void repair_standby(StreamRecord& stream);
+  void replace_standby(StreamRecord& stream, RelayAllocation& replacement);
+  // Withdraws the candidates that are on `relay`, or were selected for it as the primary.
+  void withdraw_candidates(const RelayAllocation& relay);
 
   Runtime& runtime_;
   std::uint64_t term_;

@@ -6,9 +6,11 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kRoundPeriod = 250ms;
-// The time for the new standby to get the face and connect to the workers. It also keeps streams from a
-// relay that fails again just after it has returned.
+// The time for the new standby to load the face on its workers, and for the clients to connect to it. It also
+// keeps streams from a relay that fails again just after it has returned.
 constexpr Duration kWarmUpDuration = 1s;
+// From the request of a hand-over until the target's report includes the stream's viewers.
+constexpr Duration kViewerArrivalDuration = 1s;
 // Every move is a small risk to its stream, so moderate differences are left to new admissions.
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
@@ -19,6 +21,10 @@ constexpr std::size_t kMaxMoveCountPerRelay = 15;
 constexpr std::size_t kMaxMoveCount = 100;
 // The streams whose zone is checked in each round.
 constexpr std::size_t kMaxScanCount = 4000;
+
+bool has_index(const RelayAllocation* relay, std::uint32_t index) {
+  return relay != nullptr && relay->index == index;
+}
 
 }  // namespace
 
@@ -36,6 +42,9 @@ void Rebalancer::run_round(bool may_spread_load) {
     return;
   }
   next_round_time_ = runtime_.now() + kRoundPeriod;
+  absl::erase_if(recent_hand_overs_, [this](const auto& entry) {
+    return runtime_.now() - entry.second.time > kViewerArrivalDuration;
+  });
   // In this order, so that the moves whose hand-over is requested now still count as planned.
   start_moves(may_spread_load);
   finish_moves();
@@ -46,7 +55,7 @@ void Rebalancer::start_moves(bool may_spread_load) {
   for (const Move& move : moves_) {
     if (const StreamRecord* stream = find_moving_stream(move)) {
       planned_changes[stream->relays.primary->index] += -stream->get_load();
-      planned_changes[stream->relays.standby->index] += stream->get_load();
+      planned_changes[move.target_index] += stream->get_load();
     }
   }
   for (const auto& [address, relay] : allocations_.get_all()) {
@@ -87,16 +96,12 @@ void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& ch
       continue;
     }
     if (stream.epoch > stream.rebalanced_epoch) {
-      if (standby == nullptr || stream.on_standby.confirmed_generation != stream.get_generation() ||
-          !standby->is_available() || !standby->has_idle_time() ||
+      if (standby == nullptr || !standby->is_available() || !standby->has_idle_time() ||
           changes[standby->index].stream_count >= std::int64_t{kMaxMoveCountPerRelay} ||
-          get_utilization(*standby, stream.get_load()) > 1) {
+          get_utilization(*standby, stream.get_load()) > 1 || !try_hand_over(stream)) {
         continue;  // Moving an older stream instead frees as much.
       }
-      stream.rebalanced_epoch = stream.epoch;
       changes[standby->index] += stream.get_load();
-      move_counter_.Increment();
-      installer_.request_hand_over(stream);
     }
     changes[relay.index] += -stream.get_load();
   }
@@ -112,13 +117,13 @@ void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_
     const std::string& zone = stream.assignment.zone();
     const RelayAllocation& source = *stream.relays.primary;
     if (zone.empty() || zone == source.endpoint.zone() || stream.epoch <= stream.rebalanced_epoch ||
-        !source.is_available() || !zones.contains(zone)) {
+        stream.candidate != nullptr || !source.is_available() || !zones.contains(zone)) {
       continue;
     }
     Candidate& target = *std::ranges::min_element(zones[zone], {}, &Candidate::get_utilization);
     const StreamLoad added_load = target.load + -target.relay->primary_load + stream.get_load();
     if (target.move_count < kMaxMoveCountPerRelay && target.relay->has_idle_time() &&
-        RelayAllocations::has_capacity({target.relay}, added_load)) {
+        can_serve(*target.relay, stream) && RelayAllocations::has_capacity({target.relay}, added_load)) {
       start_move(*table_.find_stream(id), target);
     }
   }
@@ -135,7 +140,8 @@ void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t ma
         difference < kMinUtilizationDifference) {
       return;
     }
-    if (!target->relay->has_idle_time() || target->move_count == kMaxMoveCountPerRelay) {
+    if (!target->relay->has_idle_time() || !target->relay->is_stable() || target->relay->lacks_workers() ||
+        target->move_count == kMaxMoveCountPerRelay) {
       candidates.erase(target);
       continue;
     }
@@ -151,8 +157,10 @@ void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t ma
 }
 
 void Rebalancer::start_move(StreamRecord& stream, Candidate& target) {
-  installer_.place_stream(stream, {stream.relays.primary, target.relay});
-  moves_.push_back({stream.get_id(), stream.get_generation(), runtime_.now()});
+  if (stream.relays.standby != target.relay) {
+    installer_.propose_standby(stream, *target.relay);
+  }
+  moves_.push_back({stream.get_id(), stream.epoch, target.relay->index, runtime_.now()});
   stream.rebalanced_epoch = stream.epoch;
   target.load += stream.get_load();
   ++target.move_count;
@@ -162,18 +170,59 @@ void Rebalancer::finish_moves() {
   while (!moves_.empty() && runtime_.now() - moves_.front().start_time >= kWarmUpDuration) {
     const Move move = moves_.front();
     moves_.pop_front();
-    const StreamRecord* stream = find_moving_stream(move);
-    if (stream != nullptr && stream->on_standby.confirmed_generation == move.generation &&
-        stream->relays.primary->is_available() && stream->relays.standby->is_available()) {
-      move_counter_.Increment();
-      installer_.request_hand_over(*stream);
+    StreamRecord* stream = table_.find_stream(move.stream);
+    if (stream == nullptr || stream->epoch != move.epoch) {
+      continue;
+    }
+    stream->rebalanced_epoch = 0;
+    if (!stream->relays.primary->is_available()) {
+      continue;
+    }
+    if (has_index(stream->relays.standby, move.target_index)) {
+      std::ignore = try_hand_over(*stream);
+    } else if (has_index(stream->candidate, move.target_index) && stream->relays.standby != nullptr &&
+               stream->relays.standby->is_available()) {
+      installer_.withdraw_candidate(*stream);
     }
   }
 }
 
+bool Rebalancer::can_serve(const RelayAllocation& target, const StreamRecord& stream) const {
+  if (!target.is_available() || target.node->load.is_readiness_unstable() || target.lacks_workers() ||
+      (&target != stream.relays.standby && !target.can_load_faces())) {
+    return false;
+  }
+  ViewerLoad viewers = stream.get_viewer_load();
+  if (viewers.bytes_per_second == 0) {
+    return true;
+  }
+  for (auto [entry, end] = recent_hand_overs_.equal_range(target.index); entry != end; ++entry) {
+    viewers = viewers + entry->second.viewers;
+  }
+  return target.has_viewer_room(viewers, 1);
+}
+
+bool Rebalancer::try_hand_over(StreamRecord& stream) {
+  if (stream.on_standby.confirmed_generation != stream.get_generation() || !stream.on_standby.has_face ||
+      !can_serve(*stream.relays.standby, stream)) {
+    return false;
+  }
+  if (const ViewerLoad viewers = stream.get_viewer_load(); viewers.bytes_per_second > 0) {
+    recent_hand_overs_.emplace(stream.relays.standby->index, HandOver{runtime_.now(), viewers});
+  }
+  stream.rebalanced_epoch = stream.epoch;
+  move_counter_.Increment();
+  installer_.request_hand_over(stream);
+  return true;
+}
+
 StreamRecord* Rebalancer::find_moving_stream(const Move& move) {
   StreamRecord* stream = table_.find_stream(move.stream);
-  return stream != nullptr && stream->get_generation() == move.generation ? stream : nullptr;
+  return stream != nullptr && stream->epoch == move.epoch &&
+                 (has_index(stream->relays.standby, move.target_index) ||
+                  has_index(stream->candidate, move.target_index))
+             ? stream
+             : nullptr;
 }
 
 StreamRecord* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation& target) {
@@ -185,7 +234,8 @@ StreamRecord* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation
     const RelayAllocation* standby = stream.relays.standby;
     const bool loses_separation = source.domain_index == target.domain_index && standby != nullptr &&
                                   standby->domain_index != source.domain_index;
-    if (stream.relays.primary == &source && stream.epoch > stream.rebalanced_epoch && !loses_separation) {
+    if (stream.relays.primary == &source && stream.epoch > stream.rebalanced_epoch && !loses_separation &&
+        stream.candidate == nullptr && can_serve(target, stream)) {
       return &stream;
     }
   }

@@ -9,8 +9,8 @@ namespace privacy_relay::controller {
 
 // Moves the streams that a relay sheds to their standbys. It also moves streams to a relay that carries far
 // less than the others of its zone, typically after a restart or an ejection, and back into their publishers'
-// zones. Such a move has two steps: the relay becomes the standby, and after it has warmed up the primary
-// hands the stream over.
+// zones. Such a move has three steps: the relay becomes the candidate, then the standby once it has the face,
+// and after it has warmed up the primary hands the stream over.
 class Rebalancer {
  public:
   Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
@@ -23,8 +23,14 @@ class Rebalancer {
  private:
   struct Move {
     StreamId stream{};
-    std::uint64_t generation = 0;
+    std::uint32_t epoch = 0;
+    std::uint32_t target_index = 0;  // Of the relay.
     TimePoint start_time;
+  };
+
+  struct HandOver {
+    TimePoint time;
+    ViewerLoad viewers;
   };
 
   struct Candidate {
@@ -43,7 +49,11 @@ class Rebalancer {
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
   void start_move(StreamRecord& stream, Candidate& target);
   void finish_moves();
-  // Returns null if the stream has ended or its placement has changed since the move started.
+  // True if `target` has said that it has workers, and room for the viewers of `stream`.
+  [[nodiscard]] bool can_serve(const RelayAllocation& target, const StreamRecord& stream) const;
+  // Returns false, and does nothing, unless the standby can serve the stream and has its face.
+  [[nodiscard]] bool try_hand_over(StreamRecord& stream);
+  // Returns null if the stream has ended or moved, or the target is no longer its candidate or standby.
   [[nodiscard]] StreamRecord* find_moving_stream(const Move& move);
   // Returns an active stream of `source` that `target` can become the standby of, or null.
   [[nodiscard]] StreamRecord* select_stream(RelayAllocation& source, RelayAllocation& target);
@@ -53,6 +63,8 @@ class Rebalancer {
   RelayAllocations& allocations_;
   StreamInstaller& installer_;
   std::deque<Move> moves_;  // Whose hand-over has not been requested yet.
+  // By the index of the target, whose report may not include these viewers yet.
+  absl::btree_multimap<std::uint32_t, HandOver> recent_hand_overs_;
   TimePoint next_round_time_;
   StreamId last_scanned_stream_{};
   prometheus::Counter& move_counter_;

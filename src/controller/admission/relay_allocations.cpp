@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "protocol/pool_parameters.h"
+
 namespace privacy_relay::controller {
 namespace {
 
@@ -38,6 +40,17 @@ bool has_standby_capacity(const RelayAllocation& primary, const RelayAllocation&
   return standby.get_utilization(total) <= kMaxUtilization;
 }
 
+void account_standby(RelayAllocation& primary, RelayAllocation& standby, const StreamLoad& load) {
+  standby.standby_load += load;
+  const std::uint32_t failure_index = get_failure_index(primary, standby);
+  if ((standby.takeover_loads[failure_index] += load).stream_count == 0) {
+    standby.takeover_loads.erase(failure_index);
+  }
+  if ((primary.standby_counts[standby.index] += load.stream_count) == 0) {
+    primary.standby_counts.erase(standby.index);
+  }
+}
+
 // Returns the relay with the lowest rank among those for which `get_rank` returns one.
 template <typename GetRank>
 RelayAllocation* select_best(std::map<std::string, RelayAllocation>& allocations, GetRank get_rank) {
@@ -66,6 +79,29 @@ double RelayAllocation::get_utilization(const StreamLoad& load) const {
          ejection.get_load_fraction();
 }
 
+ViewerLoad RelayAllocation::get_viewer_load(StreamId stream) const {
+  if (node == nullptr) {
+    return {};
+  }
+  const auto& entries = node->load.stream_egress();
+  const auto entry = std::partition_point(entries.begin(), entries.end(), [&](const auto& other) {
+    return StreamId{other.stream_id()} < stream;
+  });
+  return entry != entries.end() && StreamId{entry->stream_id()} == stream
+             ? ViewerLoad{entry->rates().bytes_per_second(), entry->rates().messages_per_second()}
+             : ViewerLoad{};
+}
+
+bool RelayAllocation::has_viewer_room(const ViewerLoad& viewers, double capacity_factor) const {
+  const wire::EgressRates& capacity = node->load.egress_capacity();
+  const wire::EgressRates& reserved = node->load.reserved_egress();
+  return viewers.bytes_per_second == 0 || !node->load.has_egress_capacity() ||
+         (reserved.bytes_per_second() + viewers.bytes_per_second <=
+              capacity_factor * capacity.bytes_per_second() &&
+          reserved.messages_per_second() + viewers.messages_per_second <=
+              capacity_factor * capacity.messages_per_second());
+}
+
 RelayAllocation& RelayAllocations::get_allocation(const wire::RelayEndpoint& endpoint) {
   const auto [entry, is_new] = allocations_.try_emplace(endpoint.address());
   RelayAllocation& allocation = entry->second;
@@ -91,17 +127,19 @@ void RelayAllocations::account_stream(StreamId stream, RelayPair pair, const Str
     return;
   }
   pair.primary->primary_load += load;
-  if (pair.standby == nullptr) {
-    return;
+  if (pair.standby != nullptr) {
+    account_standby(*pair.primary, *pair.standby, load);
   }
-  pair.standby->standby_load += load;
-  const std::uint32_t failure_index = get_failure_index(*pair.primary, *pair.standby);
-  if ((pair.standby->takeover_loads[failure_index] += load).stream_count == 0) {
-    pair.standby->takeover_loads.erase(failure_index);
+}
+
+void RelayAllocations::account_candidate(StreamId stream, RelayAllocation& primary,
+                                         RelayAllocation& candidate, const StreamLoad& load) {
+  if (load.stream_count > 0) {
+    candidate.candidate_streams.insert(stream);
+  } else {
+    candidate.candidate_streams.erase(stream);
   }
-  if ((pair.primary->standby_counts[pair.standby->index] += load.stream_count) == 0) {
-    pair.primary->standby_counts.erase(pair.standby->index);
-  }
+  account_standby(primary, candidate, load);
 }
 
 void RelayAllocations::erase_unused_allocations() {
@@ -112,21 +150,24 @@ void RelayAllocations::erase_unused_allocations() {
 
 RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& zone) {
   RelayAllocation* primary = select_best(allocations_, [&](const RelayAllocation& relay) {
-    return std::optional(std::tuple(!has_primary_capacity(relay, load),
-                                    !zone.empty() && relay.endpoint.zone() != zone, !relay.has_idle_time(),
+    return std::optional(std::tuple(!relay.can_load_faces(), !has_primary_capacity(relay, load),
+                                    !zone.empty() && relay.endpoint.zone() != zone, relay.lacks_workers(),
+                                    !relay.has_idle_time(),
                                     relay.get_utilization(relay.primary_load + load)));
   });
   return {primary, primary == nullptr ? nullptr : select_standby(*primary, load)};
 }
 
-RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load) {
-  using Rank = std::tuple<bool, bool, bool, std::int64_t, double>;
+RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load,
+                                                  const ViewerLoad& viewers) {
+  using Rank = std::tuple<bool, bool, bool, bool, bool, std::int64_t, double>;
   return select_best(allocations_, [&](const RelayAllocation& relay) -> std::optional<Rank> {
     if (relay.node_index == primary.node_index) {
       return std::nullopt;
     }
     const auto count = primary.standby_counts.find(relay.index);
-    return Rank(!has_standby_capacity(primary, relay, load), relay.ejection.is_gray(),
+    return Rank(!relay.can_load_faces(), !has_standby_capacity(primary, relay, load),
+                relay.ejection.is_gray(), !relay.has_viewer_room(viewers, kResumeHeadroom),
                 relay.domain_index == primary.domain_index,
                 count == primary.standby_counts.end() ? 0 : count->second,
                 relay.get_utilization(relay.primary_load + relay.standby_load));
@@ -179,7 +220,7 @@ StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {
   absl::btree_set<std::uint32_t> domains;
   absl::btree_set<std::uint32_t> nodes;
   for (const auto& [address, relay] : allocations_) {
-    if (!relay.is_available()) {
+    if (!relay.is_available() || !relay.can_load_faces()) {
       continue;
     }
     double utilization = relay.get_utilization(relay.primary_load);

@@ -28,6 +28,16 @@ struct StreamLoad {
   StreamLoad operator-() const { return {-frames_per_second, -bytes_per_second, -stream_count}; }
 };
 
+// What the viewers of streams reserve on a relay.
+struct ViewerLoad {
+  double bytes_per_second = 0;
+  double messages_per_second = 0;
+
+  ViewerLoad operator+(const ViewerLoad& other) const {
+    return {bytes_per_second + other.bytes_per_second, messages_per_second + other.messages_per_second};
+  }
+};
+
 // It outlives the relay's connection while a stream refers to it.
 struct RelayAllocation {
   wire::RelayEndpoint endpoint;
@@ -42,9 +52,10 @@ struct RelayAllocation {
   bool was_stable = false;
   EjectionState ejection;
 
-  absl::btree_set<StreamId> streams;  // As primary or standby.
+  absl::btree_set<StreamId> streams;            // As primary or standby.
+  absl::btree_set<StreamId> candidate_streams;  // See StreamRecord::candidate.
   StreamLoad primary_load;
-  StreamLoad standby_load;
+  StreamLoad standby_load;  // Includes candidate_streams, as do the next two.
   // The standby load that arrives if one failure domain, or one process of this relay's own domain, is lost.
   absl::btree_map<std::uint32_t, StreamLoad> takeover_loads;
   // How many of this relay's primary streams each other relay, by index, is the standby of.
@@ -54,8 +65,19 @@ struct RelayAllocation {
   [[nodiscard]] bool is_available() const {
     return is_synchronized() && node->can_take_streams() && !ejection.is_ejected();
   }
-  [[nodiscard]] bool is_stable() const { return is_available() && !node->load.is_readiness_unstable(); }
-  // These two require a connection.
+  [[nodiscard]] bool is_stable() const {
+    return is_available() && !node->load.is_readiness_unstable() && can_load_faces();
+  }
+  // Zero if the stream has at most one viewer here, or the relay does not say.
+  [[nodiscard]] ViewerLoad get_viewer_load(StreamId stream) const;
+
+  // The rest require a connection.
+  [[nodiscard]] bool can_load_faces() const { return !node->load.lacks_controller_majority(); }
+  [[nodiscard]] bool lacks_workers() const {
+    return node->load.canary_delay().p95_microseconds() > 0 && !node->load.canary_delay().has_usable_worker();
+  }
+  // True if `viewers` fit in `capacity_factor` times the egress capacity, or the relay does not report that.
+  [[nodiscard]] bool has_viewer_room(const ViewerLoad& viewers, double capacity_factor) const;
   [[nodiscard]] bool has_idle_time() const {
     return node->load.utilization() < kBusyUtilization && !ejection.is_gray();
   }
@@ -80,13 +102,17 @@ class RelayAllocations {
   RelayAllocation& get_allocation(const wire::RelayEndpoint& endpoint);
   // `load` is negative to remove a stream.
   static void account_stream(StreamId stream, RelayPair pair, const StreamLoad& load);
+  // Counts `candidate` like a standby, so that the streams of a lost relay do not all select the same one.
+  static void account_candidate(StreamId stream, RelayAllocation& primary, RelayAllocation& candidate,
+                                const StreamLoad& load);
   void erase_unused_allocations();
 
   // Selects the least loaded available relays, with a primary in `zone` if one has capacity. The standby is
   // null only if no other process is available, and the primary only if none is. The pair may lack capacity;
   // see has_capacity().
   [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& zone);
-  [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load);
+  [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load,
+                                                const ViewerLoad& viewers = {});
 
   // True if both relays can add `load` and still take over their share of any one failure.
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);

@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kInstallationTimeout = GrantPacer::kMaxDelay + 1s;
 constexpr std::size_t kMaxWaiterCount = 8;
 
+RelayAllocation* take_candidate(StreamRecord& stream) {
+  if (stream.candidate != nullptr) {
+    RelayAllocations::account_candidate(stream.get_id(), *stream.relays.primary, *stream.candidate,
+                                        -stream.get_load());
+  }
+  return std::exchange(stream.candidate, nullptr);
+}
+
 }  // namespace
 
 StreamInstaller::StreamInstaller(Runtime& runtime, std::uint64_t term, AdmittedStreams& table)
@@ -26,6 +34,22 @@ void StreamInstaller::place_stream(StreamRecord& stream, RelayPair pair) {
   }
   set_relays(stream, pair);
   send_assignments(stream);
+}
+
+void StreamInstaller::propose_standby(StreamRecord& stream, RelayAllocation& relay) const {
+  if (stream.candidate == &relay) {
+    return;
+  }
+  withdraw_candidate(stream);
+  stream.candidate = &relay;
+  RelayAllocations::account_candidate(stream.get_id(), *stream.relays.primary, relay, stream.get_load());
+  send_assignment(relay, stream, false);
+}
+
+void StreamInstaller::withdraw_candidate(StreamRecord& stream) const {
+  if (const RelayAllocation* candidate = take_candidate(stream)) {
+    send_release(*candidate, stream.assignment.placement(), wire::RELEASE_MOVED);
+  }
 }
 
 void StreamInstaller::renew_generation(StreamRecord& stream) {
@@ -56,7 +80,8 @@ void StreamInstaller::request_hand_over(const StreamRecord& stream) const {
 }
 
 void StreamInstaller::remove_stream(StreamRecord& stream, wire::ReleaseReason reason) {
-  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
+  for (const RelayAllocation* relay :
+       {stream.relays.primary, stream.relays.standby, take_candidate(stream)}) {
     if (relay != nullptr) {
       send_release(*relay, stream.assignment.placement(), reason);
     }
@@ -108,6 +133,9 @@ void StreamInstaller::notify_if_installed(StreamRecord& stream) {
         !(is_usable && stream.epoch > 0)) {
       return;
     }
+    if (!stream.is_disclosed && relay == stream.relays.primary && !stream.on_primary.has_face) {
+      return;
+    }
     is_usable = true;
   }
   if (is_usable) {
@@ -126,7 +154,8 @@ void StreamInstaller::expire_waiters(TimePoint now) {
 }
 
 void StreamInstaller::set_relays(StreamRecord& stream, RelayPair pair) const {
-  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
+  for (const RelayAllocation* relay :
+       {stream.relays.primary, stream.relays.standby, take_candidate(stream)}) {
     if (relay != nullptr && relay != pair.primary && relay != pair.standby) {
       send_release(*relay, stream.assignment.placement(), wire::RELEASE_MOVED);
     }

@@ -19,6 +19,10 @@ class StreamInstaller {
 
   // Issues a placement with a new generation. Requires a primary.
   void place_stream(StreamRecord& stream, RelayPair pair);
+  // Installs the stream on `relay`, which must be available and outside the placement, as its candidate.
+  void propose_standby(StreamRecord& stream, RelayAllocation& relay) const;
+  // Releases the candidate, if there is one. So does every change of the relays.
+  void withdraw_candidate(StreamRecord& stream) const;
   // Gives a placement of an earlier term a generation of this one. The relays that knew a later placement
   // may be lost, and a client that has it would ignore this one forever.
   void renew_generation(StreamRecord& stream);

@@ -32,6 +32,20 @@ class StandbyTest : public ClientFixture {
     }
   }
 
+  void kill_followers() {
+    const NodeId leader = find_leader();
+    for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+      if (index != leader.index) {
+        cluster.kill_node({NodeKind::kController, index});
+      }
+    }
+    network.run_for(500ms);
+  }
+
+  [[nodiscard]] std::size_t count_black_frames() const {
+    return subscriber_events.frame_count - subscriber_events.verified_count;
+  }
+
   void expect_failover_from(NodeId relay) {
     const std::size_t verified_count = subscriber_events.verified_count;
     cluster.kill_node(relay);
@@ -61,6 +75,49 @@ TEST_F(StandbyTest, StreamReturnsToItsFirstRelayWithoutControllers) {
   pause_first_relay();
   publish_frames(600);
   expect_failover_from(second_relay);
+}
+
+TEST_F(StandbyTest, StandbyIsNotReplacedByARelayThatCannotLoadTheFace) {
+  kill_followers();
+  cluster.get_node(second_relay).runtime->pause();
+  publish_frames(60);
+  cluster.get_node(second_relay).runtime->resume();
+  publish_frames(240);
+  expect_failover_from(first_relay);
+}
+
+TEST_F(StandbyTest, DrainingRelayKeepsAStreamThatNoOtherCanServe) {
+  kill_followers();
+  cluster.kill_node(second_relay);
+  publish_frames(30);
+  cluster.drain_node(first_relay);
+  publish_frames(120);
+  EXPECT_EQ(publisher_events.move_count, 0);
+  EXPECT_EQ(count_black_frames(), 0);
+}
+
+TEST_F(StandbyTest, StreamLeavesARelayWithoutItsFaceOnceAnEarlierRelayRecovers) {
+  kill_followers();
+  cluster.get_node(second_relay).runtime->pause();
+  cluster.kill_node(first_relay);
+  publish_frames(120);
+  EXPECT_GT(count_black_frames(), 60);
+  cluster.get_node(second_relay).runtime->resume();
+  publish_frames(150);
+  const std::size_t verified_count = subscriber_events.verified_count;
+  publish_frames(30);
+  EXPECT_GE(subscriber_events.verified_count - verified_count, 29);
+}
+
+TEST_F(StandbyTest, NewStreamWaitsUntilARelayCanLoadItsFace) {
+  finish_stream();
+  kill_followers();
+  publisher_events = {};
+  start_publisher();
+  network.run_for(3s);
+  EXPECT_FALSE(publisher_events.is_open);
+  cluster.restart_node({NodeKind::kController, (find_leader().index + 1) % 3});
+  EXPECT_TRUE(network.run_until([&] { return publisher_events.is_open; }, 5s));
 }
 
 }  // namespace

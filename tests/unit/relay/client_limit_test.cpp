@@ -126,6 +126,18 @@ TEST_F(ClientLimitTest, FloodOfEmptyFramesReachesManyViewersAsRuns) {
   }
 }
 
+TEST_F(ClientLimitTest, ViewersThatHaveLeftReserveNoMessages) {
+  const TestSubscriber first_viewer(cluster, first_publisher);
+  for (int round = 0; round < 12; ++round) {
+    std::deque<TestSubscriber> viewers;
+    for (int index = 0; index < 250; ++index) {
+      viewers.emplace_back(cluster, first_publisher);
+    }
+    cluster.network.run_for(200ms);
+    ASSERT_FALSE(viewers.back().frames.empty()) << "round " << round;
+  }
+}
+
 TEST_F(ClientLimitTest, PublisherGivesUpOnRelaysThatAnswerOnlyItsProbes) {
   cluster.network.set_send_interceptor(
       [&](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
