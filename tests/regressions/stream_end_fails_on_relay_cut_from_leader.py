@@ -3,7 +3,7 @@ store work.
 
 `publish` sends 150 frames. After its admission, the link between its primary relay and the leader drops all
 packets; the relay keeps its lease through the two followers. The script fails if `publish` does not exit with
-0.
+0 before it would report the end to the controllers itself, 15 s after its last frame.
 With --control the relay is cut off from one follower instead. It requires network namespaces.
 """
 
@@ -17,7 +17,7 @@ from harness.environment import IS_CONTROL
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, xfail="intermittent")]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():
@@ -34,8 +34,9 @@ def main():
         controller = next(name for name in cluster.list_nodes("controller") if (name == leader) != IS_CONTROL)
         cluster.set_blocked_pairs([(relay, controller), (controller, relay)])
         exit_code = publisher.wait(90)
-        print(f"publish exited with {exit_code} after {get_time() - start_time:.1f} s; the stream lasts 5 s")
-    return exit_code != 0
+        duration = get_time() - start_time
+        print(f"publish exited with {exit_code} after {duration:.1f} s; the stream lasts 5 s")
+    return exit_code != 0 or duration >= 20
 
 
 if __name__ == "__main__":

@@ -12,6 +12,8 @@ namespace {
 // Also the shortest time between two appends.
 constexpr Duration kTickPeriod = 50ms;
 constexpr Duration kPollPeriod = 1s;
+// After this time a follower appends an end itself. The leader needs 2 s if 40,000 streams end together.
+constexpr Duration kLeaderAppendTimeout = 2s;
 // 23 KB. At one append in each tick, 40,000 ends take 2 s and delay no renewal of the leader's term.
 constexpr int kMaxBatchEndCount = 1000;
 // At least 13 minutes of appends.
@@ -146,10 +148,12 @@ void StreamEndLog::send_request() {
   size_gauge_.Set(static_cast<double>(order_.size()));
   unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
   const bool is_poll_due = runtime_.now() - request_time_ >= kPollPeriod;
-  // A follower may have the only copy of a replacement.
+  // A follower may have the only copy of a replacement, or of an end on a relay that is cut off from the
+  // leader.
   const bool is_append =
-      has_read_log_ && (callbacks_.is_leader() ? !(unstored_ends_.empty() && unstored_replacements_.empty())
-                                               : is_poll_due && !unstored_replacements_.empty());
+      has_read_log_ &&
+      (callbacks_.is_leader() ? !(unstored_ends_.empty() && unstored_replacements_.empty())
+                              : has_overdue_end() || (is_poll_due && !unstored_replacements_.empty()));
   if (is_request_pending_ || (has_read_log_ && !is_append && !is_poll_due)) {
     return;
   }
@@ -164,6 +168,13 @@ void StreamEndLog::send_request() {
   request_time_ = runtime_.now();
   store_.execute(std::move(transaction),
                  [this, is_append](const store::StoreResult& result) { handle_result(result, is_append); });
+}
+
+// An end counts as overdue only after a read has shown that the leader has not stored it.
+bool StreamEndLog::has_overdue_end() const {
+  return std::ranges::any_of(unstored_ends_, [this](const auto& entry) {
+    return read_time_ - entries_.at(entry.first).record_time >= kLeaderAppendTimeout;
+  });
 }
 
 void StreamEndLog::add_append(store::StoreTransaction& transaction) const {
@@ -192,6 +203,7 @@ void StreamEndLog::handle_result(const store::StoreResult& result, bool is_appen
   }
   const std::vector<store::StoreEntry>& entries = result.ranges.at(0);
   has_read_log_ = std::ssize(entries) < kMaxBatchesPerRead;
+  read_time_ = request_time_;
   if (is_append && entries.empty()) {
     // The last known batch is gone and none follows it, so the store was restored from a backup.
     batches_.clear();

@@ -20,7 +20,8 @@ namespace privacy_relay::controller {
 // streams that have replaced others.
 //
 // The store holds them as a log of batches. Every controller follows the log, and the leader appends the
-// ends that are not in it yet. A relay repeats an end until it is there (journal/stream-ends.md).
+// ends that are not in it yet; a follower appends those that the leader has missed. A relay repeats an end
+// until it is there (journal/stream-ends.md).
 class StreamEndLog {
  public:
   // About 20 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
@@ -86,6 +87,7 @@ class StreamEndLog {
   bool insert_replacement(StreamId stream, CreatorId creator);
   [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
   void send_request();
+  [[nodiscard]] bool has_overdue_end() const;
   void add_append(store::StoreTransaction& transaction) const;
   void handle_result(const store::StoreResult& result, bool is_append);
   void read_batch(const store::StoreEntry& entry);
@@ -106,6 +108,7 @@ class StreamEndLog {
   bool has_read_log_ = false;
   bool is_request_pending_ = false;
   TimePoint request_time_;
+  TimePoint read_time_;  // When the last successful request was sent.
 
   prometheus::Gauge& size_gauge_;
   prometheus::Gauge& unstored_gauge_;

@@ -111,6 +111,14 @@ TEST_F(StreamEndTest, IsConfirmedToAPublisherThatMissedTheRelaysConfirmation) {
   expect_every_frame();
 }
 
+TEST_F(StreamEndTest, IsStoredByAFollowerIfTheRelaysAreCutOffFromTheLeader) {
+  partition_from(*cluster.get_node(find_leader()).runtime, NodeKind::kRelay);
+  partition_from(publisher_host, NodeKind::kController);
+  publisher->finish();
+  wait_for_publisher(3500ms);
+  expect_every_frame();
+}
+
 TEST_F(StreamEndTest, IsKnownWithoutALeader) {
   finish_stream();
   cluster.get_store().faults.is_unavailable = true;
