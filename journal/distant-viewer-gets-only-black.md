@@ -4,6 +4,7 @@
 - **Cause.** Both subscribers counted only complete messages as a sign of life. During TCP's slow start the replacement connection answered first, and started slowly again.
 - **Fix.** Any received byte ends the silence.
 - **Cost.** One addition for each read.
-- **What remains.** In one of two runs, on busy cores, both viewers exited with 1 after ten frames. The probable cause, not traced, is that the backlog of the slow start exceeds the relay's
-  limit for a slow subscriber. In the other run they got 37 and 38 of 40. The case stays an expected failure.
-- **Test.** `tests/regressions/distant_viewer_gets_only_black.py`.
+- **A second cause.** Now and then at 250 ms, and always at 300 ms, both viewers then failed with `SLOW_SUBSCRIBER` after ten frames. The slow start left more than 1 s of output
+  queued for 2 s. The relay now keeps a subscriber whose queue has shrunk in the last second, or whose rate has grown by half. The bound on the queue's size is unchanged.
+- **What remains.** Such a stream of 4.2 MB/s now holds at 300 ms, and still ends with that error at 400 ms, where the default socket buffers barely carry it.
+- **Tests.** `tests/regressions/distant_viewer_gets_only_black.py`, and `DrainMeterTest`.

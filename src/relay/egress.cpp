@@ -9,8 +9,8 @@
 namespace privacy_relay::relay {
 namespace {
 
-// A subscriber is slow if its queue holds more than kBacklogSeconds of output for kBacklogTimeout, or more
-// than the largest permitted burst at any time.
+// A subscriber is slow if its queue holds more than kBacklogSeconds of output for kBacklogTimeout and it is
+// not catching up, or more than the largest permitted burst at any time.
 constexpr double kBacklogSeconds = 1;
 constexpr double kMinBacklogBytes = 64 << 10;
 constexpr Duration kBacklogTimeout = 2s;
@@ -88,7 +88,8 @@ void Egress::sweep() {
   const bool has_backlog = static_cast<double>(connection_.get_queued_bytes()) >
                            kMinBacklogBytes + kBacklogSeconds * bytes_per_second_;
   backlog_duration_ = has_backlog ? backlog_duration_ + kSweepPeriod : Duration{};
-  is_slow_ = is_slow_ || backlog_duration_ > kBacklogTimeout;
+  drain_meter_.record_sweep(payload_bytes_, connection_.get_queued_bytes());
+  is_slow_ = is_slow_ || (backlog_duration_ > kBacklogTimeout && !drain_meter_.is_catching_up());
 }
 
 bool Egress::has_queue_space() {
@@ -108,6 +109,7 @@ void Egress::send_frame(OutputFrameHeader header, const verify::VerifiedFrame& f
     return;
   }
   header.face_version = binding.face_version;
+  payload_bytes_ += frame.get_payload().size();
   metrics_.output.record_egress(frame.get_payload().size());
   send_header(connection_, MessageType::kOutputFrame, header, frame.get_payload().buffer_);
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/client_messages.h"
+#include "relay/drain_meter.h"
 #include "relay/output_window.h"
 #include "relay/relay_context.h"
 
@@ -49,6 +50,8 @@ class Egress {
   Connection& connection_;
   double bytes_per_second_ = 0;
   Duration backlog_duration_{};
+  std::uint64_t payload_bytes_ = 0;  // Of all frames sent.
+  DrainMeter drain_meter_;
   bool is_slow_ = false;
 };
 

@@ -16,7 +16,7 @@ from harness.phone_link import PhoneLink
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=25, core_count=3)]
 
 
 def main():
@@ -37,7 +37,7 @@ def main():
         wait_for_exit(publisher, 60)
         verified_counts = {}
         for name, viewer in viewers.items():
-            print(f"{name}: exit code {viewer.wait_for_exit(20)[0]}, {viewer.count_outcomes()}")
+            print(f"{name}: {viewer.wait_for_exit(20)}, {viewer.count_outcomes()}")
             verified_counts[name] = sum(outcome == "verified" for _, _, outcome in viewer.frames[20:])
         if verified_counts["local"] < 15:
             raise RuntimeError(
