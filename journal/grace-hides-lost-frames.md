@@ -6,4 +6,5 @@
 - **Fix.** A stream that is not over is resumed from its cursor, and the next one starts at frame 0. An error of the last attempt, 5 s without an answer, or a stream that was
   gone before it could be resumed gives exit code 1. Fillers count against the missed frames, so an H.264 output does not get the outage twice.
 - **Cost.** It exits with 1 if the controllers are down when the grace period ends, although nothing may be missing.
-- **Test.** `tests/regressions/grace_hides_lost_frames.py`.
+- **An expired token.** The resuming subscription lacked the stream token of the first, so it got `UNAUTHORIZED`: 157 of 390 frames. `SubscriptionOptions` now carries that token.
+- **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume`.

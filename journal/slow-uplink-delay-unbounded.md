@@ -1,5 +1,11 @@
-# On a slow uplink, visible frames are up to 33 s late
+# On a slow uplink, visible frames were up to 33 s late
 
-Open, and not yet attempted. Found by an independent model test of the clients, with a link that is much slower than the stream. Both clients have it.
-
-`tests/regressions/slow_uplink_delay_unbounded.py` is the expected failure.
+- **Found by** an independent model test of the clients: a stream of 369 kB/s on an uplink that falls to 40 kB/s, with a buffer of 2 s.
+- **First cause.** A connection that the publisher had left kept sending its queue for up to 10 s, and starved the new one. In C++ that included the connection that was meant to be reset.
+- **Second cause.** With that fixed, Python's frames were still 10 s late in 2 of 8 streams. The first latency on the new connection, 3.3 s behind the old queue in the network, became the
+  base latency, and a limit starts only after twice that.
+- **Fix.** In both clients, the connection to a silent relay is reset 250 ms after a move unless its queue has been delivered. The base latency outlasts a move, and the first payload
+  on a connection does not raise it.
+- **Result.** In 8 streams of each client, the latest visible frame is 3.0 to 3.9 s late, and the latest black one 4.5 to 6.3 s, both in the first seconds.
+- **Cost.** After a move to a path whose round trip is over 500 ms longer, a limit can drop frames until one is sent with nothing in flight. That was not measured.
+- **Tests.** `tests/regressions/slow_uplink_delay_unbounded.py`, also with `--python`, and `UplinkControllerTest.QueueOfThePreviousConnectionIsNotTakenForThePathsLatency`.

@@ -12,7 +12,9 @@
 
 A later model test found the same loss after an abandoned grant, and that `--grace` ran out on such a grant before `--wait` did. Until the first frame,
 the later of the two deadlines now applies. `unopened_grant_costs_waiting_subscriber_frames.py` shows both.
-If the stream starts 13 s after the grant, its first 47 frames are still black; why the subscriber is that late was not traced.
+If the stream started 13 s after the grant, its first 47 frames were still black. The relays keep an expired grant for 5 s but are no longer told of its replacement, and
+the subscriber asked the leader every 2 s and accepted a newer stream only during a stall. In both libraries, a subscription that has seen no publisher now asks every 200 ms and follows
+any newer stream. That costs five requests a second for each such subscriber, for up to 15 s. The case now counts only visible frames: 72 of 120 before, and 120 after.
 
 The fix first made `subscribe` exit with 0 on a stream that had ended during an election, because a new leader dates an end from its adoption. It now keeps waiting if such a
 stream gives no frame, though it has opened its output. An independent model test found that: `waiting_subscriber_gets_ended_stream.py`.

@@ -45,13 +45,26 @@ void StreamSession::on_admitted(const wire::Placement& placement) {
                                             : statistics.details["streams/replacements"]);
   statistics.admission_time.record_duration(context_.get_elapsed_time() - session_.start);
   subscribe_egress();
+  start_viewers();
+  frame_timer_->arm_at(context_.runtime.now() + kOpenTimeout);
+}
+
+void StreamSession::on_readmitted(const wire::Placement& placement) {
+  ++context_.statistics.details["streams/readmissions"];
+  record_primary(placement.primary());
+  resubscribe_timer_->cancel();
+  subscribe_egress();
+  start_viewers();
+}
+
+void StreamSession::start_viewers() {
+  viewers_.clear();
   const Duration slow_read_interval = from_seconds(1 / (group_.frames_per_second * kSlowViewerRateFraction));
   for (std::uint32_t index = 0; index < stream_.viewer_count; ++index) {
     viewers_.emplace_back(
         context_, static_cast<const Source&>(*this),
         index < stream_.slow_viewer_count ? std::optional(slow_read_interval) : std::nullopt);
   }
-  frame_timer_->arm_at(context_.runtime.now() + kOpenTimeout);
 }
 
 void StreamSession::on_opened() {

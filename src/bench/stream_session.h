@@ -37,6 +37,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   };
 
   void on_admitted(const wire::Placement& placement) override;
+  void on_readmitted(const wire::Placement& placement) override;
   void on_opened() override;
   void on_moved(const wire::RelayEndpoint& relay, Epoch epoch) override;
   void on_finished(const std::optional<wire::Error>& error) override;
@@ -49,6 +50,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
 
   void record_primary(const wire::RelayEndpoint& relay);
   void subscribe_egress();
+  void start_viewers();
   void publish_due_frames();
   void record_late_frame(const OutputFrame& frame);
   void finish_when_complete();

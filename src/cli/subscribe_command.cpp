@@ -197,6 +197,7 @@ class SubscribeJob : private SubscriptionHandler {
       next_sequence_.reset();
     } else if (next_sequence_ && placement.stream_id() != 0) {
       options_.placement = placement;
+      options_.stream_token = subscription_->get_stream_token();
     }
     options_.first_sequence = next_sequence_.value_or(SequenceNumber{});
     is_resuming_ = options_.placement.has_value();

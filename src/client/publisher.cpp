@@ -27,6 +27,8 @@ constexpr Duration kHalfOpenTimeout = 500ms;
 // After this much silence, frames are sent without their payloads. The backlog of a shorter stall fits in the
 // relay's burst allowance.
 constexpr Duration kOfflineTimeout = kBurstAllowance - 1s;
+// For the output to a silent relay that the stream has left.
+constexpr Duration kMovedDeliveryTimeout = 250ms;
 constexpr Duration kCongestionReportPeriod = 1s;
 
 }  // namespace
@@ -44,16 +46,12 @@ class Publisher::Session : private ConnectionHandler {
         frames_(options.bytes_per_second),
         timer_(runtime.create_timer([this] { update_state(); })),
         standby_(runtime, grant_) {
-    wire::AdmitRequest request;
-    request.set_token(grant_.get_token(options.creator));
-    request.set_creator_id(to_integer(options.creator));
-    request.set_format(static_cast<wire::FrameFormat>(options.format));
-    request.set_frames_per_second(options.frames_per_second);
-    request.set_bytes_per_second(options.bytes_per_second);
-    request.set_zone(options.zone);
-    admission_request_ =
-        controllers_.send_request(MessageType::kAdmitRequest, request, options.admission_timeout,
-                                  [this](const auto& response) { handle_admission(response); });
+    admission_.set_creator_id(to_integer(options.creator));
+    admission_.set_format(static_cast<wire::FrameFormat>(options.format));
+    admission_.set_frames_per_second(options.frames_per_second);
+    admission_.set_bytes_per_second(options.bytes_per_second);
+    admission_.set_zone(options.zone);
+    request_admission(options.admission_timeout);
   }
 
   SequenceNumber publish_frame(Buffer frame) {
@@ -69,12 +67,14 @@ class Publisher::Session : private ConnectionHandler {
   }
 
   void finish() {
+    end_deadline_ = std::min(end_deadline_, runtime_.now() + end_timeout_);
     if (epoch_ == Epoch{} && frames_.get_next_sequence() == SequenceNumber{} && !is_stopped_) {
       // A PublishOpen would replace the creator's live stream, possibly a later one, with an empty stream.
-      admission_request_.reset();
       stop(std::nullopt);
+      if (grant_.placement.stream_id() != 0) {
+        report_end();  // Subscribers may already have the placement.
+      }
     }
-    end_deadline_ = std::min(end_deadline_, runtime_.now() + end_timeout_);
     if (!std::exchange(is_ending_, true) && connection_) {
       send_end();
       schedule_update();
@@ -84,18 +84,40 @@ class Publisher::Session : private ConnectionHandler {
   [[nodiscard]] const wire::Placement& get_placement() const { return grant_.placement; }
 
  private:
+  void request_admission(Duration timeout) {
+    admission_.set_token(grant_.get_token(grant_.creator));
+    admission_request_ =
+        controllers_.send_request(MessageType::kAdmitRequest, admission_, timeout,
+                                  [this](const auto& response) { handle_admission(response); });
+  }
+
+  // No relay has ingested a frame, so a new grant can take the place of the expired one.
+  void replace_expired_grant(Duration timeout) {
+    move_.reset();
+    connection_.reset();
+    standby_.set_address({});
+    relay_.Clear();
+    epoch_ = Epoch{};
+    request_admission(timeout);
+  }
+
   void handle_admission(const wire::PlacementResponse& response) {
     admission_request_.reset();
     if (response.has_error()) {
       is_stopped_ = true;
+      timer_->cancel();
       handler_.on_finished(response.error());
       return;
     }
-    grant_.placement = response.placement();
+    const bool is_first = std::exchange(grant_.placement, response.placement()).stream_id() == 0;
     grant_.ticket = response.ticket();
     grant_.stream_token = response.stream_token();
     schedule_update();
-    handler_.on_admitted(grant_.placement);
+    if (is_first) {
+      handler_.on_admitted(grant_.placement);
+    } else {
+      handler_.on_readmitted(grant_.placement);
+    }
   }
 
   void on_message(Connection& connection, const Message& message) override {
@@ -141,8 +163,8 @@ class Publisher::Session : private ConnectionHandler {
     frames_.acknowledge(next_sequence, now);
     acknowledged_end_ = next_sequence;
     const UplinkController& uplink = frames_.get_uplink();
-    if (uplink.get_base_latency() > Duration{}) {
-      silence_.record_latency(uplink.get_base_latency());
+    if (const std::optional<Duration> latency = uplink.get_latency()) {
+      silence_.record_latency(*latency);
     }
     if (uplink.has_excessive_queue()) {
       schedule_update();
@@ -195,11 +217,15 @@ class Publisher::Session : private ConnectionHandler {
                       is_relay_responsive() ? "" : ", or its confirmation is lost: no relay answers")));
       return;
     }
+    if (admission_request_) {
+      timer_->arm_at(now + kMovePollPeriod);  // finish() may set the deadline above.
+      return;
+    }
     if (now >= end_deadline_ - std::min(kEndReportTimeout, end_timeout_ / kEndReportDivisor)) {
       report_end();
     }
     if (connection_ && frames_.get_uplink().has_excessive_queue()) {
-      connection_->limit_retransmission(kMovePollPeriod);  // Closing now discards the kernel's queue.
+      discard_output_after(Duration{});
       connection_.reset();
     }
     const Duration idle_period = is_ending_ ? kEndPingPeriod : kIdlePingPeriod;
@@ -273,6 +299,10 @@ class Publisher::Session : private ConnectionHandler {
       candidates.push_back(relay_);
     }
     if (const std::optional<wire::Error> error = move_->advance(candidates, get_relay_state())) {
+      if (error->code() == wire::UNKNOWN_STREAM && !has_opened_ && !is_ending_) {
+        replace_expired_grant(outage_start_time + RelaySearch::kOutageTimeout - now);
+        return;
+      }
       // A relay has emitted every frame, and its confirmation was lost or is late.
       const bool is_complete = is_ending_ && error->has_end_sequence() && confirms_end(error->end_sequence());
       stop(is_complete ? std::nullopt : error);
@@ -289,6 +319,10 @@ class Publisher::Session : private ConnectionHandler {
     if (is_relay_responsive() && redirect_ == wire::REDIRECT_GRACEFUL) {
       frames_.send_pending_frames(*connection_, runtime_.now());
       frames_.forget_frames();
+    }
+    if (connection_ && !is_relay_responsive()) {
+      // Its queued frames are sent again, and on a slow uplink they would starve the new connection.
+      discard_output_after(kMovedDeliveryTimeout);
     }
     if (connection_) {
       // The relay closes this connection. Closing it here could reset it before the last frames are read.
@@ -315,6 +349,12 @@ class Publisher::Session : private ConnectionHandler {
     schedule_update();
   }
 
+  // Closing alone would keep sending the queue.
+  void discard_output_after(Duration timeout) {
+    connection_->limit_retransmission(kMovedDeliveryTimeout);
+    connection_->set_delivery_deadline(runtime_.now() + timeout);
+  }
+
   [[nodiscard]] Epoch get_next_epoch() const { return Epoch{to_integer(epoch_) + 1}; }
 
   void send_end() {
@@ -328,6 +368,7 @@ class Publisher::Session : private ConnectionHandler {
   void stop(const std::optional<wire::Error>& error) {
     is_stopped_ = true;
     result_ = error;
+    admission_request_.reset();
     move_.reset();
     connection_.reset();
     previous_connection_.reset();
@@ -375,6 +416,7 @@ class Publisher::Session : private ConnectionHandler {
   std::unique_ptr<Timer> timer_;
   bool is_update_due_ = false;
 
+  wire::AdmitRequest admission_;
   std::unique_ptr<PlacementRequest> admission_request_;
 
   wire::RelayEndpoint relay_;

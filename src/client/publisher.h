@@ -16,7 +16,7 @@ struct PublisherOptions {
   TokenProvider get_token;  // Action "publish".
   // How long admission is retried while no controller leads. A refusal is never retried.
   Duration admission_timeout = 10s;
-  // How long finish() waits in total for the confirmation, which needs the leader and the store.
+  // How long finish() waits in total for the confirmation, which needs a controller and the store.
   Duration end_timeout = 70s;
   std::string zone;  // Admission prefers a primary relay in this zone. Empty for none.
   FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.
@@ -28,6 +28,9 @@ class PublisherHandler {
   virtual ~PublisherHandler() = default;
   // The controller has admitted the stream. Subscribers can use `placement` from now on.
   virtual void on_admitted(const wire::Placement& /*placement*/) {}
+  // The grant has expired before a relay accepted the stream, so the stream was admitted again. It has a new
+  // stream ID, and its frames keep their sequence numbers.
+  virtual void on_readmitted(const wire::Placement& /*placement*/) {}
   // The primary relay has accepted the stream. Frames published earlier wait for this, and their wait
   // counts against the frame deadline.
   virtual void on_opened() {}
@@ -57,7 +60,7 @@ class Publisher {
   // finish(): a frame that cannot reach a relay in time becomes black. `frame` must not be modified later.
   SequenceNumber publish_frame(Buffer frame);
   // Ends the stream after the frames published so far. A stream without frames that has not been opened on a
-  // relay is cancelled instead, which succeeds and replaces no other stream.
+  // relay is cancelled instead, which succeeds, replaces no other stream, and ends its subscriptions.
   void finish();
 
   // The newest known placement. Its stream_id is 0 before admission.

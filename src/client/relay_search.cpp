@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kResumeDelay = 1s;
 constexpr Duration kMinResumeInterval = 50ms;
 constexpr Duration kResumeTimeout = 5s;
-// How long the publisher tries without any responsive relay.
-constexpr Duration kOutageTimeout = 60s;
 
 }  // namespace
 

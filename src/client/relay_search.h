@@ -11,6 +11,9 @@ namespace privacy_relay {
 // It probes the placement's relays, and asks the controllers for a new placement if none can be used.
 class RelaySearch {
  public:
+  // How long the publisher tries without any responsive relay.
+  static constexpr Duration kOutageTimeout = 60s;
+
   // It updates `grant`. callbacks.on_progress asks for a call of advance().
   RelaySearch(Runtime& runtime, ControllerSession& controllers, StreamGrant& grant,
               StandbyConnection& standby, const RelaySelector::Callbacks& callbacks,

@@ -51,6 +51,7 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
       next_sequence_(options.first_sequence) {
   if (options.placement) {
     placement_ = *options.placement;
+    stream_token_ = options.stream_token;
     schedule_update();
   } else {
     request_location();
@@ -83,6 +84,7 @@ void StreamCursor::handle_update(Source& source, const wire::SubscriptionUpdate&
   adopt_newer_placement(placement_, update.placement());
   is_replaced_ = is_replaced_ || update.is_replaced();
   if (update.has_end_sequence()) {
+    has_publisher_end_ = has_publisher_end_ || !update.is_replaced();
     end_sequence_ = std::max(SequenceNumber{update.end_sequence()}, end_sequence_.value_or(SequenceNumber{}));
   }
   if (&source == current_ && update.has_next_sequence() && !std::exchange(is_subscribed_, true)) {
@@ -165,6 +167,7 @@ void StreamCursor::adopt_first_placement(const wire::Placement& placement) {
   // Without a cursor, a relay may still select frame 0.
   if (placement.has_end_sequence() && (next_sequence_ || get_placement_relays(placement).empty())) {
     end_sequence_ = SequenceNumber{placement.end_sequence()};
+    has_publisher_end_ = true;
   }
 }
 
@@ -180,7 +183,11 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     return;
   }
   schedule_update();
-  if (!is_first && is_unopened() && response.error().code() == wire::UNKNOWN_STREAM) {
+  const wire::Placement& located = response.placement();
+  const bool is_gone = response.error().code() == wire::UNKNOWN_STREAM ||
+                       located.stream_id() > placement_.stream_id() ||
+                       (located.has_end_sequence() && located.end_sequence() == 0);
+  if (!is_first && is_unopened() && is_gone) {
     restart_subscription();
     return;
   }
@@ -204,6 +211,7 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     if (response.placement().stream_id() == placement_.stream_id() &&
         response.placement().has_end_sequence()) {
       end_sequence_ = SequenceNumber{response.placement().end_sequence()};
+      has_publisher_end_ = true;
     }
   }
 }
@@ -216,6 +224,8 @@ void StreamCursor::restart_subscription() {
   next_sequence_ = first_sequence_;
   is_subscribed_ = false;
   is_replaced_ = false;
+  end_sequence_.reset();
+  has_publisher_end_ = false;
   stall_time_.reset();
   refusal_time_.reset();
   timer_->cancel();
@@ -372,9 +382,11 @@ void StreamCursor::check_progress(TimePoint now) {
       std::clamp<Duration>((location_time_ - stall_time_.value_or(now)) / 2,
                            have_all_failed ? kMinLocatePeriod : kStallLocatePeriod, kMaxLocatePeriod);
   // Without a stall, the publisher may still have moved to relays that the current ones never heard of.
+  // The relays of an expired grant are not told of the creator's next stream, which retains 500 ms of output.
+  const Duration idle_period = is_unopened() ? kStallLocatePeriod : kIdleLocatePeriod;
   const TimePoint locate_time =
-      stall_time_ ? std::max(*stall_time_, location_time_) + stall_period
-                  : std::max({progress_time_, location_time_, pause_time}) + kIdleLocatePeriod;
+      stall_time_ ? std::max(*stall_time_, location_time_) + std::min(stall_period, idle_period)
+                  : std::max({progress_time_, location_time_, pause_time}) + idle_period;
   if (request_) {
     return;
   }
@@ -411,7 +423,7 @@ bool StreamCursor::has_reached_end() const {
 
 void StreamCursor::report_result() {
   std::optional<wire::Error> error = has_reached_end() ? std::nullopt : error_;
-  if (!error && is_replaced_) {
+  if (!error && is_replaced_ && !has_publisher_end_) {
     error = make_error(
         wire::STREAM_REPLACED,
         fmt::format("stream {} was replaced by a newer stream of the creator", placement_.stream_id()));

@@ -20,6 +20,7 @@ class StreamCursor : public Subscription {
   ~StreamCursor() override;
 
   [[nodiscard]] const wire::Placement& get_placement() const override { return placement_; }
+  [[nodiscard]] const std::string& get_stream_token() const override { return stream_token_; }
 
  private:
   class Source;
@@ -28,7 +29,9 @@ class StreamCursor : public Subscription {
   void handle_output(Source& source, const OutputFrameHeader& header, const Message& message);
   void handle_failure(Source& source, const std::optional<wire::Error>& error);
   void handle_location(const wire::PlacementResponse& response);
-  [[nodiscard]] bool is_unopened() const { return may_switch_stream_ && !end_sequence_; }
+  [[nodiscard]] bool is_unopened() const {
+    return may_switch_stream_ && end_sequence_.value_or(SequenceNumber{}) == SequenceNumber{};
+  }
   void restart_subscription();
   void adopt_first_placement(const wire::Placement& placement);
   [[nodiscard]] std::uint64_t get_wait_milliseconds() const;
@@ -73,6 +76,7 @@ class StreamCursor : public Subscription {
   double frames_per_second_ = 0;
   bool is_subscribed_ = false;
   bool is_replaced_ = false;
+  bool has_publisher_end_ = false;    // It takes precedence over the replacement that another relay reports.
   std::optional<wire::Error> error_;  // Ends the subscription.
 
   TimePoint progress_time_;              // Of the last frame or change of source.

@@ -38,6 +38,8 @@ struct SubscriptionOptions {
   std::optional<TimePoint> wait_start_time;
   // Selects the stream that follows this one, even if it has ended. 0 for none.
   StreamId previous_stream{};
+  // With `placement`: Subscription::get_stream_token() of an earlier subscription to that stream.
+  std::string stream_token;
 };
 
 // Callbacks never run from inside a Subscriber method. Only on_finished() may destroy a Subscription.
@@ -67,6 +69,8 @@ class Subscription {
   virtual ~Subscription() = default;
   // The newest known placement. Its stream_id is 0 until the stream is located.
   [[nodiscard]] virtual const wire::Placement& get_placement() const = 0;
+  // Permits subscribing to this stream again after the token has expired. Empty until a relay has sent it.
+  [[nodiscard]] virtual const std::string& get_stream_token() const = 0;
 };
 
 class RelayPool;

@@ -28,7 +28,9 @@ void UplinkController::record_acknowledgment(const Transmission& newest, TimePoi
   const Duration latency = now - newest.send_time;
   // Without earlier bytes in flight, a higher latency is that of the path.
   const bool is_path_sample =
-      newest.start_offset == newest.acknowledged_offset || base_latency_ == Duration{};
+      (newest.start_offset == newest.acknowledged_offset && newest.start_offset != connection_offset_) ||
+      base_latency_ == Duration{};
+  latency_ = latency;
   base_latency_ = is_path_sample ? latency : std::min(base_latency_, latency);
   acknowledged_offset_ = newest.end_offset;
   const Duration queue_delay = latency - base_latency_;
@@ -59,7 +61,8 @@ void UplinkController::record_acknowledgment(const Transmission& newest, TimePoi
 
 void UplinkController::reset_connection() {
   acknowledged_offset_ = sent_offset_;
-  base_latency_ = {};
+  connection_offset_ = sent_offset_;
+  latency_.reset();
   queue_start_time_.reset();
   has_excessive_queue_ = false;
 }

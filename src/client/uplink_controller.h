@@ -35,19 +35,23 @@ class UplinkController {
   void record_acknowledgment(const Transmission& newest, TimePoint now);
   // Stops counting the payloads up to `newest` as in flight, without a latency sample.
   void forget_payload(const Transmission& newest) { acknowledged_offset_ = newest.end_offset; }
-  // Forgets the bytes in flight and the path's latency, but not the measured rate.
+  // Forgets the bytes in flight. The network may still hold them, so the next latency is not the path's.
   void reset_connection();
 
   // The measured rate of the uplink, while that is the bottleneck.
   [[nodiscard]] std::optional<double> get_bytes_per_second() const { return bytes_per_second_; }
   // The shortest recent time from sending a payload until its acknowledgment.
   [[nodiscard]] Duration get_base_latency() const { return base_latency_; }
+  // From sending a payload until the last acknowledgment on this connection.
+  [[nodiscard]] std::optional<Duration> get_latency() const { return latency_; }
   [[nodiscard]] bool has_excessive_queue() const { return has_excessive_queue_; }
 
  private:
   double declared_bytes_per_second_;
   std::uint64_t sent_offset_ = 0;
   std::uint64_t acknowledged_offset_ = 0;
+  std::uint64_t connection_offset_ = 0;  // Of this connection's first payload.
+  std::optional<Duration> latency_;
   Duration base_latency_{};  // Of an acknowledgment without a queue of this stream.
   std::optional<TimePoint> queue_start_time_;
   Duration queue_start_delay_{};

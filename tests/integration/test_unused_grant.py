@@ -1,4 +1,4 @@
-"""A Python subscriber that has located a grant which no publisher opens."""
+"""Python clients and a grant that no publisher opens."""
 import asyncio
 import contextlib
 import signal
@@ -43,3 +43,20 @@ def test_subscriber_of_an_unused_grant_gets_the_newer_stream(cluster):
                 pass
             assert subscriber.stream_id > unused_grant.stream_id
     run_test(receive_newer_stream())
+
+
+def test_publisher_whose_grant_has_expired_is_admitted_again(cluster):
+    token, expired_streams = cluster.issue_token("publish", 1), []
+
+    def get_token_after_expiry():
+        """Block the publisher between its first grant and the PublishOpen."""
+        if not expired_streams:
+            expired_streams.extend(list_admin_records(cluster, "streams"))
+            wait_until(lambda: not list_admin_records(cluster, "streams"), 40)
+        return token
+
+    async def publish_stream():
+        client_cluster = client.Cluster.from_config(cluster.config_path)
+        async with client.Publisher(client_cluster, 1, get_token_after_expiry) as publisher:
+            assert publisher.stream_id > int(expired_streams[0]["stream_id"])
+    run_test(publish_stream())

@@ -5,6 +5,7 @@ period. Every request gets UNAUTHORIZED, but the command prints no cause, record
 exits with 0. Case 2: it is suspended for 9 s, and the relay ends the subscription with SLOW_SUBSCRIBER. The
 command joins the same stream again at its next frame, so sequence numbers are missing in the middle, and
 exits with 0.
+With --case=resume, the token of case 2 expires meanwhile, and the script fails unless every frame arrives.
 --control uses a long-lived token and no suspension.
 """
 
@@ -15,13 +16,14 @@ import time
 from harness.case import run_main
 from harness.client_processes import read_json_lines, start_command, start_publisher
 from harness.cluster import create_cluster
-from harness.environment import IS_CONTROL
+from harness.environment import IS_CONTROL, get_option
 from harness.operations import wait_for_admission
 from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50)]
+VARIANTS = [Variant(seconds=50), Variant("--case=resume", seconds=30)]
+IS_RESUME_CASE = get_option("case", "") == "resume"
 
 
 def check_expired_token(cluster):
@@ -47,8 +49,10 @@ def check_expired_token(cluster):
 
 def check_suspended_subscriber(cluster):
     output_path = cluster.directory / "slow.json"
+    token_arguments = ("--token", cluster.create_token("subscribe", 2, 8)) if IS_RESUME_CASE else ()
     subscriber = start_command(
-        cluster, "subscribe", "--creator", 2, "--grace", 12, "--format", "json", "--output", output_path
+        cluster, "subscribe", "--creator", 2, "--grace", 12, "--format", "json", "--output", output_path,
+        *token_arguments,
     )
     time.sleep(0.3)
     publisher = start_publisher(cluster, 2, "--frames", 390, "--columns", 32, "--rows", 18)
@@ -66,12 +70,17 @@ def check_suspended_subscriber(cluster):
         f"{json.dumps(messages)}"
     )
     require_condition(sequences and exit_code in (0, 1), "the subscriber received nothing, hung or crashed")
+    if IS_RESUME_CASE:
+        require_condition(IS_CONTROL or "SLOW_SUBSCRIBER" in messages, "the subscription was not ended")
+        return sequences[-1] != 389 or bool(gaps)
     return exit_code == 0 and bool(gaps)
 
 
 def main():
     with create_cluster() as cluster:
         wait_for_admission(cluster)
+        if IS_RESUME_CASE:
+            return check_suspended_subscriber(cluster)
         return any([check_expired_token(cluster), check_suspended_subscriber(cluster)])
 
 

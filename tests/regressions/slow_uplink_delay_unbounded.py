@@ -21,8 +21,8 @@ from harness.processes import wait_for_exit
 from harness.variant import Variant
 
 VARIANTS = [
-    Variant(seconds=80, core_count=3, xfail="intermittent"),
-    Variant("--python", seconds=60, core_count=3, xfail="intermittent"),
+    Variant(seconds=45, core_count=3),
+    Variant("--python", seconds=45, core_count=3),
 ]
 
 

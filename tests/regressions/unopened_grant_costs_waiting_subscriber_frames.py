@@ -1,7 +1,7 @@
 """A waiting `subscribe` that has located an abandoned grant loses frames of the stream that it waits for.
 
 The creator goes live 13 s after the grant. With --case=grace that is 5 s, and `subscribe --wait 60` has
---from 0 --grace 3. The script fails unless the subscriber gets 110 of 120 frames.
+--from 0 --grace 3. The script fails unless the subscriber gets 110 of 120 frames that are not black.
 --control has no such grant.
 """
 
@@ -33,8 +33,8 @@ def main():
         time.sleep(get_option("delay", 5.0 if HAS_GRACE else 13.0))
         require_condition(start_publisher(cluster, 1, "--frames", 120).wait(30) == 0, "publish failed")
         exit_code, error_output = wait_for_exit(subscriber, 15)
-        frame_count = len(read_json_lines(output_path))
-        print(f"subscribe got {frame_count} of 120 frames and exited with {exit_code}: {error_output!r}")
+        frame_count = sum("reason" not in frame for frame in read_json_lines(output_path))
+        print(f"subscribe saw {frame_count} of 120 frames and exited with {exit_code}: {error_output!r}")
         return exit_code != 0 or frame_count < 110
 
 

@@ -210,6 +210,11 @@ void CheckedStream::on_admitted(const wire::Placement& placement) {
   }
 }
 
+void CheckedStream::on_readmitted(const wire::Placement& placement) {
+  receivers_.clear();  // No relay has accepted the expired grant, so it had no frames.
+  on_admitted(placement);
+}
+
 void CheckedStream::on_opened() {
   next_capture_time_ = environment_.publisher_host.now();
   if (!is_finish_requested_) {

@@ -78,6 +78,7 @@ class CheckedStream : private PublisherHandler {
   class Receiver;
 
   void on_admitted(const wire::Placement& placement) override;
+  void on_readmitted(const wire::Placement& placement) override;
   void on_opened() override;
   void on_moved(const wire::RelayEndpoint& relay, Epoch epoch) override;
   void on_finished(const std::optional<wire::Error>& error) override;

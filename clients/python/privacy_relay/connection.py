@@ -1,7 +1,5 @@
 """A TLS connection that carries framed messages."""
 import asyncio
-import contextlib
-import ipaddress
 import socket
 import struct
 import time
@@ -10,13 +8,12 @@ from typing import cast
 
 from .errors import ErrorCode, RelayError
 from .messages import Error, create_exception, encode_message, pop_message
+from .tcp import connect_socket
 from .trust import TlsContext
 
-# A connection that was started before a change of network keeps the old address, and never completes.
-_CONNECT_TIMEOUT = 4
-_NEXT_ADDRESS_DELAY = 0.25
 _HANDSHAKE_TIMEOUT = 10
 _CLOSE_TIMEOUT = 2
+_OBSOLETE_BACKLOG_TIMEOUT = 0.25
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -24,15 +21,6 @@ def split_address(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or int(port) > 65535:
         raise ValueError(f"address is {address!r}, expected host:port or [ipv6]:port")
     return host.strip("[]"), int(port)
-
-
-def _get_connect_timeout(host: str) -> float:
-    """The timeout includes the lookup of a name, which takes 5 s if the first name server is down."""
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return _HANDSHAKE_TIMEOUT
-    return _CONNECT_TIMEOUT
 
 
 class Connection(asyncio.Protocol):
@@ -89,14 +77,20 @@ class Connection(asyncio.Protocol):
                                                                 struct.pack("ii", 1, 0))
         self.close(self._create_error("the uplink's queue was too long"))
 
-    def close_after(self, message: object) -> None:
-        """Send a last message, and let the peer close first so that no reset discards earlier ones."""
+    def close_after(self, message: object, is_backlog_obsolete: bool = False) -> None:
+        """Send a last message, and let the peer close first so that no reset discards earlier ones.
+
+        An obsolete backlog is discarded soon, because on a slow uplink it would starve other connections.
+        """
         if not self.is_established():
             self.close()
             return
         self.send_message(message)
         self.on_message = lambda _: None
-        asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT, self.close)
+        if is_backlog_obsolete:
+            asyncio.get_running_loop().call_later(_OBSOLETE_BACKLOG_TIMEOUT, self.discard)
+        else:
+            asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT, self.close)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         if self.error:
@@ -130,11 +124,7 @@ class Connection(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         try:
             host, port = split_address(self.address)
-            async with asyncio.timeout(_get_connect_timeout(host)):
-                transport, _ = await loop.create_connection(asyncio.Protocol, host, port,
-                                                            happy_eyeballs_delay=_NEXT_ADDRESS_DELAY)
-            with contextlib.closing(transport):
-                tcp_socket = transport.get_extra_info("socket").dup()
+            tcp_socket = await connect_socket(host, port)
             await loop.create_connection(lambda: self, sock=tcp_socket, ssl=self._tls_context,
                                          server_hostname=host, ssl_handshake_timeout=_HANDSHAKE_TIMEOUT)
         except (OSError, ValueError) as error:

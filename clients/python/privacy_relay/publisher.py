@@ -99,14 +99,8 @@ class Publisher:
     async def __aenter__(self) -> "Publisher":
         if self._task:
             raise RuntimeError("a Publisher can be opened only once")
-        request = messages.AdmitRequest(0, resolve_token(self._token), self._creator_id, *self._rates,
-                                        zone=self._zone)
-        response = await self._cluster.request_placement(request, self._timeout)
-        if not response.placement or not messages.get_addresses(response.placement):
-            raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse names no relay")
-        self._placement, self._ticket = response.placement, response.ticket
-        self._stream_token = self._standby.stream_token = response.stream_token
-        self._task = asyncio.create_task(self._run_stream())
+        await self._request_admission()
+        self._task = asyncio.create_task(self._run_until_ended())
         self._task.add_done_callback(lambda _: self._opened.set())
         try:
             await self._opened.wait()
@@ -176,6 +170,26 @@ class Publisher:
         self._default_rate_time = (max(self._default_rate_time, now)
                                    + byte_count / (_RATE_TOLERANCE * _DEFAULT_BYTES_PER_SECOND))
 
+    async def _request_admission(self) -> None:
+        request = messages.AdmitRequest(0, resolve_token(self._token), self._creator_id, *self._rates,
+                                        zone=self._zone)
+        response = await self._cluster.request_placement(request, self._timeout)
+        if not response.placement or not messages.get_addresses(response.placement):
+            raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse names no relay")
+        self._placement, self._ticket = response.placement, response.ticket
+        self._stream_token = self._standby.stream_token = response.stream_token
+
+    async def _run_until_ended(self) -> None:
+        while True:
+            try:
+                return await self._run_stream()
+            except RelayError as error:
+                if error.code != ErrorCode.UNKNOWN_STREAM or self._opened.is_set():
+                    raise
+            # The grant has expired before a relay accepted the stream.
+            self._epoch = 0
+            await self._request_admission()
+
     async def _run_stream(self) -> None:
         address = messages.get_addresses(self._placement)[0]
         connection = Connection(self._cluster.tls_context, address, "relay", self._handle_message)
@@ -243,8 +257,9 @@ class Publisher:
             while self._unacknowledged and self._unacknowledged[0].sequence < message.next_sequence:
                 newest = self._unacknowledged.popleft().transmission or newest
             if newest:
-                self._uplink.record_acknowledgment(newest, time.monotonic())
-                self._link.round_trip = min(self._link.round_trip, self._uplink.base_latency)
+                now = time.monotonic()
+                self._uplink.record_acknowledgment(newest, now)
+                self._link.round_trip = min(self._link.round_trip, now - newest.send_time)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
@@ -304,7 +319,8 @@ class Publisher:
 
     def _move_stream(self, connection: Connection) -> None:
         self._stop_probing()
-        self._link.connection.close_after(messages.PublishMoved())
+        self._link.connection.close_after(messages.PublishMoved(),
+                                          is_backlog_obsolete=not self._link.is_answering())
         self._link = PublisherLink(connection, self._clock, self._handle_message, self._link.pong_timeout)
         self._open_stream()
 

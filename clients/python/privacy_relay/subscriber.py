@@ -16,6 +16,7 @@ _QUEUE_ENTRY_BYTES = 256
 _SWITCH_DELAY = 0.25
 _FINAL_SWITCH_DELAY = 1
 _IDLE_LOCATE_INTERVAL = 2
+_UNOPENED_LOCATE_INTERVAL = 0.2
 _ENDED_STALL_TIMEOUT = 2
 _UNKNOWN_STREAM_TIMEOUT = 5
 
@@ -46,6 +47,7 @@ class Subscriber:
         self._epoch = 0  # The highest that a current relay has reported.
         self._is_accepted = False
         self._is_replaced = False
+        self._has_publisher_end = False  # It takes precedence over a replacement that another relay reports.
         self._frame_time = 0.0
         self._stall_time = math.inf
         self._queue: collections.deque[messages.OutputFrame] = collections.deque()
@@ -133,7 +135,7 @@ class Subscriber:
                 while self._queued_bytes > _MAX_QUEUED_BYTES:
                     await Clock().wait_for_tick()  # self._clock stops while the application does not read.
                 self._current.connection.set_reading(True)
-            if self._is_replaced:
+            if self._is_replaced and not self._has_publisher_end:
                 raise self._create_replaced_error()
         finally:
             for link in self._links.values():
@@ -206,7 +208,7 @@ class Subscriber:
             if link.update:
                 self._stall_time = math.inf
             return
-        if self._is_replaced:
+        if self._is_replaced and not self._has_publisher_end:
             raise self._create_replaced_error()
         self._stall_time = min(self._stall_time, now)
         duration = now - max(self._stall_time, self._frame_time)
@@ -229,6 +231,7 @@ class Subscriber:
         self._stream_token = message.stream_token
         if message.end_sequence is not None:
             self._end_sequence = message.end_sequence
+            self._has_publisher_end |= not message.is_replaced
         if link is self._current:
             self._epoch = max(self._epoch, message.epoch)
             if self._cursor is None:
@@ -247,7 +250,7 @@ class Subscriber:
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
         if placement and placement.end_sequence is not None:
-            self._end_sequence = placement.end_sequence
+            self._end_sequence, self._has_publisher_end = placement.end_sequence, True
         if not placement or (self.stream_id and placement.generation <= self._placement.generation):
             return False
         self._placement = placement
@@ -270,7 +273,9 @@ class Subscriber:
             await poll_clock.wait_for_tick()
             if self._stall_time == math.inf:
                 backoff = None
-                if clock.now - max(self._frame_time, locate_time) < _IDLE_LOCATE_INTERVAL:
+                # The relays of an expired grant are not told of the creator's next stream.
+                interval = _UNOPENED_LOCATE_INTERVAL if self._is_unopened() else _IDLE_LOCATE_INTERVAL
+                if clock.now - max(self._frame_time, locate_time) < interval:
                     continue
             else:
                 have_all_failed = all(link.error for link in self._links.values())
@@ -279,6 +284,9 @@ class Subscriber:
             try:
                 placement = await self._locate_stream(self.stream_id)
                 unknown_time = math.inf
+                is_gone = placement.stream_id > self.stream_id or placement.end_sequence == 0
+                if is_gone and self._is_unopened():
+                    raise RelayError(ErrorCode.UNKNOWN_STREAM, f"stream {self.stream_id} was never opened")
                 # A smaller stream ID is the answer of a deposed leader.
                 self._is_replaced |= placement.stream_id > self.stream_id and self._end_sequence is None
                 if placement.stream_id != self.stream_id or not self._adopt_placement(placement):

@@ -26,18 +26,19 @@ class UplinkController:
         self._declared_bytes_per_second = declared_bytes_per_second
         self._sent_offset = 0
         self._queue_start_delay = 0.0
+        self._base_latency = math.inf
         self.reset_connection()
 
     def reset_connection(self) -> None:
+        """The network may still hold the bytes in flight, so the next latency is not that of the path."""
         self.has_excessive_queue = False
-        self.base_latency = math.inf
-        self._acknowledged_offset = self._sent_offset
+        self._acknowledged_offset = self._connection_offset = self._sent_offset
         self._queue_start_time = math.inf
 
     def can_send_payload(self) -> bool:
         if self.bytes_per_second is None:
             return True
-        window = 2 * _TARGET_DELAY + (self.base_latency if math.isfinite(self.base_latency) else 0)
+        window = 2 * _TARGET_DELAY + (self._base_latency if math.isfinite(self._base_latency) else 0)
         return self._sent_offset - self._acknowledged_offset <= self.bytes_per_second * window
 
     def record_payload(self, byte_count: int, now: float) -> Transmission:
@@ -46,10 +47,10 @@ class UplinkController:
 
     def record_acknowledgment(self, newest: Transmission, now: float) -> None:
         latency = now - newest.send_time
-        is_path_sample = newest.start_offset == newest.acknowledged_offset
-        self.base_latency = latency if is_path_sample else min(self.base_latency, latency)
+        is_path_sample = newest.start_offset == newest.acknowledged_offset != self._connection_offset
+        self._base_latency = latency if is_path_sample else min(self._base_latency, latency)
         self._acknowledged_offset = newest.end_offset
-        queue_delay = latency - self.base_latency
+        queue_delay = latency - self._base_latency
         if queue_delay <= (2 * _TARGET_DELAY if self.bytes_per_second is None else _TARGET_DELAY):
             self._queue_start_time = math.inf
             if self.bytes_per_second is not None:
@@ -61,7 +62,7 @@ class UplinkController:
         is_falling = queue_delay < self._queue_start_delay - _MIN_DELAY_DECREASE
         if self._queue_start_time == math.inf or (is_falling and self.bytes_per_second is None):
             self._queue_start_time, self._queue_start_delay = now, queue_delay
-        is_standing = now - self._queue_start_time >= _INTERVAL + 2 * self.base_latency
+        is_standing = now - self._queue_start_time >= _INTERVAL + 2 * self._base_latency
         if is_standing or self.bytes_per_second is not None:
             self.bytes_per_second = (newest.end_offset - newest.acknowledged_offset) / latency
             self.has_excessive_queue = is_standing and queue_delay > _MAX_DELAY

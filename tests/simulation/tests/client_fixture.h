@@ -15,11 +15,13 @@ class ClientFixture : public testing::Test {
  protected:
   // `result` is the description of the final error, and empty after a normal end.
   struct PublisherEvents : PublisherHandler {
+    void on_admitted(const wire::Placement& /*placement*/) override { is_admitted = true; }
     void on_opened() override { is_open = true; }
     void on_moved(const wire::RelayEndpoint& /*relay*/, Epoch /*epoch*/) override { ++move_count; }
     void on_finished(const std::optional<wire::Error>& error) override {
       result = error.value_or(wire::Error{}).description();
     }
+    bool is_admitted = false;
     bool is_open = false;
     std::size_t move_count = 0;
     std::optional<std::string> result;
@@ -83,6 +85,11 @@ class ClientFixture : public testing::Test {
     for (const SimulatedNode& node : cluster.get_nodes(kind)) {
       network.partition(host, *node.runtime);
     }
+  }
+
+  [[nodiscard]] SimulatedRuntime& get_relay_host(const wire::RelayEndpoint& relay) const {
+    return *std::ranges::find(cluster.get_nodes(NodeKind::kRelay), relay.address(), &SimulatedNode::address)
+                ->runtime;
   }
 
   [[nodiscard]] NodeId find_leader() const {

@@ -36,6 +36,27 @@ TEST_F(ReplacedStreamTest, EndsOnRelaysThatAreCutOffFromTheLeader) {
   EXPECT_FALSE(newer_events.result);
 }
 
+TEST_F(ReplacedStreamTest, IsNotReportedForAStreamThatItsPublisherHasEnded) {
+  start_publisher();
+  network.run_for(1s);
+  start_subscription();
+  publish_frames(10);
+  // The leader misses the end, so it tells the standby that the stream was replaced.
+  const SimulatedRuntime& primary = get_relay_host(subscription->get_placement().primary());
+  network.partition(primary, *cluster.get_node(find_leader()).runtime);
+  publish_frames(90);
+  subscriber_host.pause();
+  publish_frames(3);
+  publisher->finish();
+  PublisherEvents newer_events;
+  const Publisher newer_publisher(publisher_host, publisher_session,
+                                  {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token},
+                                  newer_events);
+  wait_for_publisher();
+  ASSERT_TRUE(newer_events.is_open);
+  expect_every_frame();
+}
+
 TEST_F(ReplacedStreamTest, SubscriberOfAGrantThatIsNeverOpenedGetsTheOlderStream) {
   start_publisher();
   network.run_for(1s);

@@ -77,5 +77,14 @@ TEST_F(UplinkControllerTest, CollapsedLinkIsReportedAndBoundedOnTheNextConnectio
   EXPECT_LT(run_stream(37'500, 30).max_queue_delay, 2s);
 }
 
+TEST_F(UplinkControllerTest, QueueOfThePreviousConnectionIsNotTakenForThePathsLatency) {
+  run_stream(1e7, 2);
+  in_flight.clear();
+  idle_time = now + 3s;
+  uplink.reset_connection();
+  run_stream(37'500, 5);
+  EXPECT_TRUE(uplink.has_excessive_queue());
+}
+
 }  // namespace
 }  // namespace privacy_relay
