@@ -91,6 +91,20 @@ class ScheduleGenerator {
                   list_hosts({NodeKind::kRelay}, draw_node_filter()));
   }
 
+  void add_disabling_partition(Duration start, std::uint32_t relay_count) {
+    const bench::Scenario& scenario = cluster_.get_scenario();
+    const bool keeps_one_domain =
+        scenario.verifier == VerifierKind::kWitness && random_.generate_below(3) > 0;
+    const std::uint32_t domain = random_.generate_below(scenario.failure_domain_count);
+    const std::uint32_t offset = random_.generate_below(scenario.relay_count);
+    add_partition(
+        start, kMaxNodeFaultDuration,
+        list_hosts({NodeKind::kWorker},
+                   [&](NodeId id) { return !keeps_one_domain || cluster_.get_failure_domain(id) != domain; }),
+        list_hosts({NodeKind::kRelay},
+                   [&](NodeId id) { return (id.index + offset) % scenario.relay_count < relay_count; }));
+  }
+
   // Pauses, isolates or slows a random share of the workers, or gives them a fault mode.
   void add_pool_shortage(Duration start) {
     ScheduledFault fault{.start = start,
@@ -332,6 +346,14 @@ std::vector<ScheduledFault> draw_pool_outage(bench::Random& random, SimulatedClu
   ScheduleGenerator generator(random, cluster, clients, 2 * kMaxNodeFaultDuration);
   random.generate_below(2) == 0 ? generator.add_pool_partition(1ms) : generator.add_pool_shortage(1ms);
   return generator.take_faults();
+}
+
+ScheduledFault draw_disabling_partition(bench::Random& random, SimulatedCluster& cluster,
+                                        std::uint32_t relay_count) {
+  const std::vector<SimulatedRuntime*> clients;
+  ScheduleGenerator generator(random, cluster, clients, 2 * kMaxNodeFaultDuration);
+  generator.add_disabling_partition(1ms, relay_count);
+  return generator.take_faults().at(0);
 }
 
 ScheduledFault draw_maskable_fault(bench::Random& random, SimulatedCluster& cluster) {

@@ -24,6 +24,11 @@ namespace privacy_relay::simulation {
 // process.
 [[nodiscard]] std::vector<ScheduledFault> draw_pool_outage(bench::Random& random, SimulatedCluster& cluster);
 
+// Returns a partition that leaves `relay_count` relays without workers or, with `witness`, with one failure
+// domain.
+[[nodiscard]] ScheduledFault draw_disabling_partition(bench::Random& random, SimulatedCluster& cluster,
+                                                      std::uint32_t relay_count);
+
 // Returns a duration whose logarithm is uniform between those of `minimum` and `maximum`.
 [[nodiscard]] Duration draw_log_uniform(bench::Random& random, Duration minimum, Duration maximum);
 

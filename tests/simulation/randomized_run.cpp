@@ -1,6 +1,7 @@
 #include "simulation/randomized_run.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
@@ -112,6 +113,7 @@ void RandomizedRun::run_all_phases() {
   check_fault_masking();
   check_controller_outage();
   check_pool_outage();
+  check_lasting_partition();
   check_scaling();
   check_shutdown();
 }
@@ -446,6 +448,28 @@ void RandomizedRun::check_pool_outage() {
   check_visibility(controller_faults.empty() ? "after a pool outage"
                                              : "after a pool outage without controllers");
   set_faults_active(controller_faults, false);
+  wait_until_settled();
+}
+
+void RandomizedRun::check_lasting_partition() {
+  double frames_per_second = 0;
+  for (SimulatedCreator& creator : steady_creators_) {
+    frames_per_second += creator.get_environment().group.frames_per_second;
+  }
+  const auto needed_relay_count = static_cast<std::uint32_t>(
+      std::ceil(frames_per_second / cluster_.get_config().relay.max_frames_per_second));
+  if (needed_relay_count >= scenario_.relay_count) {
+    return;
+  }
+  const ScheduledFault fault = draw_disabling_partition(
+      random_, cluster_, draw_integer(random_, 1, scenario_.relay_count - needed_relay_count));
+  set_fault_active(fault, true);
+  check_visibility("into a partition that disables some relays");
+  set_fault_active(fault, false);
+  wait_until_settled();
+}
+
+void RandomizedRun::wait_until_settled() {
   if (wait_until_ready() && wait_until_live()) {
     network_.run_for(2 * kSettlingTime);
   }
@@ -454,14 +478,20 @@ void RandomizedRun::check_pool_outage() {
 void RandomizedRun::check_visibility(const std::string& situation) {
   const TimePoint deadline = network_.now() + kMaxRecoveryTime;
   network_.run_until(deadline + kLivenessWindow);
-  for (const SimulatedCreator& creator : steady_creators_) {
-    if (creator.is_impaired_since(deadline)) {
-      violations_.record_violation(
-          Property::kRecovery,
-          fmt::format("{} s {}, a stream is not visible: {}; {}", to_seconds(kMaxRecoveryTime), situation,
-                      creator.format_state(), cluster_.format_state()));
-    }
+  const auto creator = std::ranges::find_if(steady_creators_, [&](const SimulatedCreator& candidate) {
+    return candidate.is_impaired_since(deadline);
+  });
+  if (creator == steady_creators_.end()) {
+    return;
   }
+  const std::string state = creator->format_state() + "; " + cluster_.format_state();
+  const bool has_recovered = network_.run_until(
+      [&] { return !creator->is_impaired_since(network_.now() - kLivenessWindow); }, kClientTimeout);
+  violations_.record_violation(
+      Property::kRecovery,
+      fmt::format("{} s {}, a stream is not visible: {}; it {} after {:.1f} s", to_seconds(kMaxRecoveryTime),
+                  situation, state, has_recovered ? "recovers" : "has not recovered",
+                  to_seconds(network_.now() - kLivenessWindow - deadline + kMaxRecoveryTime)));
 }
 
 void RandomizedRun::expect_intact_streams(FrameCounts earlier_counts, const std::string& situation) {

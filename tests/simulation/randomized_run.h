@@ -29,11 +29,12 @@ class RandomizedRun {
   void check_fault_masking();
   void check_controller_outage();
   void check_pool_outage();
+  void check_lasting_partition();
   void check_scaling();
   void check_shutdown();
   // Asks the standby of every stream in the leader's table whether it holds that stream.
   void check_standbys();
-  // Call it when the faults have ended. Checks that every admitted stream is visible a few seconds later.
+  // Checks that every admitted stream is visible from 5 s after the call.
   void check_visibility(const std::string& situation);
   // Checks that a face write is acknowledged within one lease.
   void check_write_latency();
@@ -75,6 +76,7 @@ class RandomizedRun {
   void wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count);
   void drain_relay(std::uint32_t index);
   bool wait_until_ready();
+  void wait_until_settled();
   bool wait_until_idle();
   bool wait_until_live();
 
