@@ -139,6 +139,7 @@ def test_overrides_take_effect_and_survive_a_restart_of_every_controller(start_c
 
     def wait_for_effects():
         wait_for_output(cluster, 1, "forced")
+        wait_until(lambda: not cluster.get_node("relay-2").is_ready())
         wait_until(lambda: all("relay-2" not in (stream["primary"], stream["standby"])
                                for stream in list_admin_records(cluster, "streams")))
         for controller in cluster.controllers:
@@ -167,3 +168,4 @@ def test_overrides_take_effect_and_survive_a_restart_of_every_controller(start_c
     leader = cluster.find_leader()
     wait_until(lambda: set(get_worker_states(leader).values()) == {"healthy"})
     wait_until(lambda: leader.get_json("/v1/status")["ready_relay_count"] == 3)
+    assert cluster.get_node("relay-2").is_ready()

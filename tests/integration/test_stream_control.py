@@ -60,6 +60,9 @@ def test_relay_stores_an_unconfirmed_end_after_everything_has_restarted(cluster)
     nodes = cluster.relays + cluster.controllers
     for node in nodes:
         node.kill()
+    # A kill inside a later write leaves an incomplete temporary file.
+    for path in list(cluster.directory.glob("**/stream-ends/*")):
+        path.with_name(path.name + ".a1b2c3").write_bytes(path.read_bytes()[:-1])
     for node in cluster.stores[:2] + nodes:
         node.start()
     wait_until(lambda: not has_saved_end(cluster), 60)

@@ -94,7 +94,7 @@ def test_strangers_policy_hides_every_face_while_one_worker_skips_them(start_clu
     exposure = measure_recording(cluster, clip_path, inject_fault)
     verified_count = frame_count - exposure.black_count
     assert exposure.count_exposed_strangers() == 0
-    assert exposure.faces["creator"].exposed_count == verified_count >= frame_count / 2
+    assert exposure.faces["creator"].exposed_count == verified_count >= frame_count - FRAME_COUNT / 2
 
 
 def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_path):

@@ -1,6 +1,7 @@
 """The verdict is healthy although the followers cannot reach the store, and answer 503.
 
 Both followers are cut off from the store. After the leader's SIGTERM, as in a rolling restart, none can lead.
+Their /readyz must agree with whether they take work: a new stream needs its face from one of them.
 
 --control: nothing is cut off.
 """
@@ -14,6 +15,7 @@ from harness.environment import IS_CONTROL
 from harness.faces import register_face
 from harness.operations import run_checked, wait_for_lease_groups
 from harness.outcome import require_condition
+from harness.streams import sample_stream
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=25)]
@@ -35,9 +37,10 @@ def main():
         ]
         readiness = [cluster.is_ready(name) for name in followers]
         verdict = json.loads(run_checked(cluster, "status", "--json"))["overview"]["verdict"]
-        print(f"face requests: {statuses}, readiness: {readiness}, verdict: {verdict}")
+        _, outcome_counts = sample_stream(cluster, 2)
+        print(f"face requests: {statuses}, readiness: {readiness}, verdict: {verdict}, {outcome_counts}")
     require_condition(IS_CONTROL or statuses == [503, 503], "the followers still reach the store")
-    return (verdict == "healthy") != IS_CONTROL
+    return (verdict == "healthy") != IS_CONTROL or all(readiness) != (outcome_counts["blurred"] > 0)
 
 
 if __name__ == "__main__":

@@ -46,8 +46,8 @@ TEST_F(LostRelayTest, ControllerWithAnEmptyRosterDoesNotOverruleTheOthers) {
   EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 400s));
 }
 
-// That they extend it is an open bug: tests/regressions/restart_repeats_wait_for_lost_relays.py.
-TEST_F(LostRelayTest, RestartsDoNotShortenTheWaitOfWrites) {
+// An expected failure, as is tests/regressions/restart_repeats_wait_for_lost_relays.py.
+TEST_F(LostRelayTest, RestartsNeitherShortenNorRepeatTheWaitOfWrites) {
   std::ranges::for_each(relays, &SubscribingRelay::kill);
   for (int count = 0; count < 3; ++count) {
     network.run_for(55s);
@@ -55,7 +55,10 @@ TEST_F(LostRelayTest, RestartsDoNotShortenTheWaitOfWrites) {
     start_controllers();
   }
   EXPECT_FALSE(network.run_until([&] { return get_status(0).is_ready && get_status(0).waits.empty(); }, 14s));
-  EXPECT_TRUE(network.run_until([&] { return get_status(0).waits.empty(); }, 180s));
+  ASSERT_FALSE(network.run_until([&] { return get_status(0).waits.empty(); }, 30s))
+      << "make this an ordinary test, and remove its known issue";
+  ASSERT_TRUE(network.run_until([&] { return get_status(0).waits.empty(); }, 150s));
+  GTEST_SKIP() << "known issue: the wait does not end within 30 s";
 }
 
 TEST_F(LostRelayTest, ReturningControllerLearnsOfDeparturesButNotOfCrashes) {

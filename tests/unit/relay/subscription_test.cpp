@@ -124,12 +124,22 @@ TEST(SubscriptionTest, ShortPauseInReadingLosesNothing) {
 
 TEST(SubscriptionTest, HundredsOfViewersAreLimitedByEgressCapacityAndDisplaceNoOtherStream) {
   constexpr std::size_t kAdmittedCount = 200;
-  constexpr std::size_t kViewerCapacity = 223;  // One stream may take nine tenths of it.
-  RelayCluster cluster(1, {.max_egress_bytes_per_second = kViewerCapacity * 30.0 * get_frame_bytes({2, 2})});
+  RelayCluster cluster(1, {.max_egress_bytes_per_second = kAdmittedCount * 30.0 * get_frame_bytes({2, 2})});
   const TestPublisher popular(cluster, 1);
   std::deque<TestSubscriber> viewers;
   for (int index = 0; index < 300; ++index) {
     viewers.emplace_back(cluster, popular);
+  }
+  cluster.network.run_for(100ms);
+  // Each stream gets nine tenths of the remaining capacity, so it takes three more to use all of it.
+  std::deque<TestPublisher> small_publishers;
+  std::deque<TestSubscriber> small_viewers;
+  for (std::uint64_t creator_id = 3; creator_id < 6; ++creator_id) {
+    small_publishers.emplace_back(cluster, creator_id);
+    for (int index = 0; index < 30; ++index) {
+      small_viewers.emplace_back(cluster, small_publishers.back());
+    }
+    cluster.network.run_for(100ms);
   }
   const TestPublisher other(cluster, 2);
   const TestSubscriber egress(cluster, other);
@@ -143,7 +153,9 @@ TEST(SubscriptionTest, HundredsOfViewersAreLimitedByEgressCapacityAndDisplaceNoO
     EXPECT_NEAR(viewer.frames.size(), viewer.error ? 0 : popular.publish_times.size(), 1);
     EXPECT_EQ(viewer.count_blank_frames(popular), 0);
   }
-  EXPECT_EQ(refused_count, viewers.size() - kAdmittedCount);
+  EXPECT_EQ(refused_count, viewers.size() - kAdmittedCount * 9 / 10);
+  EXPECT_EQ(std::ranges::count_if(small_viewers, [](const TestSubscriber& viewer) { return !viewer.error; }),
+            kAdmittedCount / 10);
   EXPECT_NEAR(egress.frames.size(), other.publish_times.size(), 1);
   EXPECT_EQ(egress.count_blank_frames(other), 0);
 }
