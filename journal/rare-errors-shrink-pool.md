@@ -10,3 +10,4 @@
 
 Every wrong canary must quarantine its worker. At five canaries a second each worker is out for 9% of the time, so the limit of 14 healthy workers of 20 fails by chance. The test now
 requires at each instant that no more workers are out than canaries were wrong in the last 2 s, which found the second cause, and a mean of 16. It still allows no black frame, and fails on that for 1 of 1,000 seeds.
+The floor of 14 still applies at every instant, unless seven canaries were wrong in the last 1.7 s, for which P3 forbids it.

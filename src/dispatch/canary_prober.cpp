@@ -42,9 +42,8 @@ void CanaryProber::run_maintenance() {
       }
       handle_timeout(*member.link, probe);
     }
-    if (now < probe.self_test_deadline && probe.source->has_known_answer()) {
-      probe.self_test_deadline = TimePoint::min();
-      exchange_.publish_verdict(*member.link, true);
+    if (probe.deferred_failure_time && probe.source->has_known_answer()) {
+      exchange_.publish_deferred_verdict(*member.link, *std::exchange(probe.deferred_failure_time, {}));
     }
     send_canary_if_due(*member.link, probe, maintenance_time_);
   }
@@ -118,7 +117,7 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
   } else if (header.status != ResultStatus::kOk ||
              !probe.source->check_answer(*probe.canary, header.binding, output)) {
     const bool has_passed_self_test = probe.source->run_self_test(*probe.canary, header.binding, output);
-    is_sample = is_sample && has_passed_self_test;
+    is_sample = is_sample && has_passed_self_test && probe.source->has_known_answer();
     handle_wrong_answer(link, probe, has_passed_self_test);
   } else if (latency > WorkerHealth::kCanaryTimeout) {
     handle_timeout(link, probe);
@@ -172,13 +171,14 @@ void CanaryProber::handle_timeout(WorkerLink& link, Probe& probe) {
 // A faulty relay would find every answer wrong, so its binding verdicts would empty the pool.
 void CanaryProber::handle_wrong_answer(WorkerLink& link, Probe& probe, bool has_passed_self_test) {
   wrong_counter_.Increment();
-  const bool awaits_self_test = !probe.source->has_known_answer();
-  // A faulty worker fails its next canary within that time. An older failure would quarantine a recovered
-  // one.
-  probe.self_test_deadline =
-      awaits_self_test ? runtime_.now() + kQuarantineDuration + kHealthyCanaryPeriod : TimePoint::min();
-  self_test_failure_counter_.Increment(has_passed_self_test || awaits_self_test ? 0 : 1);
-  exchange_.publish_verdict(link, has_passed_self_test);
+  self_test_failure_counter_.Increment(has_passed_self_test ? 0 : 1);
+  if (has_passed_self_test && !probe.source->has_known_answer()) {
+    probe.deferred_failure_time = runtime_.now();
+    exchange_.publish_conditional_verdict(link);
+  } else {
+    probe.deferred_failure_time.reset();
+    exchange_.publish_verdict(link, has_passed_self_test);
+  }
   link.get_health().quarantine(runtime_.now() + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
 }
 

@@ -35,8 +35,8 @@ class CanaryProber {
     TimePoint due_time;
     TimePoint send_time;
     bool is_cold = false;  // The canary waits for its face.
-    // Until then a wrong answer may still bind, which arrived before `source` had a known answer.
-    TimePoint self_test_deadline = TimePoint::min();
+    // Of a wrong answer that arrived before `source` had a known answer, and binds once it has one.
+    std::optional<TimePoint> deferred_failure_time;
   };
 
   Probe& get_probe(WorkerLink& link);

@@ -1,11 +1,21 @@
 #include "dispatch/canary_source.h"
 
+#include "frame/frame.h"
+
 namespace privacy_relay::dispatch {
 namespace {
 
 constexpr Duration kSelfTestFailureRetention = 60s;
 
 }  // namespace
+
+std::uint64_t compute_canary_fingerprint(verify::Verifier& verifier) {
+  const auto face = std::make_shared<Face>(
+      Face{CreatorId{kCanaryIdBit}, FaceVersion{1}, verifier.create_canary_reference(1)});
+  const verify::Verification canary =
+      verifier.prepare_canary(StreamId{kCanaryIdBit}, SequenceNumber{}, face, 1);
+  return canary.binding.input_hash.low ^ compute_hash(canary.expected_output.view()).high;
+}
 
 CanarySource::CanarySource(Runtime& runtime, verify::Verifier& verifier)
     : runtime_(runtime),
@@ -26,15 +36,14 @@ bool CanarySource::check_answer(const Canary& canary, const Binding& claimed, co
 }
 
 bool CanarySource::run_self_test(const Canary& canary, const Binding& claimed, const Buffer& output) {
-  if (!known_answer_) {
-    return false;
-  }
   const Canary repeated = create_canary(canary.verification.binding.sequence, canary.seed);
-  const Canary known = create_canary(known_answer_->binding.sequence, known_answer_->seed);
-  const bool has_passed =
-      repeated.verification.binding == canary.verification.binding &&
-      !verifier_.is_canary_correct(repeated.verification, claimed, output) &&
-      verifier_.is_canary_correct(known.verification, known_answer_->binding, known_answer_->output);
+  const auto is_still_correct = [this](const KnownAnswer& answer) {
+    const Canary known = create_canary(answer.binding.sequence, answer.seed);
+    return verifier_.is_canary_correct(known.verification, answer.binding, answer.output);
+  };
+  const bool has_passed = repeated.verification.binding == canary.verification.binding &&
+                          !verifier_.is_canary_correct(repeated.verification, claimed, output) &&
+                          (!known_answer_ || is_still_correct(*known_answer_));
   if (!has_passed) {
     failure_time_ = runtime_.now();
   }

@@ -12,6 +12,9 @@ struct Canary {
   verify::Verification verification;
 };
 
+// Hashes a canary with fixed seeds and its expected output. Relays that agree on it compute canaries alike.
+[[nodiscard]] std::uint64_t compute_canary_fingerprint(verify::Verifier& verifier);
+
 // Creates and checks the canaries of one transform version, and tests this relay's ability to do both.
 class CanarySource {
  public:
@@ -24,7 +27,7 @@ class CanarySource {
   [[nodiscard]] bool check_answer(const Canary& canary, const Binding& claimed, const Buffer& output);
   [[nodiscard]] bool has_known_answer() const { return known_answer_.has_value(); }
   // Call it with an answer that was wrong. It creates both canaries again from their seeds, and returns true
-  // if `canary` is unchanged, its answer is still wrong, and the known answer is still correct. After a
+  // if `canary` is unchanged, its answer is still wrong, and any known answer is still correct. After a
   // failure it returns false for a minute, because an intermittent fault passes some self-tests.
   [[nodiscard]] bool run_self_test(const Canary& canary, const Binding& claimed, const Buffer& output);
 

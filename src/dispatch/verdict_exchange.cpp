@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash_text.h"
+#include "dispatch/canary_source.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay::dispatch {
@@ -21,14 +22,40 @@ VerdictExchange::VerdictExchange(Runtime& runtime, ControllerLinks& controller_l
   relay_links_.add_observer(*this);
 }
 
-void VerdictExchange::publish_verdict(const WorkerLink& link, bool is_binding) {
+void VerdictExchange::publish_verdict(WorkerLink& link, bool is_binding) {
+  send_verdict(link, {source_, is_binding, runtime_.now()});
+  if (is_binding && link.is_ready()) {
+    link.cancel_attempt(kVerdictAttemptId);
+  }
+}
+
+// The fingerprint is computed again, because this relay may have become faulty since it cached one.
+void VerdictExchange::publish_conditional_verdict(const WorkerLink& link) {
+  send_verdict(link, {source_, false, runtime_.now(), compute_canary_fingerprint(link.get_verifier())});
+}
+
+void VerdictExchange::publish_deferred_verdict(const WorkerLink& link, TimePoint failure_time) {
+  if (runtime_.now() < failure_time + kQuarantineDuration) {
+    send_verdict(link, {source_, true, failure_time});
+  }
+}
+
+std::uint64_t VerdictExchange::get_canary_fingerprint(verify::Verifier& verifier) {
+  const auto [entry, is_new] = canary_fingerprints_.try_emplace(verifier.get_transform_version());
+  if (is_new) {
+    entry->second = compute_canary_fingerprint(verifier);
+  }
+  return entry->second;
+}
+
+void VerdictExchange::send_verdict(const WorkerLink& link, const VerdictTable::Verdict& verdict) {
   const std::uint64_t incarnation = link.get_source().worker_incarnation;
   const TimePoint now = runtime_.now();
   const bool is_first_verdict = own_verdicts_.get_verdicts(incarnation).empty();
-  own_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
-  all_verdicts_.add_verdict(incarnation, {source_, is_binding, now});
+  own_verdicts_.add_verdict(incarnation, verdict);
+  all_verdicts_.add_verdict(incarnation, verdict);
   // A repeated binding verdict must arrive before the other relays end the previous quarantine.
-  if (is_first_verdict || is_binding) {
+  if (is_first_verdict || verdict.is_binding || verdict.canary_fingerprint != 0) {
     wire::PeerReport report;
     own_verdicts_.append_verdicts(incarnation, now, *report.mutable_verdicts());
     for (const std::string& address : directory_.list_recipients(incarnation)) {
@@ -38,12 +65,16 @@ void VerdictExchange::publish_verdict(const WorkerLink& link, bool is_binding) {
 }
 
 // A verdict that is not binding may be a fault of its relay, so it takes two of them to stop frames.
-void VerdictExchange::apply_verdicts(WorkerLink& link) const {
+void VerdictExchange::apply_verdicts(WorkerLink& link) {
   const std::uint64_t incarnation = link.get_source().worker_incarnation;
   WorkerHealth& health = link.get_health();
   health.quarantine(all_verdicts_.get_release_time(incarnation), wire::CAUSE_WRONG_CANARY);
   const auto verdicts = all_verdicts_.get_verdicts(incarnation);
   for (const VerdictTable::Verdict& verdict : verdicts) {
+    if (verdict.canary_fingerprint != 0 &&
+        verdict.canary_fingerprint == get_canary_fingerprint(link.get_verifier())) {
+      health.quarantine(verdict.time + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
+    }
     health.request_canary(verdict.time);
     if (std::ranges::any_of(verdicts, [&](const VerdictTable::Verdict& other) {
           return other.source != verdict.source && other.time >= verdict.time;

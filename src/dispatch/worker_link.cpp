@@ -4,6 +4,7 @@
 
 #include "base/hash_text.h"
 #include "protocol/codec.h"
+#include "protocol/verdict_table.h"
 
 namespace privacy_relay::dispatch {
 namespace {
@@ -206,7 +207,9 @@ bool WorkerLink::handle_message(const Message& message) {
   }
   if (message.type == MessageType::kResult) {
     const auto header = parse_header<ResultHeader>(message);
-    if (header) {
+    if (header && header->attempt_id == kVerdictAttemptId) {
+      health_.quarantine(message.arrival_time + kQuarantineDuration, wire::CAUSE_WRONG_CANARY);
+    } else if (header) {
       context_.delegate.on_result(*this, *header, message.body.slice(sizeof(ResultHeader)),
                                   message.arrival_time);
       record_load_report(message.arrival_time, *header);

@@ -13,7 +13,8 @@ constexpr Duration kVerdictRetention = 2s;
 void VerdictTable::add_verdict(std::uint64_t worker_incarnation, const Verdict& verdict) {
   std::vector<Verdict>& verdicts = verdicts_[worker_incarnation];
   const auto previous = std::ranges::find_if(verdicts, [&](const Verdict& other) {
-    return other.source == verdict.source && other.is_binding == verdict.is_binding;
+    return other.source == verdict.source && other.is_binding == verdict.is_binding &&
+           other.canary_fingerprint == verdict.canary_fingerprint;
   });
   if (previous == verdicts.end()) {
     verdicts.push_back(verdict);
@@ -24,9 +25,10 @@ void VerdictTable::add_verdict(std::uint64_t worker_incarnation, const Verdict& 
 
 void VerdictTable::apply_verdicts(const WireVerdicts& verdicts, TimePoint arrival_time) {
   for (const wire::Verdict& verdict : verdicts) {
-    add_verdict(verdict.worker_incarnation(),
-                {verdict.source(), verdict.is_binding(),
-                 arrival_time - std::chrono::microseconds(verdict.age_microseconds())});
+    add_verdict(
+        verdict.worker_incarnation(),
+        {verdict.source(), verdict.is_binding(),
+         arrival_time - std::chrono::microseconds(verdict.age_microseconds()), verdict.canary_fingerprint()});
   }
 }
 
@@ -61,6 +63,7 @@ void VerdictTable::append_verdicts(std::uint64_t worker_incarnation, TimePoint n
     encoded.set_source(verdict.source);
     encoded.set_age_microseconds(to_wire_microseconds(now - verdict.time));
     encoded.set_is_binding(verdict.is_binding);
+    encoded.set_canary_fingerprint(verdict.canary_fingerprint);
   }
 }
 

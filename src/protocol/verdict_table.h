@@ -24,6 +24,7 @@ class VerdictTable {
     std::uint64_t source = 0;
     bool is_binding = false;
     TimePoint time;
+    std::uint64_t canary_fingerprint = 0;  // See wire::Verdict.
   };
 
   void add_verdict(std::uint64_t worker_incarnation, const Verdict& verdict);

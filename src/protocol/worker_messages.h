@@ -56,6 +56,10 @@ struct CancelHeader {
   std::uint64_t attempt_id = 0;
 };
 
+// A kCancel with this ID reports that the worker has answered a canary wrongly. The worker sends a kResult
+// with this ID on its other connections, which reaches the relays that are cut off from the sender.
+inline constexpr std::uint64_t kVerdictAttemptId = UINT64_MAX;
+
 enum class ResultStatus : std::uint16_t {
   kOk = 0,
   kOverloaded = 1,  // On arrival: the queue is full, or too long for remaining_microseconds.

@@ -109,7 +109,11 @@ class RelayServer::Session : public ConnectionHandler {
   }
 
   bool handle_cancel(const CancelHeader& header, const Buffer& /*payload*/) {
-    server_.scheduler_.cancel_attempt(id_, header.attempt_id);
+    if (header.attempt_id == kVerdictAttemptId) {
+      server_.forward_verdict(id_);
+    } else {
+      server_.scheduler_.cancel_attempt(id_, header.attempt_id);
+    }
     return true;
   }
 
@@ -195,6 +199,15 @@ void RelayServer::accept_connection(std::unique_ptr<Connection> connection) {
 void RelayServer::close_session(SessionId session) {
   scheduler_.drop_queued_attempts(session);
   sessions_.erase(session);
+}
+
+void RelayServer::forward_verdict(SessionId sender) {
+  const ResultHeader header{.attempt_id = kVerdictAttemptId, .status = ResultStatus::kCancelled};
+  for (const auto& [id, session] : sessions_) {
+    if (id != sender) {
+      session->send(MessageType::kResult, header, {});
+    }
+  }
 }
 
 void RelayServer::count_attempt(const Attempt& attempt) {

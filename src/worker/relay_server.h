@@ -32,6 +32,7 @@ class RelayServer : private ReplySink {
 
   void accept_connection(std::unique_ptr<Connection> connection);
   void close_session(SessionId session);
+  void forward_verdict(SessionId sender);
   void count_attempt(const Attempt& attempt);
   void send_result(SessionId session, const ResultHeader& header, const Buffer& output) override;
   void send_face_loaded(SessionId session, const FaceKey& key) override;

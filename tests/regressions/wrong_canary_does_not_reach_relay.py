@@ -23,8 +23,8 @@ from harness.streams import RecordedPublisher
 from harness.variant import Variant
 
 VARIANTS = [
-    Variant(seconds=70, core_count=2, xfail="intermittent"),
-    Variant("--case=first_canary", seconds=60, core_count=2, xfail="intermittent"),
+    Variant(seconds=70, core_count=2),
+    Variant("--case=first_canary", seconds=60, core_count=2),
 ]
 
 

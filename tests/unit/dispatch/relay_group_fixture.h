@@ -78,6 +78,7 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
   std::function<bool(Path)> should_corrupt_canary;
   std::function<bool(Path)> should_drop_result;
   bool should_drop_peer_reports = false;
+  bool should_drop_verdicts_to_workers = false;
   std::map<MessageType, std::uint64_t> message_counts;
   std::uint64_t verified_count = 0;
   std::uint64_t black_count = 0;
@@ -98,6 +99,9 @@ class RelayGroupTest : public WorkerClusterTest, public OutcomeSink {
     if (message.type == MessageType::kDispatch &&
         is_canary_id(parse_header<DispatchHeader>(message).value().binding.stream)) {
       canary_paths_.insert(get_path(sender, receiver));
+    }
+    if (message.type == MessageType::kCancel && should_drop_verdicts_to_workers) {
+      return parse_header<CancelHeader>(message).value().attempt_id != kVerdictAttemptId;
     }
     if (message.type != MessageType::kResult) {
       return !should_drop_peer_reports || message.type != MessageType::kPeerReport;

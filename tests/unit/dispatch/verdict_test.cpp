@@ -1,5 +1,6 @@
 // P3: what one relay's failed canary does to the other relays.
 #include "protocol/gray_relay.h"
+#include "protocol/verdict_table.h"
 #include "unit/dispatch/relay_group_fixture.h"
 
 namespace privacy_relay::dispatch {
@@ -52,6 +53,7 @@ class VerdictTest : public RelayGroupTest {
 };
 
 TEST_F(VerdictTest, TravelsDirectlyWithoutControllers) {
+  should_drop_verdicts_to_workers = true;
   start_streaming_cluster(4, 6);
   kill_controllers();
   fail_one_canary({0, 0});
@@ -59,6 +61,7 @@ TEST_F(VerdictTest, TravelsDirectlyWithoutControllers) {
 }
 
 TEST_F(VerdictTest, TravelsThroughOneControllerWithoutRelayLinks) {
+  should_drop_verdicts_to_workers = true;
   start_streaming_cluster(4, 6);
   kill_controller(0);
   kill_controller(1);
@@ -70,7 +73,16 @@ TEST_F(VerdictTest, TravelsThroughOneControllerWithoutRelayLinks) {
   EXPECT_EQ(controllers[2].controller->get_status().healthy_worker_count, 6);
 }
 
+TEST_F(VerdictTest, TravelsThroughTheWorkerWithoutControllersAndRelayLinks) {
+  start_streaming_cluster(4, 6);
+  kill_controllers();
+  partition_relays_from_each_other();
+  fail_one_canary({0, 0});
+  expect_quarantine_after(5ms);
+}
+
 TEST_F(VerdictTest, IsRepeatedAfterALostMessage) {
+  should_drop_verdicts_to_workers = true;
   start_streaming_cluster(4, 6);
   kill_controllers();
   should_drop_peer_reports = true;
@@ -80,6 +92,7 @@ TEST_F(VerdictTest, IsRepeatedAfterALostMessage) {
 }
 
 TEST_F(VerdictTest, ReachesARelayThatTheControllersNoLongerList) {
+  should_drop_verdicts_to_workers = true;
   start_streaming_cluster(4, 6);
   for (const TestController& controller : controllers) {
     network.partition(*controller.node, relays[3].node);
@@ -91,6 +104,7 @@ TEST_F(VerdictTest, ReachesARelayThatTheControllersNoLongerList) {
 }
 
 TEST_F(VerdictTest, ReachesRelaysThatUseAWorkerAsAReplacement) {
+  should_drop_verdicts_to_workers = true;
   start_cluster(12, 300);
   kill_controllers();
   // Every relay goes far beyond the workers for which it is a verdict recipient.
@@ -116,6 +130,7 @@ TEST_F(VerdictTest, ReachesRelaysThatUseAWorkerAsAReplacement) {
 }
 
 TEST_F(VerdictTest, RelayWithoutAnyPathExcludesAFaultyWorkerByItsOwnCanaries) {
+  should_drop_verdicts_to_workers = true;
   start_cluster(2, 6);
   kill_controllers();
   partition_relays_from_each_other();
@@ -176,9 +191,20 @@ TEST_F(VerdictTest, WorkersThatAllFailOneRelaysCanariesGetNoFrameFromAnyRelay) {
 TEST_F(VerdictTest, WrongCanaryBeforeTheRelaysFirstCorrectOneBinds) {
   should_corrupt_canary = [](Path path) { return path.first == 0; };
   start_cluster(2, 8);
-  EXPECT_EQ(measure_min_healthy_count(1s), 8);
+  EXPECT_EQ(relays[1].get_gauge("healthy_workers"), 0);
+  network.run_for(1s);
   should_corrupt_canary = nullptr;
-  EXPECT_EQ(measure_min_healthy_count(2s), 0);
+  // The first correct canary does not start the quarantine again.
+  network.run_for(kQuarantineDuration + 100ms);
+  EXPECT_EQ(measure_min_healthy_count(2s), 8);
+}
+
+TEST_F(VerdictTest, RelayThatMiscalculatesEveryCanaryFromItsStartRemovesNoWorker) {
+  start_cluster(2, 8);
+  TestRelay faulty_relay(network.add_node("relay-2", Role::kRelay), config, Metrics());
+  faulty_relay.should_corrupt_expected_output = [] { return true; };
+  EXPECT_EQ(measure_min_healthy_count(5s), 8);
+  EXPECT_GE(faulty_relay.count_canaries("wrong"), 8);
 }
 
 TEST_F(VerdictTest, WrongCanaryLongBeforeTheRelaysFirstCorrectOneDoesNotBind) {
@@ -274,7 +300,8 @@ TEST_F(VerdictTest, RareErrorsOnEveryWorkerLeaveThePoolUsable) {
     worker.worker->set_fault({.mode = worker::FaultMode::kBitFlip, .probability = 0.01});
   }
   // Each wrong canary must quarantine its worker for 1.6 s, and how many coincide is random. Nothing else may
-  // remove a worker, and none may stay out for over 2 s.
+  // remove a worker, and none may stay out for over 2 s. Only seven within 1.7 s excuse fewer than 14
+  // workers.
   constexpr int kSampleCount = 1000;
   std::deque<double> wrong_counts(2s / 10ms);
   double healthy_count_sum = 0;
@@ -286,6 +313,8 @@ TEST_F(VerdictTest, RareErrorsOnEveryWorkerLeaveThePoolUsable) {
       wrong_counts.back() += relay.count_canaries("wrong");
     }
     ASSERT_GE(healthy_count, 20 - (wrong_counts.back() - wrong_counts.front()));
+    const double recent_wrong_count = wrong_counts.back() - wrong_counts.at(300ms / 10ms);
+    ASSERT_TRUE(healthy_count >= 14 || recent_wrong_count > 6) << healthy_count;
     healthy_count_sum += healthy_count;
   }
   EXPECT_GE(healthy_count_sum / kSampleCount, 16);
