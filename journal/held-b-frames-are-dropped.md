@@ -1,8 +1,12 @@
-# Long runs of B-frames lose pictures over RTSP
+# Long runs of B-frames lost pictures over RTSP
 
-Open. Found by an independent model test of the connectors: through the MediaMTX example, 140 of 238 pictures arrived with 16 B-frames, 243 of 260 with 8, and all with 3.
+**Found by** an independent model test of the connectors: through the MediaMTX example, 140 of 238 pictures arrived with 16 B-frames, 243 of 260 with 8, and all with 3.
 
-Without decoding times, the decoder holds a run of B-frames until it knows that their reference was not lost. By reading, it then writes the run at once, and the pacer drops all but 250 ms of it as a backlog.
-The hold stays, because it prevents unobscured damage. Untried: let the pacer keep a backlog of one run.
+**Cause.** Without decoding times, the decoder holds a run of B-frames until it knows that their reference was not lost. It then wrote the run at once, and the pacer dropped all but 250 ms of it as a backlog.
 
-`tests/regressions/held_b_frames_are_dropped.py` is the expected failure.
+**Fix.** The decoder delays every picture by the longest run so far, so it writes one picture for each that it reads. A larger backlog in the pacer was not built: it cannot tell a run from a stall, whose delay would last.
+B-frames that are still held at the end of the input have lost their reference, and are now obscured.
+
+**Cost.** All pictures have the delay that only the first of a run had.
+
+**Test.** `tests/regressions/held_b_frames_are_dropped.py`.

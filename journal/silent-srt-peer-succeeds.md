@@ -7,12 +7,14 @@ of with 1 after 10 s.
 
 libsrt's idle timeout of 5 s precedes the product's, and the demuxer takes every `EIO` of an SRT input for the sender's disconnection.
 
+## A first fix
+
+The end was an error if no data packet had arrived for libsrt's idle timeout. An independent model test found that a sender with a latency of 5 s, which waits that long before
+it closes, was then taken for silent: libsrt counts no keep-alives, and does not tell why a connection broke.
+
 ## Fix
 
-The end is an error if no packet has arrived for libsrt's idle timeout. The time comes from libsrt's packet counter, because libav delivers each packet one latency
-later. A sender that pauses for 5 s and then closes is reported too.
+An input's socket gets an idle timeout of 2,000 s, so the product's 10 s apply, and `EIO` means a shutdown. The option must be set before the connection and libav 5.1 does not
+offer it, so the codec defines `srt_create_socket` itself, and fails if the option has not taken effect. A dead sender is now reported after 10 s instead of 5.
 
-The test is `tests/regressions/silent_srt_peer_succeeds.py`.
-
-**An open regression.** An independent model test found that a sender with a latency of 5 s, which waits that long before it closes, is taken for silent: only data packets count as arrivals.
-No frame is lost, and the old bug was a false success, so the fix stays. `tests/regressions/srt_close_after_latency_is_a_timeout.py` is the expected failure.
+The tests are `tests/regressions/silent_srt_peer_succeeds.py` and `srt_close_after_latency_is_a_timeout.py`.

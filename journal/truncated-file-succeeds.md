@@ -13,3 +13,6 @@ The end is an error if the last packet was short, if the last sample of an MP4 i
 A live sender may still disconnect at any byte. MPEG-TS and raw streams declare no length, so their truncation cannot be seen.
 
 The tests are `tests/regressions/truncated_file_succeeds.py` and `test_truncated_file_is_an_error`.
+
+That error, like any other of the input, skipped the decoder's flush, which lost the last complete pictures of a video with B-frames. The flush now comes first
+(`test_truncated_file_yields_each_complete_picture`).

@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <deque>
+#include <exception>
 #include <filesystem>
 
 #include "codec/damage_tracker.h"
@@ -100,10 +101,14 @@ class StreamDecoder {
         held_pictures_.push_back({picture, damage_.is_intact()});
         const bool may_hide_loss =
             !is_file_input_ && !are_packet_times_ordered() && frame_->pict_type == AV_PICTURE_TYPE_B;
-        release_pictures(may_hide_loss ? kMaxBFrameCount : 0, on_picture);
+        b_frame_count_ = may_hide_loss ? std::min(b_frame_count_ + 1, kMaxBFrameCount) : 0;
+        delay_count_ = std::max(delay_count_, b_frame_count_);
+        release_pictures(delay_count_, on_picture);
       }
     }
     if (packet.size == 0) {
+      // B-frames precede their reference in display order, so it is lost if they are the last.
+      obscure_b_frames();
       release_pictures(0, on_picture);
     }
   }
@@ -115,6 +120,11 @@ class StreamDecoder {
   };
 
   // Without decoding times, a lost frame shows only after the B-frames that refer to it, so those are held.
+  void obscure_b_frames() {
+    std::for_each_n(held_pictures_.rbegin(), b_frame_count_,
+                    [](HeldPicture& held) { held.is_intact = false; });
+  }
+
   void release_pictures(std::size_t held_count, const PictureHandler& on_picture) {
     for (; held_pictures_.size() > held_count; held_pictures_.pop_front()) {
       const auto& [picture, is_intact] = held_pictures_.front();
@@ -132,9 +142,7 @@ class StreamDecoder {
         gaps_.add_packet(static_cast<double>(time) * av_q2d(stream_.time_base), is_key,
                          decoder_->has_b_frames > 0)) {
       damage_.record_damage();
-      for (HeldPicture& held : held_pictures_) {
-        held.is_intact = false;
-      }
+      obscure_b_frames();
     }
   }
 
@@ -176,6 +184,9 @@ class StreamDecoder {
   FrameGapDetector gaps_{to_seconds(duration_)};
   DamageTracker damage_;
   std::deque<HeldPicture> held_pictures_;
+  std::size_t b_frame_count_ = 0;  // At the end of held_pictures_.
+  // The longest such run. Every picture is delayed by as many, because `publish` would drop a burst.
+  std::size_t delay_count_ = 0;
   bool was_intact_ = true;
 };
 
@@ -213,10 +224,21 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
   check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
   StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate),
                         get_frame_duration(options.max_frames_per_second), is_file(options.url));
-  do {
+  std::exception_ptr failure;
+  for (bool has_packet = true; has_packet;) {
     decoder.decode_packet(*packet, on_picture);
-  } while (demuxer.read_packet(*packet));
+    try {
+      has_packet = demuxer.read_packet(*packet);
+    } catch (const std::runtime_error&) {
+      failure = std::current_exception();  // The pictures that the decoder holds are still written.
+      has_packet = false;
+    }
+  }
+  av_packet_unref(packet.get());
   decoder.decode_packet(*packet, on_picture);
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
 }
 
 }  // namespace privacy_relay

@@ -22,6 +22,7 @@ Demuxer::Demuxer(const std::string& url, const std::string& ca_path) : url_(url)
   if (!url.starts_with("rtsp:") && !url.starts_with("rtp:")) {
     input_->flags |= AVFMT_FLAG_CUSTOM_IO;
     input_->pb = endpoint_.open_stream(AVIO_FLAG_READ);
+    stream_types_.emplace(*input_->pb);
   }
 }
 
@@ -42,6 +43,9 @@ void Demuxer::read_header() {
   check_status(status, status == AVERROR_INVALIDDATA || status == AVERROR(EINVAL)
                            ? "open the input, which must be video or a photograph, and not a playlist"
                            : "open the input");
+  if (!is_transport_stream()) {
+    stream_types_.reset();
+  }
 }
 
 std::pair<int, double> Demuxer::analyze_streams() {
@@ -82,6 +86,7 @@ bool Demuxer::read_packet(AVPacket& packet) {
   do {
     av_packet_unref(&packet);
     const int status = endpoint_.call_with_timeout(av_read_frame, input_.get(), &packet);
+    require_same_codec();
     if (endpoint_.is_end_status(status) && !is_truncated()) {
       return false;
     }
@@ -121,6 +126,13 @@ bool Demuxer::is_truncated() const {
       avformat_index_get_entry(&get_stream(), avformat_index_get_entries_count(&get_stream()) - 1);
   return last_sample != nullptr &&
          last_sample->pos + last_sample->size > std::max(avio_size(input_->pb), input_->pb->bytes_read);
+}
+
+void Demuxer::require_same_codec() const {
+  if (stream_types_ && stream_index_ >= 0 && stream_types_->has_changed(get_stream().id)) {
+    throw std::runtime_error(
+        fmt::format("the input's video has changed its codec on PID {}", get_stream().id));
+  }
 }
 
 // libav reports the last frames of a replaced stream only at the end of the input, so following the new one

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "codec/endpoint.h"
+#include "codec/stream_type_monitor.h"
 
 namespace privacy_relay {
 
@@ -39,9 +40,11 @@ class Demuxer {
   [[nodiscard]] bool is_truncated() const;
   // Throws if `stream`, which has delivered a packet, has replaced the input's video.
   void require_same_video(const AVStream& stream);
+  void require_same_codec() const;
 
   std::string url_;
   Endpoint endpoint_;
+  std::optional<StreamTypeMonitor> stream_types_;  // Of a byte stream that may be MPEG-TS.
   std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>> input_{avformat_alloc_context()};
   int stream_index_ = -1;
   bool is_last_packet_incomplete_ = false;

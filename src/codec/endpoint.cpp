@@ -36,6 +36,9 @@ AVIOContext* Endpoint::open_stream(int mode) {
                           {"tcp_nodelay", "1"},
                           // Without keep-alive, libav does not report a truncated chunked HTTP response.
                           {"multiple_requests", mode == AVIO_FLAG_READ ? "1" : "0"}};
+  if (mode == AVIO_FLAG_READ) {
+    SrtConnection::suspend_idle_timeout();
+  }
   check_status(avio_open2(&stream_, url_.c_str(), mode, &interrupt_callback_, options.get()),
                mode == AVIO_FLAG_READ ? "open the input" : "open the output");
   if (url_.starts_with("srt:")) {
@@ -64,9 +67,6 @@ bool Endpoint::is_input_cut_off() const {
 
 int Endpoint::check_timeout(void* endpoint) {
   Endpoint& self = *static_cast<Endpoint*>(endpoint);
-  if (self.srt_) {
-    self.srt_->record_arrivals();
-  }
   if (self.stream_ != nullptr && self.stream_->bytes_read != self.received_byte_count_) {
     self.received_byte_count_ = self.stream_->bytes_read;
     self.deadline_ = Clock::now() + kTimeout;

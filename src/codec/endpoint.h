@@ -45,7 +45,6 @@ class Endpoint {
   int call_with_timeout(auto function, auto... arguments) {
     deadline_ = Clock::now() + kTimeout;
     const int status = function(arguments...);
-    has_timed_out_ |= status < 0 && srt_ && stream_->write_flag == 0 && srt_->has_idle_timeout_expired();
     return has_timed_out_ ? AVERROR(ETIMEDOUT) : status;
   }
 

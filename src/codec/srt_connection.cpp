@@ -1,5 +1,6 @@
 #include "codec/srt_connection.h"
 
+#include <dlfcn.h>
 #include <srt/srt.h>
 
 #include <optional>
@@ -15,6 +16,10 @@ namespace {
 // Covers the timers of libsrt and libav, and the scheduling of the peer.
 constexpr std::chrono::milliseconds kTimingMargin{300};
 constexpr std::chrono::milliseconds kPollPeriod{10};
+// libsrt converts it to microseconds in an int.
+constexpr int kMaxIdleTimeoutMs = 2'000'000;
+
+bool is_idle_timeout_suspended = false;
 
 // The first members of SRTContext in libavformat/libsrt.c, which has no accessor for the socket.
 struct LibavSrtContext {
@@ -41,20 +46,14 @@ std::optional<int> get_socket_option(SRTSOCKET socket, SRT_SOCKOPT option) {
 }  // namespace
 
 SrtConnection::SrtConnection(AVIOContext& stream)
-    : socket_(find_socket(stream)),
-      idle_timeout_(get_socket_option(socket_, SRTO_PEERIDLETIMEO).value_or(0)),
-      peer_latency_(get_socket_option(socket_, SRTO_PEERLATENCY).value_or(0)) {}
-
-void SrtConnection::record_arrivals() {
-  SRT_TRACEBSTATS statistics{};
-  if (srt_bstats(socket_, &statistics, 0) == 0 && statistics.pktRecvTotal != received_packet_count_) {
-    received_packet_count_ = statistics.pktRecvTotal;
-    arrival_time_ = Clock::now();
-  }
+    : socket_(find_socket(stream)), peer_latency_(get_socket_option(socket_, SRTO_PEERLATENCY).value_or(0)) {
+  const bool has_timeout =
+      get_socket_option(socket_, SRTO_PEERIDLETIMEO).value_or(kMaxIdleTimeoutMs) != kMaxIdleTimeoutMs;
+  check_status(is_idle_timeout_suspended && has_timeout ? AVERROR(ENOTSUP) : 0, "set SRT's idle timeout");
 }
 
-bool SrtConnection::has_idle_timeout_expired() const {
-  return Clock::now() + kTimingMargin >= arrival_time_ + idle_timeout_;
+void SrtConnection::suspend_idle_timeout() {
+  is_idle_timeout_suspended = true;
 }
 
 void SrtConnection::wait_for_delivery(std::chrono::seconds timeout) const {
@@ -68,3 +67,13 @@ void SrtConnection::wait_for_delivery(std::chrono::seconds timeout) const {
 }
 
 }  // namespace privacy_relay
+
+// Replaces libsrt's function for libav, which has no option for the idle timeout and connects the socket
+// before it returns.
+extern "C" SRTSOCKET srt_create_socket() {
+  const SRTSOCKET socket = reinterpret_cast<SRTSOCKET (*)()>(dlsym(RTLD_NEXT, "srt_create_socket"))();
+  if (privacy_relay::is_idle_timeout_suspended) {
+    srt_setsockflag(socket, SRTO_PEERIDLETIMEO, &privacy_relay::kMaxIdleTimeoutMs, sizeof(int));
+  }
+  return socket;
+}

@@ -54,6 +54,14 @@ void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, Pictu
   Picture& picture = get_pictures(stream)[sequence];
   picture.state = is_confirmed ? State::kConfirmed : picture.state;
   picture.boxes = std::move(boxes);
+  picture.has_quorum = true;
+}
+
+void RegionHistory::record_first_faces(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                       std::vector<Box> faces) {
+  if (Picture& picture = get_pictures(stream)[sequence]; !picture.has_quorum) {
+    picture.boxes = {.size = size, .strangers = std::move(faces)};
+  }
 }
 
 bool RegionHistory::has_pending_picture(StreamId stream, SequenceNumber sequence) {
@@ -116,7 +124,7 @@ std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNum
 bool RegionHistory::has_unknown_strangers(StreamId stream, SequenceNumber sequence) {
   const auto [begin, end] = find_held_pictures(stream, sequence);
   const auto known_count = std::count_if(begin, end, [](const auto& entry) {
-    return entry.second.boxes || entry.second.state == State::kAbandoned;
+    return entry.second.has_quorum || entry.second.state == State::kAbandoned;
   });
   return std::cmp_less_equal(known_count, std::min(to_integer(sequence), kHeldPictureCount));
 }

@@ -30,6 +30,8 @@ class RegionHistory {
   [[nodiscard]] std::shared_ptr<void> expect_boxes(StreamId stream, SequenceNumber sequence);
   // The picture stays pending unless `is_confirmed`, which says that no face is missing.
   void record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes, bool is_confirmed);
+  // Records the faces of a result that awaits its quorum. They are held even if the picture then fails.
+  void record_first_faces(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> faces);
 
   // The next five refer to the picture `sequence` and the kHeldPictureCount pictures before it.
 
@@ -52,6 +54,7 @@ class RegionHistory {
   struct Picture {
     State state = State::kPending;
     std::optional<PictureBoxes> boxes;
+    bool has_quorum = false;  // `boxes` is from record_boxes().
     std::weak_ptr<void> pending_token;
   };
   using Pictures = std::map<SequenceNumber, Picture>;

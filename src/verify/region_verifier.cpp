@@ -122,6 +122,11 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
       verification.recognition = recognition_pool_.start_job(verification.payload.view(), creator->face);
     }
   }
+  if (!has_quorum(verification) && !is_canary(verification)) {
+    history_->record_first_faces(verification.binding.stream, verification.binding.sequence,
+                                 view_picture(verification.input.view()).get_size(),
+                                 list_faces(verification));
+  }
   return {.frame = release_frame(verification, result.start_time, false)};
 }
 
@@ -211,6 +216,19 @@ std::optional<Regions> RegionVerifier::check_result(const Verification& verifica
   const PictureSize canvas =
       get_canvas_size(view_picture(verification.input.view()).get_size(), detection_height_);
   return regions && remove_decoys(*regions, canvas, pattern) ? regions : std::nullopt;
+}
+
+std::vector<Box> RegionVerifier::list_faces(const Verification& verification) const {
+  const PictureSize size = view_picture(verification.input.view()).get_size();
+  const Box scene = get_scene_box(size);
+  std::vector<Box> faces;
+  for (const Vote& vote : verification.votes) {
+    const Regions regions = check_result(verification, vote.output).value();
+    for (const Box& face : regions.faces) {
+      faces.push_back(scale_box(face, {scene.width, scene.height}, size));
+    }
+  }
+  return faces;
 }
 
 std::optional<FaceDescription> RegionVerifier::find_creator(const Verification& verification,

@@ -50,6 +50,8 @@ class RegionVerifier final : public Verifier {
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;
+  // The faces of every vote, in the pixels of the input.
+  [[nodiscard]] std::vector<Box> list_faces(const Verification& verification) const;
   [[nodiscard]] std::optional<FaceDescription> find_creator(const Verification& verification,
                                                             const Regions& regions) const;
   // Returns a mask with the covers of only this picture, and the creator's face if the mask shows it.

@@ -265,10 +265,19 @@ def test_truncated_file_is_an_error(tmp_path, extension):
         assert "cannot read the input" in get_codec_error(*DECODE_PIPE, input=content[:length])
 
 
+@pytest.mark.parametrize("extension", ["mp4", "mkv"])
+def test_truncated_file_yields_each_complete_picture(tmp_path, extension):
+    path = tmp_path / f"in.{extension}"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=10:duration=2", "-c:v", "libx264", "-movflags", "faststart",
+               path)
+    path.write_bytes(path.read_bytes()[:int(probe_video(path)["packets"][10]["pos"])])
+    result = subprocess.run([CODEC, "decode", f"file:{path}", "720", "30"], capture_output=True, timeout=30)
+    assert (result.returncode, len(parse_pictures(result.stdout))) == (1, 10)
+
+
 @pytest.mark.parametrize("options, duration", [
     (["-mpegts_start_pid", 512], 1), (["-mpegts_start_pid", 512], 8),
-    pytest.param(["-c:v", "mpeg2video"], 2, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=True, reason="libav ignores a new codec for the same PID"))])
+    (["-c:v", "mpeg2video"], 2), (["-c:v", "libx265", "-x265-params", "log-level=error:pools=1"], 1)])
 def test_replaced_video_of_a_transport_stream_is_an_error(tmp_path, options, duration):
     source = ["-f", "lavfi", "-i", f"testsrc2=rate=25:duration={duration}", "-c:v", "libx264", "-f", "mpegts"]
     content = run_ffmpeg(*source, "-") + run_ffmpeg(*source, *options, "-")

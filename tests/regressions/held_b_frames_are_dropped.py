@@ -15,7 +15,7 @@ from harness.processes import run_program, start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4)]
 
 FRAME_RATE, B_FRAME_COUNT = get_option("frame_rate", 30), 0 if IS_CONTROL else get_option("b_frame_count", 16)
 

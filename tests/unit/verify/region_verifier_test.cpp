@@ -348,6 +348,20 @@ TEST_F(RegionVerifierTest, FrameWithoutAMatchHoldsItsStrangersButNotTheCreatorsF
   }
 }
 
+TEST_F(RegionVerifierTest, StrangerInTheOnlyResultOfAFailedFrameStaysHiddenForTenMoreFrames) {
+  for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
+    use_policy(policy);
+    Regions regions = find_correct_regions();
+    regions.faces.push_back({170, 130, 40, 40});
+    EXPECT_FALSE(submit_result(regions, kFirstSource).frame);
+    prepare_frame();
+    for (int index = 1; index <= 11; ++index) {
+      EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
+      EXPECT_EQ(is_visible(185, 150), index == 11) << index;
+    }
+  }
+}
+
 TEST_F(RegionVerifierTest, FailedFrameNeitherDelaysTheNextNorHidesItsCreator) {
   for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
     use_policy(policy);
