@@ -24,10 +24,18 @@ take under 57 ms for one copy. The simulator's service time does not depend on t
 
 **Test.** `tests/unit/verify/cross_tile_test.cpp` and `test_face_that_spans_tiles_is_never_emitted`, whose large frame is an expected failure.
 
-## Open regressions
+## Regressions
 
 An independent model test of the intact copy found two. The copy stays, because the old bug was a leak.
 
-- A plugin whose time follows the tile count has half the capacity, and is all black above about 57 ms a frame (`intact_copy_blanks_slow_plugin.py`).
-- Differing copies count as a fault of the workers, so one stream's cross-tile faces raise the quorum and blank the relay's other streams (`cross_tile_frame_blanks_other_streams.py`).
-  Not counting them fixed that, but then a real fault no longer raised the quorum. Untried: not counting them only if two workers' outputs are equal.
+**One stream's cross-tile faces blanked the relay's other streams** (`cross_tile_frame_blanks_other_streams.py`), because differing copies counted as faults of the workers and raised the quorum.
+Not counting them fixed that, but then a real fault no longer raised the quorum. Now two byte-equal results from different failure domains blame the input. Until a stream has had such a pair,
+the first result counts at once, so an onset is noticed as early as before. A fault that changes the same tile of one copy on every worker now blanks only those frames; where it misses both copies, it is a miss of the model.
+
+**Open: a plugin whose time follows the tile count** has half the capacity, and is all black above about 57 ms a frame (`intact_copy_blanks_slow_plugin.py`). The relay now logs that cause.
+
+| Option, none of them built | Why not |
+| --- | --- |
+| Refuse the stream by extrapolating the canaries | They have 16 to 64 tiles and the case has 1,200, so noise would refuse streams that fit |
+| Omit the copy when it is too slow | It reopens the leak |
+| Send the two copies as concurrent dispatches | It would work on workers of several slots, but an attempt then has two results |

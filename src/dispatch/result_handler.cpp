@@ -1,5 +1,7 @@
 #include "dispatch/result_handler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace privacy_relay::dispatch {
@@ -40,6 +42,7 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
   const Duration wait = std::min<Duration>(std::chrono::microseconds(header.wait_microseconds), latency);
   const Duration service = latency - wait;
   if (attempt.is_obsolete) {
+    warn_if_too_slow(link, service);
     link.record_service_lower_bound(arrival_time, service);
     return std::nullopt;
   }
@@ -70,6 +73,19 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
     }
   }
   return std::move(verdict.frame);
+}
+
+// Canaries are small, so a worker that is too slow for a stream's frames can still be healthy.
+void ResultHandler::warn_if_too_slow(const WorkerLink& link, Duration service) {
+  constexpr Duration kMaxService = 115ms;
+  constexpr Duration kWarningInterval = 60s;
+  if (const TimePoint now = context_.runtime.now(); service > kMaxService && now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn(
+        "worker {} took {} ms for one dispatch, and frames are black if every worker takes over {} ms; with "
+        "witness and no checker, a dispatch has twice the frame's tiles",
+        link.get_name(), service / 1ms, kMaxService / 1ms);
+  }
 }
 
 void ResultHandler::handle_refusal(PendingFrame& frame, WorkerLink& link, ResultStatus status) {

@@ -28,10 +28,12 @@ class ResultHandler {
                                                                    const ResultHeader& header,
                                                                    const Buffer& body,
                                                                    TimePoint arrival_time);
+  void warn_if_too_slow(const WorkerLink& link, Duration service);
   void handle_refusal(PendingFrame& frame, WorkerLink& link, ResultStatus status);
   void mark_wrong(PendingFrame& frame, std::uint64_t worker_incarnation);
 
   SchedulerContext& context_;
+  TimePoint next_warning_time_ = TimePoint::min();
 };
 
 }  // namespace privacy_relay::dispatch

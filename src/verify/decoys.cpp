@@ -89,12 +89,15 @@ DecoyOutcome Decoys::check_output(ByteView output) const {
   if (wrong_stranger_count == kDecoyCount - 1 || (wrong_stranger_count == 0 && is_creator_wrong)) {
     return DecoyOutcome::kSystematicFault;
   }
+  if (wrong_stranger_count > 0) {
+    return DecoyOutcome::kSubtleFault;
+  }
   bool are_copies_equal = true;
   visit_real_tiles([&](std::size_t real_offset, std::size_t shifted_offset, std::size_t byte_count) {
     are_copies_equal &= copy_tile_count_ == 0 || std::memcmp(output.data() + real_offset,
                                                              output.data() + shifted_offset, byte_count) == 0;
   });
-  return wrong_stranger_count == 0 && are_copies_equal ? DecoyOutcome::kCorrect : DecoyOutcome::kSubtleFault;
+  return are_copies_equal ? DecoyOutcome::kCorrect : DecoyOutcome::kCopiesDiffer;
 }
 
 Buffer Decoys::remove_from(ByteView output) const {

@@ -17,9 +17,10 @@ static_assert(kMaxTileCount + kDecoyCount <= kMaxDispatchedTileCount);
 
 enum class DecoyOutcome : std::uint8_t {
   kCorrect,
-  // Some strangers are wrong, or the two copies of a real tile differ. On another frame, the same fault may
-  // go unnoticed.
+  // Some strangers are wrong. On another frame, the same fault may go unnoticed.
   kSubtleFault,
+  // The decoys are correct. This is a subtle fault, or a transform that looks across tiles.
+  kCopiesDiffer,
   // Every stranger or only the creator is wrong, as with an echo or another reference face.
   kSystematicFault,
 };

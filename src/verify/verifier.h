@@ -47,6 +47,19 @@ struct Vote {
   bool has_canary = false;  // Its worker has passed a canary that it received after this frame.
 };
 
+// The first result of a frame in which only the two copies of the input differ.
+struct Discrepancy {
+  enum class State : std::uint8_t {
+    kUnjudged,     // Its stream's input has caused one before, so it awaits the next result.
+    kWorkerFault,  // It has been counted as one.
+    kInputFault,   // Another failure domain has returned the same bytes. The frame is black.
+  };
+
+  ResultSource source;
+  Buffer output;
+  State state = State::kUnjudged;
+};
+
 // The verification state of one frame or canary. Dispatch reads `binding`, `payload` and `face`; the other
 // fields belong to the verifier.
 struct Verification {
@@ -59,6 +72,7 @@ struct Verification {
   std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
+  std::optional<Discrepancy> discrepancy;
   std::shared_ptr<const RecognitionJob>
       recognition;                      // Of the face in a picture that the first vote takes for the creator.
   std::shared_ptr<void> pending_token;  // From RegionHistory::expect_boxes().

@@ -5,6 +5,13 @@
 namespace privacy_relay::verify {
 namespace {
 
+// A stream that is forgotten at this limit counts as one more fault.
+constexpr std::size_t kMaxCrossTileStreamCount = 4096;
+
+bool has_discrepancy(const Verification& verification, Discrepancy::State state) {
+  return verification.discrepancy && verification.discrepancy->state == state;
+}
+
 bool is_canary(const Verification& verification) {
   return !verification.expected_output.empty();
 }
@@ -45,6 +52,12 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
     return {.result_count = verification.votes.empty() ? 1U : 0U};
   }
   const Tally tally = count_votes(verification);
+  if (has_discrepancy(verification, Discrepancy::State::kInputFault)) {
+    return {0, tally.quorum_size};
+  }
+  if (has_discrepancy(verification, Discrepancy::State::kUnjudged)) {
+    return {1, tally.quorum_size};
+  }
   if (tally.quorum_size == FaultMonitor::kNoSafeQuorum) {
     // The frame will be black. Its first results still measure the fault rate.
     const auto vote_count = std::min<std::uint32_t>(verification.votes.size(), FaultMonitor::kMinQuorumSize);
@@ -91,7 +104,34 @@ WitnessVerifier::Tally WitnessVerifier::count_votes(const Verification& verifica
   return best;
 }
 
+// Workers that skip random tiles rarely return equal bytes. Without this rule, one stream whose faces span
+// tiles would raise the quorum of all.
 Verdict WitnessVerifier::verify_result(Verification& verification, const AttemptResult& result) {
+  std::optional<Discrepancy>& discrepancy = verification.discrepancy;
+  if (discrepancy && verification.votes.empty() && result.binding == verification.binding &&
+      result.source.failure_domain_hash != discrepancy->source.failure_domain_hash &&
+      to_string_view(result.output.view()) == to_string_view(discrepancy->output.view())) {
+    discrepancy->state = Discrepancy::State::kInputFault;
+    if (cross_tile_streams_.size() == kMaxCrossTileStreamCount) {
+      cross_tile_streams_.clear();
+    }
+    cross_tile_streams_.insert(verification.binding.stream);
+  }
+  if (has_discrepancy(verification, Discrepancy::State::kInputFault)) {
+    return {};
+  }
+  if (!has_discrepancy(verification, Discrepancy::State::kUnjudged)) {
+    return judge_result(verification, result);
+  }
+  const ResultSource source = discrepancy.value().source;
+  discrepancy.value().state = Discrepancy::State::kWorkerFault;
+  monitor_.record_fault(source);
+  Verdict verdict = judge_result(verification, result);
+  verdict.wrong_worker_incarnations.push_back(source.worker_incarnation);
+  return verdict;
+}
+
+Verdict WitnessVerifier::judge_result(Verification& verification, const AttemptResult& result) {
   if (result.binding != verification.binding) {
     return reject_result(result);
   }
@@ -117,7 +157,14 @@ Verdict WitnessVerifier::verify_result(Verification& verification, const Attempt
     return reject_result(result);
   }
   monitor_.record_result();
-  if (outcome == DecoyOutcome::kSubtleFault) {
+  if (outcome == DecoyOutcome::kCopiesDiffer && !verification.discrepancy && verification.votes.empty()) {
+    Discrepancy& discrepancy = verification.discrepancy.emplace(Discrepancy{result.source, result.output});
+    if (cross_tile_streams_.contains(verification.binding.stream)) {
+      return {};
+    }
+    discrepancy.state = Discrepancy::State::kWorkerFault;
+  }
+  if (outcome != DecoyOutcome::kCorrect) {
     monitor_.record_fault(result.source);
     return reject_result(result);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "verify/decoys.h"
 #include "verify/fault_monitor.h"
 #include "verify/onset_guard.h"
@@ -41,11 +43,13 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Decoys create_decoys(const Verification& verification) const;
   [[nodiscard]] bool requires_own_canary(const Verification& verification) const;
   [[nodiscard]] Tally count_votes(const Verification& verification) const;
+  [[nodiscard]] Verdict judge_result(Verification& verification, const AttemptResult& result);
   [[nodiscard]] Verdict verify_canary(Verification& canary, const AttemptResult& result);
   [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result, std::uint8_t group);
 
   FaultMonitor monitor_;
   OnsetGuard onset_guard_;
+  absl::flat_hash_set<StreamId> cross_tile_streams_;  // Those that had a Discrepancy::State::kInputFault.
 };
 
 }  // namespace privacy_relay::verify

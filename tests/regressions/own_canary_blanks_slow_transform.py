@@ -2,7 +2,7 @@
 
 The transform takes 75 ms. The canary that follows each frame waits for
 that frame's slot, so it ends after the deadline. The script fails if over 25% of the frames of one admitted
-stream are black. --control gives each worker two slots.
+stream are black, so the stream must be refused with that cause. --control gives each worker two slots.
 """
 
 import collections
@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.processes import start_program
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 PLUGIN_PATH = Path(BINARY).parents[1] / "lib/privacy-relay/libopaque_v1.so"
@@ -43,6 +43,9 @@ def main():
         result = cluster.run_command(
             "publish", "--creator", 1, "--synthetic", "--fps", FRAME_RATE, "--frames", 12 * FRAME_RATE
         )
+        if "the workers are too slow" in result.stderr and not IS_CONTROL:
+            print(result.stderr)
+            return False
         require_condition(result.returncode == 0 and subscriber.wait(30) == 0, result.stderr)
         frames = list(map(json.loads, output_path.read_text().splitlines()))
     reasons = collections.Counter(frame["reason"] for frame in frames if frame["outcome"] != "verified")

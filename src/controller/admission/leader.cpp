@@ -70,14 +70,27 @@ Leader::~Leader() {
   installer_.expire_waiters(TimePoint::max());
 }
 
-bool Leader::may_spread_load() {
-  // Rebalancing leaves differences of up to 30%.
-  constexpr double kImbalanceFactor = 1.5;
-  constexpr double kQuietDispatchCount = 3;
+double Leader::sum_quiet_frames_per_second() {
   double quiet_rate = 0;
   for (const auto& [address, relay] : allocations_.get_all()) {
     quiet_rate += relay.is_available() ? relay.node->load.pool().quiet_frames_per_second() : 0;
   }
+  return quiet_rate;
+}
+
+bool Leader::are_own_canaries_late() {
+  // With the policy strangers, whose count always includes the canary, a late one only obscures the scene.
+  constexpr double kWitnessDispatchCount = 2;
+  return dispatches_per_frame_ == kWitnessDispatchCount && is_capacity_known() &&
+         capacity_.get_serial_canary_seconds() > to_seconds(kFrameDeadline) &&
+         get_admitted_frames_per_second() < sum_quiet_frames_per_second();
+}
+
+bool Leader::may_spread_load() {
+  // Rebalancing leaves differences of up to 30%.
+  constexpr double kImbalanceFactor = 1.5;
+  constexpr double kQuietDispatchCount = 3;
+  const double quiet_rate = sum_quiet_frames_per_second();
   const double rate = get_admitted_frames_per_second();
   return rate >= kImbalanceFactor * quiet_rate ||
          rate * kQuietDispatchCount <= get_admission_limit(capacity_);

@@ -98,6 +98,10 @@ class Leader {
   [[nodiscard]] double get_frame_shedding_capacity() const {
     return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
+  // Below this load, an even spread gives every frame its own canary.
+  [[nodiscard]] double sum_quiet_frames_per_second();
+  // True if every frame would be black, because its own canary would end after the deadline.
+  [[nodiscard]] bool are_own_canaries_late();
   // False if an even load would make relays quiet, and the pool has no room for their canaries.
   [[nodiscard]] bool may_spread_load();
   [[nodiscard]] StreamRoom estimate_room() const;

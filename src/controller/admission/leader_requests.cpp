@@ -94,6 +94,14 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
   const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
   const double added = request.frames_per_second() - streams.get_frames_per_second();
   const double limit = get_frame_limit();
+  if (added > 0 && are_own_canaries_late()) {
+    return make_retry_error(
+        wire::NO_CAPACITY,
+        fmt::format(
+            "the workers are too slow: a frame and the canary that must follow it take {:.0f} ms on one "
+            "slot, and the deadline is {:.0f} ms; raise worker.slot_count",
+            1000 * capacity_.get_serial_canary_seconds(), 1000 * to_seconds(kFrameDeadline)));
+  }
   if (added <= 0 || get_admitted_frames_per_second() + added <= get_supported_frame_limit(added)) {
     if (streams.current == nullptr && pacer_.is_full(runtime_.now())) {
       return make_retry_error(wire::UNAVAILABLE,

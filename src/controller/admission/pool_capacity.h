@@ -46,6 +46,10 @@ class PoolCapacity {
   [[nodiscard]] double get_proven_fraction() const {
     return is_measured() ? std::min(get_slot_seconds() / service_seconds_, 1.0) : 1;
   }
+  // The time of a frame and of the canary that follows it on a worker, if they share one slot. Otherwise 0.
+  [[nodiscard]] double get_serial_canary_seconds() const {
+    return is_measured() && slot_count_ <= worker_count_ ? service_seconds_ + get_slot_seconds() : 0;
+  }
   // Results per second, without canaries.
   [[nodiscard]] double get_throughput() const { return rates_.results - rates_.canaries; }
   // Below 1 while the slot time rests on so few results that it may be far too low.

@@ -55,6 +55,30 @@ TEST_P(CrossTileTest, OnlyAFrameWithoutSuchAFaceIsEmitted) {
   EXPECT_FALSE(verify_frame("NOSE"));
 }
 
+TEST_P(CrossTileTest, SuchFramesDoNotRaiseTheQuorum) {
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_FALSE(verify_frame("NOSE"));
+  }
+  EXPECT_TRUE(verify_frame("WALL"));
+}
+
+TEST_P(CrossTileTest, SkippedTilesOfSuchAStreamStillRaiseTheQuorum) {
+  EXPECT_FALSE(verify_frame("NOSE"));
+  for (int index = 0; index < 50 && !GetParam(); ++index) {
+    const KnownFrame known = create_known_frame(transform, {6, 4}, face->reference, random.generate());
+    verification = verifier->prepare_frame({}, {}, known.input, face, random.generate());
+    for (const ResultSource& source : {kFirstWorker, kSecondWorker}) {
+      // Each changes another byte of the intact copy.
+      worker::BoundOutput result = compute_result();
+      get_tile(result.frame.mutable_view(), source.worker_incarnation)[0] ^= 1U;
+      write_frame_header(result.frame.mutable_view(), parse_dimensions(verification.payload.view()).value());
+      const Verdict verdict = submit_output(result, source);
+      EXPECT_EQ(verdict.wrong_worker_incarnations.size(), source.worker_incarnation == 1 ? 0U : 2U);
+    }
+  }
+  EXPECT_EQ(verify_frame("WALL").has_value(), GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(HasChecker, CrossTileTest, testing::Bool());
 
 }  // namespace
