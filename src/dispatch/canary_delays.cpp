@@ -40,7 +40,10 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
     worker_maximums[index] = std::ranges::max(worker_maximums[index], sample, {}, &Sample::delay);
   };
   std::ranges::for_each(samples, update_maximum);
-  for (const auto& [time, sample] : samples_) {
+  for (auto [time, sample] : samples_) {
+    const Duration growth = std::min(now - time, sample.max_growth);
+    sample.delay += growth;
+    sample.round_trip += growth;
     update_maximum(sample);
     if (now - time <= kWindow) {
       samples.push_back(sample);

@@ -17,6 +17,9 @@ class CanaryDelays {
     Duration delay{};
     Duration round_trip{};     // The part of `delay` that was spent outside this process.
     std::uint64_t worker = 0;  // Its incarnation.
+    // The delay of a canary that has timed out grows by up to this much, as if it were still outstanding.
+    // With a step, a relay whose timeouts come 10 ms before its peers' would look twice as slow.
+    Duration max_growth{};
   };
 
   explicit CanaryDelays(TimePoint now) : samples_{{now, {}}}, usable_time_(now) {}

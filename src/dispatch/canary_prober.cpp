@@ -38,7 +38,7 @@ void CanaryProber::run_maintenance() {
     if (probe.canary && now - probe.send_time >= WorkerHealth::kCanaryTimeout) {
       if (is_silence_evidence(probe)) {
         // The canary's result is later than its age, by an unknown time.
-        delays_.add_sample(now, {now - probe.due_time + kFrameDeadline, 2 * kFrameDeadline, incarnation});
+        delays_.add_sample(now, {now - probe.due_time, kFrameDeadline, incarnation, kFrameDeadline});
       }
       handle_timeout(*member.link, probe);
     }
