@@ -268,8 +268,8 @@ def test_truncated_file_is_an_error(tmp_path, extension):
 @pytest.mark.parametrize("extension", ["mp4", "mkv"])
 def test_truncated_file_yields_each_complete_picture(tmp_path, extension):
     path = tmp_path / f"in.{extension}"
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=10:duration=2", "-c:v", "libx264", "-movflags", "faststart",
-               path)
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=10:duration=2", "-c:v", "libx264",
+               "-movflags", "faststart", path)
     path.write_bytes(path.read_bytes()[:int(probe_video(path)["packets"][10]["pos"])])
     result = subprocess.run([CODEC, "decode", f"file:{path}", "720", "30"], capture_output=True, timeout=30)
     assert (result.returncode, len(parse_pictures(result.stdout))) == (1, 10)

@@ -19,7 +19,7 @@ from harness.outcome import require_condition
 from harness.processes import run_program, start_program
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=2)]
+VARIANTS = [Variant(seconds=15, core_count=2)]
 
 FRAME_RATE, SECONDS, PATTERN_COUNT = 30, get_option("seconds", 7), get_option("pattern_count", 90)
 PLUGIN_SOURCE = """

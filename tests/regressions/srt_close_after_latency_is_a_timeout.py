@@ -17,7 +17,7 @@ from harness.processes import start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 
-VARIANTS = [Variant(seconds=25, core_count=3, min_core_count=3)]
+VARIANTS = [Variant(seconds=30, core_count=3, min_core_count=3)]
 LATENCY_SECONDS = 2 if IS_CONTROL else 5
 
 
