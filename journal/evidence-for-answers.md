@@ -13,7 +13,7 @@ reviewed with their fixes.
 | [404 for a node](isolated-controller-denies-nodes.md) | One controller's connections | A majority of controllers, each in contact with relays |
 | [`is_set`](override-id-forgotten.md) | The request's method | The stored result |
 | [Forget 200, and the page's "live" and "done"](page-misreports-outages.md) | Memory; a stream's opening; fixed text | The store; a recent report; the leader's ready relays |
-| `healthy` | The leader's probe of the store | Also [each follower's access](follower-without-store-reported-healthy.md), and [each member's progress](store-leader-faults.md) |
+| `healthy` | The leader's probe of the store | Also [each follower's access](follower-without-store-reported-healthy.md), [each member's progress](store-leader-faults.md), and [each relay's lease group](healthy-without-lease-groups.md) |
 | [`NO_CAPACITY`](idle-pool-refuses-after-relay-restart.md) | Any ready relay's count of workers | A relay that has had time to find them |
 | [`keys generate`, `export` and `revoke` 0](keys-commands-report-false-success.md) | Written files | Usable keys, a valid certificate, and one that a revocation ends |
 | `restore` 0 without `--input` | Complete change records | Also a registry to repair |
@@ -27,7 +27,6 @@ reviewed with their fixes.
 `backup`, `restore` with a backup, `face`, `token`, `conformance worker`, and the `/readyz` of relays and store members held. These remain weak:
 
 - A controller's `/readyz` is 200 without the store and during an alarm, [on purpose](follower-without-store-reported-healthy.md).
-- The verdict is `healthy` while all links between relays are cut, although a controller outage would then blank the streams.
 - `admin forget-relays` is kept in the controllers' memory, so their restart drops it. `status` then names the wait again.
 - `admin page-url` prints the first controller's URL if none answers.
 

@@ -6,7 +6,7 @@ two declared domains and a faulty plugin that was faster than the others. The st
 **Cause.** The verifiers compared the domains of the workers' own `WorkerHello` messages, which nothing authenticated.
 
 **Fix.** `keys export --node --failure-domain` puts the domain in the certificate. A certificate without a domain keeps
-the first one declared with it at each relay. With `witness` and `regions`, a relay does not use a worker whose declared
+the first one declared with it at each relay, [while it stays connected](renamed-failure-domain-blanks-streams.md). With `witness` and `regions`, a relay does not use a worker whose declared
 domain differs from that of the certificate on the connection that would carry its results. `up`, `bench` and the pilot
 issue a certificate to each worker, which `worker --certificate` selects. The first version moved such a worker to its
 certificate's domain, which [leaked](shared-certificate-splits-failure-domain.md).

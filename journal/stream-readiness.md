@@ -20,3 +20,35 @@ stream's viewers. Only the relay knows these, so it reports them: the face in `S
 
 Each new field states a lack. A relay of an earlier release sends none, and is treated as before. An earlier leader ignores them, and
 releases a candidate that it inherits like any relay outside the placement.
+
+## The bugs
+
+Each test is in `tests/regressions`, and `StandbyTest` simulates the first two.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| With both followers down, rebalancing blanked 2 streams for the whole outage. New streams were granted, and wholly black. | A face needs a majority of controllers, and the target confirmed without it | `rebalance_without_controller_majority_blanks_streams.py` |
+| In that outage, a standby paused for 2 s was replaced, and a later drain blanked 155 frames | The same | `standby_replaced_without_controller_majority.py` |
+| Rebalancing cut off 6 of 9 viewers | The leader had no account of egress | `rebalancing_cuts_off_viewers.py` |
+| With `witness`, a relay that reached one domain returned from its ejection, and all its frames were black | One usable worker counted as enough, and its canaries were on time | `witness_relay_reaching_one_domain_stays_black.py` |
+| A cut of the leader's domain moved healthy streams into it, for 18 to 44 black frames | The isolated leader made its own relays standbys; see also [below](#what-the-rule-did-not-fix) | `leader_domain_cut_moves_healthy_streams.py` |
+| Streams never returned to a zone whose relay restarted twice | A dropped move counted as the one try of its epoch | `stream_never_returns_to_zone.py` |
+
+## What the rule did not fix
+
+The cut of the leader's domain still cost one stream 16 frames in 2 of 10 cuts. A trace of both clients showed a race. The publisher moved to its isolated
+standby, which had the face and a lease. 13 ms later the next leader replaced that standby, and the subscriber dropped its watch before it had
+read the new epoch. It was black until the publisher came back. Subscribers now watch a relay for 1 s after it has left the placement.
+
+## Rejected, without building them
+
+- **No placement change by a leader that may have been replaced.** It learns that after 1.4 s, and relays look silent after 1 s. It also does not cover a leader without followers.
+- **Workers in each stream's status.** One suspended worker would send a status for every stream of the relay.
+- **Egress in the `Pong`.** Watches could then delay a drain or keep a stream on a gray relay.
+
+## Cost
+
+- One more `StreamStatus` for each new relay of a stream. A grant waits for the followers' read of the face, and a new standby for that and a round trip.
+- Without a majority of controllers, new streams wait, and a relay that is stopped keeps its streams for the whole 5 s if their standbys are lost.
+- A failover or drain still cuts off viewers if no relay has egress for them. The limit on a relay's connections is not part of the account.
+- A relay of an earlier release can still be given a stream that it cannot serve.

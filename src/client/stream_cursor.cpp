@@ -17,6 +17,7 @@ constexpr Duration kResubscribeDelay = 200ms;
 // How long the previous relay may take for each frame below the new epoch's first. It emits every frame that
 // it has within the frame deadline.
 constexpr Duration kHandoverTimeout = kFrameDeadline + 110ms;
+constexpr Duration kFormerRelayWatchDuration = 1s;
 // The controllers are asked for the placement with a backoff during a stall, and periodically while no frames
 // arrive.
 constexpr Duration kStallLocatePeriod = 200ms;
@@ -261,6 +262,7 @@ void StreamCursor::update_sources(TimePoint now) {
   std::map<std::string, std::unique_ptr<Source>> previous = std::exchange(sources_, {});
   for (const wire::RelayEndpoint& relay : get_placement_relays(placement_)) {
     if (auto entry = previous.extract(relay.address())) {
+      entry.mapped()->removal_time.reset();
       sources_.insert(std::move(entry));
     } else {
       sources_.try_emplace(relay.address(),
@@ -271,9 +273,12 @@ void StreamCursor::update_sources(TimePoint now) {
       progress_time_ = now;
     }
   }
-  // A relay that has left the placement may still owe frames.
+  // A relay that has left the placement may still owe frames, or have got the publisher in the same moment.
   for (auto& [address, source] : previous) {
-    if (source.get() == current_) {
+    source->removal_time = source->removal_time.value_or(now + kFormerRelayWatchDuration);
+    const bool is_watching = current_ != nullptr && source->subscription_id != 0;
+    if (source.get() == current_ ||
+        (is_watching && (now < source->removal_time || source->status.epoch() > current_->status.epoch()))) {
       sources_[address] = std::move(source);
     }
   }
@@ -312,9 +317,18 @@ void StreamCursor::subscribe_source(Source& source) {
 }
 
 void StreamCursor::follow_highest_epoch(TimePoint now) {
+  // After two quick moves, the relay in between has frames that the last one would send as black.
+  const auto should_skip_to = [this](const Source& later, const Source& earlier) {
+    return !next_sequence_ ||
+           later.status.epoch_first_sequence() <=
+               std::max(to_integer(*next_sequence_), earlier.status.epoch_first_sequence());
+  };
   Source* newest = current_;
   for (const auto& [address, source] : sources_) {
-    if (source->is_usable() && source->status.epoch() > newest->status.epoch()) {
+    if (source->is_usable() && source->status.epoch() > current_->status.epoch() &&
+        (newest == current_ ||
+         (source->status.epoch() > newest->status.epoch() ? should_skip_to(*source, *newest)
+                                                          : !should_skip_to(*newest, *source)))) {
       newest = source.get();
     }
   }
@@ -375,8 +389,9 @@ void StreamCursor::check_progress(TimePoint now) {
     return;
   }
   // A standby that answers announces a move by itself. Without one, only the controllers can tell.
-  const bool have_all_failed = std::all_of(sources_.begin(), sources_.end(), [](const auto& entry) {
-    return entry.second->state == Source::State::kFailed;
+  const bool have_all_failed = std::all_of(sources_.begin(), sources_.end(), [this](const auto& entry) {
+    return entry.second->state == Source::State::kFailed ||
+           (entry.second->removal_time && entry.second.get() != current_);
   });
   const Duration stall_period =
       std::clamp<Duration>((location_time_ - stall_time_.value_or(now)) / 2,

@@ -25,7 +25,8 @@ class StreamCursor::Source : public LinkObserver {
   State state = State::kFirstAttempt;
   TimePoint retry_time;
   wire::SubscriptionUpdate status;
-  TimePoint epoch_time;  // When status.epoch() last changed.
+  TimePoint epoch_time;                   // When status.epoch() last changed.
+  std::optional<TimePoint> removal_time;  // Of its watch, once the relay has left the placement.
 
  private:
   void on_update(const wire::SubscriptionUpdate& update) override { cursor_.handle_update(*this, update); }

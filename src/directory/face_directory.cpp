@@ -70,6 +70,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     return leases_.has_majority_grants(now);
   }
 
+  [[nodiscard]] bool lacks_group_renewals() const override { return unrenewed_duration_ > lease_duration_; }
+
   void add_admin_connection(std::unique_ptr<Connection> connection) override {
     relay_overrides_.add_connection(std::move(connection));
   }
@@ -124,6 +126,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     storage_gauge_.Set(storage == wire::DirectOverrideStatus::STORAGE_FAILED || is_stalled ? 1 : 0);
     quorum_gauge_.Set(has_lease ? 1 : 0);
     group_gauge_.Set(now < leases_.get_group_expiry() ? 1 : 0);
+    const bool is_unrenewed = now >= leases_.get_group_expiry() && leases_.get_group_lease().is_renewable();
+    unrenewed_duration_ = is_unrenewed ? unrenewed_duration_ + period : Duration{};
   }
 
   void forward_direct_overrides() {
@@ -246,6 +250,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   std::uint64_t highest_revision_ = 0;
   wire::LogPosition highest_position_;
   std::uint64_t renewal_count_ = 0;
+  Duration unrenewed_duration_{};     // Without a group lease, although the group is large enough.
   std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
   std::optional<TimePoint> leave_deadline_;                             // Set once the relay has left.

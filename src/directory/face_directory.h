@@ -37,6 +37,8 @@ class FaceDirectory {
   [[nodiscard]] virtual bool is_lease_ending(TimePoint now) const = 0;
   // True if a majority of the controllers grant leases, without which no further face comes into use.
   [[nodiscard]] virtual bool has_controller_majority(TimePoint now) const = 0;
+  // True if the relay has a lease group that could renew its lease, and has not for a lease's duration.
+  [[nodiscard]] virtual bool lacks_group_renewals() const = 0;
   // Takes an accepted connection whose peer has Role::kAdmin.
   virtual void add_admin_connection(std::unique_ptr<Connection> connection) = 0;
   // Gives up the leases and the lease groups for good, so that no write waits for this process. The caller

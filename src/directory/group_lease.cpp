@@ -71,6 +71,14 @@ std::vector<std::string> GroupLease::select_members_to_request() {
   return identities;
 }
 
+bool GroupLease::is_renewable() const {
+  const auto has_group = [](const Delegation& delegation) {
+    const std::size_t member_count = delegation.terms.members().size();
+    return member_count >= get_renewal_quorum(member_count);
+  };
+  return std::ranges::count_if(delegations_, has_group) > std::ssize(delegations_) / 2;
+}
+
 TimePoint GroupLease::get_expiry(std::size_t link_index) const {
   const Delegation& delegation = delegations_[link_index];
   std::vector<TimePoint> expiries;

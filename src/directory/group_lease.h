@@ -23,6 +23,8 @@ class GroupLease {
   [[nodiscard]] wire::GroupLeaseRequest make_request() const;
   // Returns the members that should get make_request() now, and forgets those of earlier groups.
   [[nodiscard]] std::vector<std::string> select_members_to_request();
+  // True if a majority of the links have a delegation whose group is large enough to renew it.
+  [[nodiscard]] bool is_renewable() const;
   // The time until which a quorum of the group has renewed the link's lease.
   [[nodiscard]] TimePoint get_expiry(std::size_t link_index) const;
 

@@ -20,6 +20,7 @@ constexpr Duration kMinConnectBackoff = 50ms;
 constexpr std::uint32_t kMaxBackoffDoublings = 4;
 // The directory may list a restarted worker's previous process for this long.
 constexpr Duration kReplacedWorkerBackoff = 10s;
+constexpr Duration kMinDomainBackoff = 500ms;
 constexpr Duration kRampDuration = 1s;
 
 }  // namespace
@@ -171,7 +172,9 @@ void WorkerLink::on_message(Connection& connection, const Message& message) {
     if (is_first_message && !verify_failure_domain()) {
       on_closed(connection,
                 fmt::format("its certificate belongs to another failure domain than {}", declared_domain_));
-      connect_time_ += kReplacedWorkerBackoff;
+      // A renamed domain is accepted soon after the certificate's last connection from the earlier one.
+      domain_backoff_ = std::clamp<Duration>(2 * domain_backoff_, kMinDomainBackoff, kReplacedWorkerBackoff);
+      connect_time_ += domain_backoff_;
     }
     return;
   }

@@ -169,6 +169,7 @@ class WorkerLink : ConnectionHandler {
   std::string name_;
   std::string address_;
   std::string declared_domain_;
+  Duration domain_backoff_{};  // After the last refusal of declared_domain_.
   std::uint64_t name_hash_;
   absl::node_hash_map<CreatorId, FaceHold> faces_;
 };

@@ -65,13 +65,15 @@ class Channel::Handle final : public ByteStream {
   void mark_authenticated() override { channel_.raise_privilege(Privilege::kAuthenticated); }
   [[nodiscard]] Role get_peer_role() const override { return channel_.peer_role_; }
   [[nodiscard]] std::string bind_failure_domain(const std::string& declared_domain) override {
-    return channel_.core_.tls_context->bind_failure_domain(channel_.tls_->get_native_session(),
-                                                           declared_domain);
+    failure_domain_ =
+        channel_.core_.tls_context->bind_failure_domain(channel_.tls_->get_native_session(), declared_domain);
+    return *failure_domain_;
   }
   [[nodiscard]] const std::string& get_peer_address() const override { return channel_.peer_address_; }
 
  private:
   Channel& channel_;
+  std::shared_ptr<const std::string> failure_domain_;
 };
 
 std::unique_ptr<ByteStream> Channel::create_handle() {

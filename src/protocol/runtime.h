@@ -82,7 +82,8 @@ class Connection {
   virtual void mark_authenticated() {}
   [[nodiscard]] virtual Role get_peer_role() const = 0;
   // Returns the failure domain of a node that has declared `declared_domain`: the one in its certificate or,
-  // if that has none, the first one that was declared to this process with the same certificate. Requires an
+  // if that has none, the first one that was declared to this process with the same certificate. That lasts
+  // until the certificate has had no accepted connection for longer than a frame lives. Requires an
   // established connection to a peer that is not a client.
   [[nodiscard]] virtual std::string bind_failure_domain(const std::string& declared_domain) = 0;
   [[nodiscard]] virtual const std::string& get_peer_address() const = 0;

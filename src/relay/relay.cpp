@@ -224,6 +224,7 @@ class Relay::Server : private ControllerLinks::Observer {
     ejection_.record_report();
     reported_health_ = ejection_.get_health();
     load_.set_lacks_controller_majority(!faces_->has_controller_majority(context_.runtime.now()));
+    load_.set_lacks_group_renewals(faces_->lacks_group_renewals());
     fill_egress_report(context_, streams_, load_);
     overload_guard_.fill_load(load_);
     const dispatch::PoolSize pool_size = dispatcher_->get_pool_size();

@@ -13,6 +13,8 @@ namespace {
 // How long the primary waits for a publisher that has no connection to it and sends no ResumeRequest.
 constexpr Duration kAbsenceTimeout = 10s;
 constexpr Duration kClosedRetention = 5s;
+// A subscriber has read the last frames of the stream's previous relay within this time.
+constexpr Duration kWatcherTimeout = 400ms;
 // After a graceful move, the news of a higher epoch can overtake the last frames of the old connection.
 constexpr Duration kStaleEpochTimeout = 2s;
 // That allowance returns this many times more slowly than it is used. Otherwise a publisher that alternates
@@ -414,7 +416,11 @@ bool Stream::has_started_within(std::uint64_t milliseconds) const {
 }
 
 bool Stream::is_drained() const {
-  return is_closed() && publisher_ == nullptr && !fanout_.has_receiver();
+  // A subscriber that still reads from an earlier relay has only a watch here, and will need these frames
+  // next.
+  const bool awaits_subscriber = epoch_ != Epoch{} && fanout_.get_subscription_count() > 0 &&
+                                 (wait_ != Wait::kDestruction || wait_duration_ <= kWatcherTimeout);
+  return is_closed() && publisher_ == nullptr && !fanout_.has_receiver() && !awaits_subscriber;
 }
 
 bool Stream::can_destroy() const {

@@ -183,16 +183,37 @@ std::optional<std::string> TlsContext::find_peer_error(const SSL* session) const
   return error == X509_V_OK ? std::nullopt : std::optional<std::string>(X509_verify_cert_error_string(error));
 }
 
-std::string TlsContext::bind_failure_domain(const SSL* session, const std::string& declared_domain) {
+struct TlsContext::DomainBinding {
+  std::string domain;
+  std::atomic<std::size_t> connection_count = 0;
+  std::atomic<std::chrono::steady_clock::time_point> release_time;  // Of the last connection that closed.
+};
+
+std::shared_ptr<const std::string> TlsContext::bind_failure_domain(const SSL* session,
+                                                                   const std::string& declared_domain) {
+  // Every frame that has a result from the earlier domain is then past its deadline.
+  constexpr Duration kDomainChangeDelay = 3 * kFrameDeadline;
   const X509* certificate = SSL_get0_peer_certificate(session);
   if (std::string domain = read_subject_attribute(certificate, kFailureDomainAttribute); !domain.empty()) {
-    return domain;
+    return std::make_shared<const std::string>(std::move(domain));
   }
   const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
   const ByteView key_bytes(ASN1_STRING_get0_data(key), static_cast<std::size_t>(ASN1_STRING_length(key)));
   const std::lock_guard lock(mutex_);
-  return domains_by_public_key_.try_emplace(std::string(to_string_view(key_bytes)), declared_domain)
-      .first->second;
+  std::shared_ptr<DomainBinding>& binding = domains_by_public_key_[std::string(to_string_view(key_bytes))];
+  if (!binding || (binding->connection_count == 0 &&
+                   std::chrono::steady_clock::now() - binding->release_time.load() > kDomainChangeDelay)) {
+    binding = std::make_shared<DomainBinding>();
+    binding->domain = declared_domain;
+  }
+  if (binding->domain != declared_domain) {
+    return std::make_shared<const std::string>(binding->domain);
+  }
+  ++binding->connection_count;
+  return {&binding->domain, [binding](const std::string* /*domain*/) {
+            binding->release_time = std::chrono::steady_clock::now();
+            --binding->connection_count;
+          }};
 }
 
 std::string TlsContext::get_failure_domain() const {

@@ -48,8 +48,10 @@ class TlsContext {
   // Returns why the certificate that gave the peer of `session` its role does not verify now, if it does not.
   [[nodiscard]] std::optional<std::string> find_peer_error(const SSL* session) const;
 
-  // Implements Connection::bind_failure_domain(). The peer of `session` must have a verified certificate.
-  [[nodiscard]] std::string bind_failure_domain(const SSL* session, const std::string& declared_domain);
+  // Implements Connection::bind_failure_domain(). The peer of `session` must have a verified certificate. The
+  // connection must keep the result while it is open.
+  [[nodiscard]] std::shared_ptr<const std::string> bind_failure_domain(const SSL* session,
+                                                                       const std::string& declared_domain);
   // The domain in this node's certificate, or an empty string.
   [[nodiscard]] std::string get_failure_domain() const;
 
@@ -59,6 +61,7 @@ class TlsContext {
 
  private:
   struct Credentials;
+  struct DomainBinding;
   [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
 
   CertificatePaths paths_;
@@ -67,7 +70,7 @@ class TlsContext {
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
   // At most one entry for each certificate that a CA has issued.
-  std::map<std::string, std::string> domains_by_public_key_;
+  std::map<std::string, std::shared_ptr<DomainBinding>> domains_by_public_key_;
 };
 
 // Requires a completed handshake.

@@ -16,7 +16,7 @@ from harness.load import Load
 from harness.summaries import count_blanks, format_summary
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=125, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=125, core_count=2)]
 
 
 MAX_ROUND_COUNT = 2 if IS_CONTROL else 5

@@ -16,7 +16,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35, xfail="strict")]
+VARIANTS = [Variant(seconds=25)]
 
 
 def main():

@@ -19,7 +19,7 @@ from harness.outcome import require_condition
 from harness.processes import set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=70, core_count=2)]
 
 
 CREATORS = range(1, 17)

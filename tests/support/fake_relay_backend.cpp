@@ -94,6 +94,7 @@ class FakeFaceDirectory : public directory::FaceDirectory {
   [[nodiscard]] bool has_quorum_lease(TimePoint /*now*/) const override { return state_.has_lease; }
   [[nodiscard]] bool is_lease_ending(TimePoint /*now*/) const override { return state_.is_lease_ending; }
   [[nodiscard]] bool has_controller_majority(TimePoint /*now*/) const override { return true; }
+  [[nodiscard]] bool lacks_group_renewals() const override { return false; }
   void add_admin_connection(std::unique_ptr<Connection> /*connection*/) override {}
   [[nodiscard]] bool leave_cluster() override { return true; }
 

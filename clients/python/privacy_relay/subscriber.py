@@ -15,6 +15,7 @@ _MAX_QUEUED_BYTES = 16 << 20
 _QUEUE_ENTRY_BYTES = 256
 _SWITCH_DELAY = 0.25
 _FINAL_SWITCH_DELAY = 1
+_FORMER_RELAY_WATCH_DURATION = 1
 _IDLE_LOCATE_INTERVAL = 2
 _UNOPENED_LOCATE_INTERVAL = 0.2
 _ENDED_STALL_TIMEOUT = 2
@@ -168,7 +169,11 @@ class Subscriber:
             if address not in self._links:
                 self._add_link(address)
         for link in list(self._links.values()):
-            if link is not self._current and link.address not in addresses:
+            # A relay that has left the placement may have got the publisher in the same moment.
+            if link.address in addresses:
+                link.removal_time = self._clock.now + _FORMER_RELAY_WATCH_DURATION
+            elif link is not self._current and (not link.update or (
+                    link.update.epoch <= self._epoch and self._clock.now >= link.removal_time)):
                 self._links.pop(link.address).close()
                 continue
             link.check_connection()
@@ -185,7 +190,12 @@ class Subscriber:
                    if link is not self._current and link.update and link.update.epoch > self._epoch]
         if not watches:
             return
+        # After two quick moves, the relay in between has frames that the last one would send as black.
         update, link = max(watches, key=lambda watch: watch[0].epoch)
+        for earlier in sorted(watches, key=lambda watch: -watch[0].epoch):
+            if earlier[1].is_answering() and self._cursor is not None and update.epoch_first_sequence > max(
+                    self._cursor, earlier[0].epoch_first_sequence):
+                update, link = earlier
         previous, now = self._current, self._clock.now
         if previous.is_answering():
             if not previous.update and now - previous.subscribe_time < _SWITCH_DELAY:

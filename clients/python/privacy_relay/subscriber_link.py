@@ -27,6 +27,7 @@ class SubscriberLink:
         self.error: RelayError | None = None  # Cleared by the next successful update.
         self.subscribe_time = clock.now
         self.retry_time = clock.now  # Infinite while a subscription exists.
+        self.removal_time = clock.now  # Of its watch, once the relay has left the placement.
         self._tls_context = tls_context
         self._clock = clock
         self._on_message = on_message

@@ -130,6 +130,28 @@ void diagnose_pool(const ClusterView& view, Findings& findings) {
   }
 }
 
+// What relays that are otherwise ready have said that they lack.
+void diagnose_relay_reports(const ClusterView& view, Findings& findings) {
+  const auto add_finding = [&](std::string_view description, const auto& is_affected) {
+    std::vector<std::string> names;
+    for (const RelaySummary& relay : view.relays) {
+      if (relay.is_ready && is_affected(relay.load)) {
+        names.push_back(relay.endpoint.node_name());
+      }
+    }
+    if (!names.empty()) {
+      findings.push_back({Severity::kDegraded, fmt::format("{}: {}.", description, list_names(names))});
+    }
+  };
+  add_finding(
+      "Relays that reach no majority of the controllers, and so take no further streams, even from a "
+      "draining relay",
+      [](const wire::RelayLoad& load) { return load.lacks_controller_majority(); });
+  add_finding(
+      "Relays that do not reach their lease group, and would be black in an outage of the controllers",
+      [](const wire::RelayLoad& load) { return load.lacks_group_renewals(); });
+}
+
 }  // namespace
 
 std::vector<Finding> diagnose_cluster(const ClusterView& view) {
@@ -137,6 +159,7 @@ std::vector<Finding> diagnose_cluster(const ClusterView& view) {
   diagnose_store(view.store, findings);
   diagnose_controllers(view, findings);
   diagnose_pool(view, findings);
+  diagnose_relay_reports(view, findings);
   diagnose_frames(view.frame_rates, findings);  // Black frames are a consequence of the other findings.
   std::ranges::stable_sort(findings, std::greater{}, &Finding::severity);
   return findings;

@@ -460,6 +460,30 @@ TEST(Placement, ReturnedRelayGetsItsShareBackWithinThreeSecondsAndNoMore) {
   expect_consistent_placements(plane, 200);
 }
 
+TEST(Placement, StandbyWithoutEgressForTheViewersIsReplacedOnlyByOneWithIt) {
+  ControlPlane plane;
+  const wire::Placement placement = plane.admit_streams(1).at(0).placement();
+  const auto get_standby = [&] { return plane.list_streams().at(0).assignment.placement().standby(); };
+  for (const auto& relay : plane.relays) {
+    relay->initial_load.mutable_egress_capacity()->set_bytes_per_second(10);
+    relay->initial_load.mutable_reserved_egress()->set_bytes_per_second(9);
+  }
+  wire::StreamEgress& egress = *plane.get_relay(placement.primary()).initial_load.add_stream_egress();
+  egress.set_stream_id(placement.stream_id());
+  egress.mutable_rates()->set_bytes_per_second(9);
+  plane.network.run_for(3s);
+  EXPECT_EQ(get_standby().address(), placement.standby().address());
+
+  for (const auto& relay : plane.relays) {
+    if (relay.get() != &plane.get_relay(placement.standby())) {
+      relay->initial_load.clear_reserved_egress();
+    }
+  }
+  plane.network.run_for(2s);
+  EXPECT_NE(get_standby().address(), placement.standby().address());
+  EXPECT_NE(get_standby().failure_domain(), placement.primary().failure_domain());
+}
+
 // Relays report outdated assignments with arbitrary states and epochs while relays and leaders restart.
 TEST(Placement, AccountsStayExactUnderArbitraryStatuses) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {

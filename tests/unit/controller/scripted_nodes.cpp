@@ -125,7 +125,7 @@ void ScriptedRelay::send_report() {
   wire::HealthReport report;
   fill_report_(report);
   links_.broadcast(MessageType::kHealthReport, report);
-  wire::RelayLoad load;
+  wire::RelayLoad load = initial_load;
   load.set_is_ready(is_ready);
   load.set_frames_per_second_limit(frames_per_second_limit);
   load.set_is_readiness_unstable(is_readiness_unstable);

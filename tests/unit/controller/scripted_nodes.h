@@ -59,6 +59,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   bool is_saturated = false;
   double loop_utilization = 0;
   wire::CanaryDelay canary_delay;
+  wire::RelayLoad initial_load;  // Has the fields of each report that no other member sets.
 
   std::map<std::uint64_t, wire::StreamStatus> streams;
   std::map<std::uint64_t, wire::ReleaseReason> releases;

@@ -97,6 +97,46 @@ TEST_P(FailoverTest, DrainBlanksNothingAndDispatchesNoFrameTwice) {
             publisher.publish_times.size());
 }
 
+TEST_P(FailoverTest, TwoDrainsWithinOneServiceTimeBlankNothing) {
+  for (const std::size_t index : {0, 1}) {
+    relays[index].backend.get_service_time = [](SequenceNumber) { return 120ms; };
+  }
+  network.run_for(500ms);
+  std::array<bool, 2> is_drained{};
+  for (const std::size_t index : {0, 1}) {
+    relays[index].relay->start_drain([&, index] { is_drained.at(index) = true; });
+    network.run_for(40ms);
+  }
+  for (Duration time{}; time < 1s; time += 1ms) {
+    network.run_for(1ms);
+    for (const std::size_t index : {0, 1}) {
+      if (std::exchange(is_drained.at(index), false)) {
+        relays[index].runtime.kill();
+      }
+    }
+  }
+  EXPECT_FALSE(relays[0].runtime.is_running() || relays[1].runtime.is_running());
+  EXPECT_EQ(finish_stream(), 0);
+}
+
+TEST_P(FailoverTest, SubscriberFollowsAMoveToAStandbyThatTheLeaderHasJustReplaced) {
+  // The subscriber learns the new placement from the primary, and the publisher does not.
+  network.set_send_interceptor([&](const auto& sender, const auto& receiver, Message& message) {
+    if (&sender == &relays[1].runtime && message.type == MessageType::kRelayLoad) {
+      message.body = serialize_proto(wire::RelayLoad());
+    }
+    return !(&sender == &relays[1].runtime && message.type == MessageType::kStreamStatus) &&
+           !(&receiver == &relays[1].runtime && message.type == MessageType::kReleaseStream) &&
+           !(&sender == &relays[0].runtime && message.type == MessageType::kPublishUpdate);
+  });
+  network.run_for(250ms);
+  network.partition(relays[0].runtime, publisher.runtime);
+  network.run_for(2s);
+  network.set_send_interceptor({});
+  ASSERT_EQ(publisher.moves.size(), 1);
+  EXPECT_GE(subscriber.frames.size() + 2, publisher.publish_times.size());
+}
+
 TEST_P(FailoverTest, RollingRestartBlanksNothing) {
   for (int index = 0; index < 8; ++index) {
     drain_and_stop(relays[index % 4]);
