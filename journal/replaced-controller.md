@@ -17,8 +17,18 @@ process with another disk has taken it over.
 
 Rejected on paper: a generation number in every grant, by which relays discard the old process's leases. It fails when two controllers are replaced, since nobody behind the partition learns the number.
 
-By reading, one case is left: the old process stays cut off from the store, a relay returns to it, and that relay is also admitted by a second controller that then falls behind.
+## A relay that returns to the old process
 
-**Cost.** Moving a controller needs the flag once. So does a controller with a new disk if a relay is lost while a second controller is down or also has a new disk; `status` says so. One store read a second.
+An independent model test then reproduced what had been left by reading, in 3 of 3 runs. The old process stayed cut off from the store, and a relay returned to it in a partition with a second controller.
+A deletion was acknowledged in 0.05 s, and 90 of 90 later frames showed the face. One connection to the successor had been taken for a lasting one.
 
-**Tests.** `RegistryTest.ControllerAtAnotherAddressMustNameTheOneThatItReplaces`, `PredecessorTest`, and the case `replaced_controller_acknowledges_early`, also with `--same-address`.
+The successor now stores the random ID of the process that it replaced, and every grant lists those IDs. A relay ends that process's lease and delegation, refuses its grants, and stores the IDs.
+The guard releases a relay only once it reports them as stored. A relay that the successor never met gets a majority only through a controller that has admitted it anew, and the write that admits it reads the IDs.
+
+Comparing start counts instead, as the tester proposed, was rejected: after a restore without records they can be lower, and running relays would refuse every controller for good. An ID refuses one process only.
+
+A relay whose disk fails reports the IDs without having stored them, because one full disk would otherwise block writes after the controllers' replacement. It can forget them at a restart, which matters only beside a controller that has had no store since the replacement.
+
+**Cost.** Moving a controller needs the flag once. So does a controller with a new disk if a relay is lost while a second controller is down or also has a new disk; `status` says so. One store read a second, of every controller's record. A relay's lease from the replaced process no longer bridges the time until the successor's first grant.
+
+**Tests.** `RegistryTest.ControllerAtAnotherAddressMustNameTheOneThatItReplaces`, `PredecessorTest`, and the case `replaced_controller_acknowledges_early`, also with `--same-address`, and `replaced_controller_serves_returning_relay`.

@@ -17,7 +17,9 @@ An independent model test of that fix froze the third member's disk instead of k
 A member that reports a stall now counts as unreachable, both when the token is deposited and when it is consumed.
 
 That case then failed once in CI, and in 3 of 8 runs side by side. A stalled etcd does not always answer its supervisor, and a missing answer was not reported as a stall.
-It is now, which also gives `status` a cause. No report is needed any more, though: a member that finds no leader for 1.5 s offers its token to every voter. None of 24 runs failed.
+It is now, which also gives `status` a cause. None of 24 runs failed.
+
+A third test cut the link between the two followers, so that both looked healthy. The rule is now the evidence itself: a member rejoins only if one voter's etcd names the other as its leader. Otherwise it offers its token to every voter, after 1.5 s if both seem healthy.
 Using the token at every restart was rejected, because the rejoin is what compares the database. A restart in the 3 s before a stall is reported can still propose its own removal, and the store then waits for the stalled disk.
 
 ## What remains, and why
@@ -35,4 +37,4 @@ A stop takes up to 2 s longer if another member does not answer. One route betwe
 
 ## Tests
 
-The regression case `store_stops_after_restart_with_member_down`, whose variant `--crash` is an expected failure, `stop_token_unused_beside_stalled_member`, and `test_stop_token_admits_no_old_disk`.
+The regression case `store_stops_after_restart_with_member_down`, whose variant `--crash` is an expected failure, `stop_token_unused_beside_stalled_member`, `stop_token_unused_beside_voter_without_quorum`, and `test_stop_token_admits_no_old_disk`.

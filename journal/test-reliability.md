@@ -147,3 +147,8 @@ Pausing the leader repeats this without any restart in 5 of 6 runs, and the key'
 
 An independent model review found that CI had no earlier executable, so the upgrade tests restarted the current one, and five regression cases were skipped.
 `make build-tests` now builds 933004a and c7dc7ce from the Git history. Without the history these tests are skipped, with the reason.
+
+## Two more preconditions that were races
+
+Two tests of `test_failover.py` also assumed that 14 MiB do not fit into the sockets, and one failed in 1 of 2 runs on a busy machine. They now publish until the relay has queued output.
+`interrupted_repair_omits_lost_creators` polled the store, and had 0.1 s to interrupt `restore`. It missed that once with eight cases on three cores. The proxy now sends the signal before it passes the response on. No assertion changed.

@@ -19,7 +19,10 @@ constexpr std::size_t kMaxFileBytes = std::size_t{32} << 20U;
 constexpr std::uint64_t kSavePeriodNanoseconds = std::chrono::hours(1) / 1ns;
 // A connection is recorded at most this long after its start.
 constexpr std::uint64_t kMaxContactDelayNanoseconds = 1s / 1ns;
+// A relay asks one of at most 9 controllers every 2 s, in turn.
+constexpr std::uint64_t kMaxRequestPeriodNanoseconds = 20s / 1ns;
 constexpr int kMaxDowntimeCount = 32;
+constexpr int kMaxOverlapCount = 32;
 
 void add_downtime(RelayAddress& relay, std::uint64_t first_time, std::uint64_t last_time) {
   if (first_time >= last_time) {
@@ -33,11 +36,30 @@ void add_downtime(RelayAddress& relay, std::uint64_t first_time, std::uint64_t l
   interval.set_last_unix_nanoseconds(last_time);
 }
 
+// At the limit it merges the two oldest, because a forgotten one would confirm its period.
+void add_overlap(RelayAddress& relay, std::uint64_t first_time, std::uint64_t last_time) {
+  if (first_time >= last_time) {
+    return;
+  }
+  auto& overlaps = *relay.mutable_overlaps();
+  if (overlaps.empty() || overlaps.rbegin()->last_unix_nanoseconds() < first_time) {
+    overlaps.Add()->set_first_unix_nanoseconds(first_time);
+  }
+  Interval& overlap = *overlaps.rbegin();
+  overlap.set_first_unix_nanoseconds(std::min(overlap.first_unix_nanoseconds(), first_time));
+  overlap.set_last_unix_nanoseconds(std::max(overlap.last_unix_nanoseconds(), last_time));
+  if (overlaps.size() > kMaxOverlapCount) {
+    overlaps[1].set_first_unix_nanoseconds(overlaps[0].first_unix_nanoseconds());
+    overlaps.DeleteSubrange(0, 1);
+  }
+}
+
 }  // namespace
 
 RelayHistory::RelayHistory(std::filesystem::path path, std::chrono::nanoseconds max_lease_duration)
     : path_(std::move(path)),
-      start_time_(read_unix_nanoseconds()),
+      start_time_(kUnboundedTime),
+      process_start_time_(read_unix_nanoseconds()),
       max_lease_nanoseconds_(max_lease_duration.count()) {
   try {
     if (!std::filesystem::exists(path_)) {
@@ -62,6 +84,38 @@ RelayHistory::~RelayHistory() {
     write_.wait();
   }
   save_changes();
+}
+
+void RelayHistory::set_earlier_leases_ended(std::uint64_t unix_nanoseconds) {
+  if (start_time_ == kUnboundedTime) {
+    start_time_ = unix_nanoseconds;
+    next_save_time_ = 0;
+  }
+}
+
+void RelayHistory::record_request(const RelayAddress& request) {
+  RelayAddress relay = request;
+  relay.clear_overlaps();
+  if (const auto known = relays_.find(request.name()); known != relays_.end()) {
+    *relay.mutable_overlaps() = known->second.overlaps();
+    const RelayAddress& previous = known->second.last_request();
+    if (previous.disk_id() != request.disk_id()) {
+      next_save_time_ = 0;
+    }
+    if (previous.disk_id() != request.disk_id() && previous.disk_id() != 0) {
+      add_overlap(relay, std::max(previous.start_unix_nanoseconds(), request.start_unix_nanoseconds()),
+                  get_downtime_start(previous) + (previous.has_stopped() ? 0 : kMaxRequestPeriodNanoseconds));
+    }
+  }
+  RelayAddress& last_request = *relay.mutable_last_request();
+  last_request.Clear();
+  last_request.set_disk_id(request.disk_id());
+  last_request.set_start_unix_nanoseconds(request.start_unix_nanoseconds());
+  last_request.set_contact_unix_nanoseconds(read_unix_nanoseconds());
+  last_request.set_has_stopped(request.has_stopped());
+  last_request.set_stop_unix_nanoseconds(request.stop_unix_nanoseconds());
+  last_request.set_max_lease_nanoseconds(max_lease_nanoseconds_);
+  record_contact(std::move(relay));
 }
 
 void RelayHistory::record_contact(RelayAddress relay) {

@@ -19,7 +19,9 @@ class RelayHistory {
   RelayHistory& operator=(const RelayHistory&) = delete;
   ~RelayHistory();
 
-  void record_contact(RelayAddress relay);
+  // Completes a new history: since `unix_nanoseconds`, no lease of an earlier process has counted.
+  void set_earlier_leases_ended(std::uint64_t unix_nanoseconds);
+  void record_request(const RelayAddress& request);
   // For a relay on the wire protocol, which may emit frames without ever requesting a seal.
   void record_connection(const std::string& name, bool is_ready);
   // Call it periodically. It writes the file on another thread if the file is outdated.
@@ -27,12 +29,13 @@ class RelayHistory {
   [[nodiscard]] RelayList get_list() const;
 
  private:
+  void record_contact(RelayAddress relay);
   // If the relay makes no further contact.
   [[nodiscard]] std::uint64_t get_downtime_start(const RelayAddress& relay) const;
 
   std::filesystem::path path_;
   std::uint64_t start_time_;
-  std::uint64_t process_start_time_ = start_time_;
+  std::uint64_t process_start_time_;
   std::uint64_t max_lease_nanoseconds_;
   std::map<std::string, RelayAddress> relays_;  // By name.
   std::uint64_t next_save_time_ = 0;

@@ -48,7 +48,7 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
 
 SealResponse SealService::handle_request(const SealRequest& request) {
   const RelayAddress& relay = request.relay();
-  history_.record_contact(relay);
+  history_.record_request(relay);
   if (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name())) {
     contacts_[relay.name()] = {relay, runtime_.now()};
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "api_client/failover_http_client.h"
@@ -80,8 +81,16 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
                                                 std::map<std::string, std::vector<Interval>> coverage,
                                                 const Query& query) {
   std::map<std::string, std::size_t> confirming_counts;  // The controllers whose downtimes fill every gap.
+  std::set<std::string> shared_names;
+  const auto intersects_period = [&query](const Interval& interval) {
+    return interval.first_unix_nanoseconds() <= query.last_unix_nanoseconds() &&
+           interval.last_unix_nanoseconds() >= query.first_unix_nanoseconds();
+  };
   for (const RelayList& list : known.lists) {
     for (const RelayAddress& relay : list.relays()) {
+      if (std::ranges::any_of(relay.overlaps(), intersects_period)) {
+        shared_names.insert(relay.name());
+      }
       std::vector<Interval> intervals = coverage[relay.name()];
       std::ranges::copy(relay.downtimes(), std::back_inserter(intervals));
       const auto merged = known.relays.find(relay.name());
@@ -95,6 +104,8 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
     // Without the leases of a majority, a relay emits only black.
     if (2 * confirming_counts[name] < known.lists.size() && !covers_period(coverage[name], relay, query)) {
       sources.push_back(fmt::format("relay {:?}", name));
+    } else if (shared_names.contains(name)) {
+      sources.push_back(fmt::format("an earlier relay {:?} with another state_directory", name));
     }
   }
   return sources;

@@ -14,8 +14,8 @@ namespace privacy_relay::backup {
 
 namespace fs = std::filesystem;
 
-RevisionMarker::RevisionMarker(const fs::path& record_path)
-    : path_prefix_(record_path.string() + "-revision-") {
+RevisionMarker::RevisionMarker(const fs::path& record_path, const std::string& kind)
+    : path_prefix_(record_path.string() + "-" + kind + "-") {
   if (!fs::exists(record_path.parent_path())) {
     return;
   }
@@ -57,13 +57,13 @@ void RevisionMarker::raise_position(const wire::LogPosition& position) {
   position_ = position;
 }
 
-std::uint64_t find_highest_marked_revision(const fs::path& directory) {
-  const std::regex marker_pattern("(.+)-revision-[0-9]{20}-[0-9a-f]{16}");
+std::uint64_t find_highest_marked_revision(const fs::path& directory, const std::string& kind) {
+  const std::regex marker_pattern("(.+)-" + kind + "-[0-9]{20}-[0-9a-f]{16}");
   std::uint64_t revision = 0;
   for (const fs::path& path : fs::directory_iterator(directory)) {
     const std::string name = path.filename();
     if (std::smatch match; std::regex_match(name, match, marker_pattern)) {
-      revision = std::max(revision, RevisionMarker(directory / match.str(1)).get_revision());
+      revision = std::max(revision, RevisionMarker(directory / match.str(1), kind).get_revision());
     }
   }
   return revision;

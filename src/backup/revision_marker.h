@@ -13,7 +13,8 @@ namespace privacy_relay::backup {
 // Methods throw std::runtime_error after an I/O error.
 class RevisionMarker {
  public:
-  explicit RevisionMarker(const std::filesystem::path& record_path);
+  // `kind` is the word in the file's name. With "term", the revision is a leader's term.
+  explicit RevisionMarker(const std::filesystem::path& record_path, const std::string& kind = "revision");
 
   // 0 without a marker file.
   [[nodiscard]] std::uint64_t get_revision() const { return position_.revision(); }
@@ -28,6 +29,7 @@ class RevisionMarker {
 };
 
 // The highest revision among the markers of all files in `directory`, or 0 without a marker.
-[[nodiscard]] std::uint64_t find_highest_marked_revision(const std::filesystem::path& directory);
+[[nodiscard]] std::uint64_t find_highest_marked_revision(const std::filesystem::path& directory,
+                                                         const std::string& kind = "revision");
 
 }  // namespace privacy_relay::backup

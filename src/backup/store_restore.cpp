@@ -141,8 +141,10 @@ class Restore {
     if (options_.backup_path.empty() || summary_.incompleteness.empty()) {
       return;
     }
-    const std::uint64_t revision =
-        find_highest_marked_revision(std::filesystem::absolute(options_.backup_path).parent_path());
+    const std::filesystem::path directory = std::filesystem::absolute(options_.backup_path).parent_path();
+    changes_.progress.term =
+        std::max(changes_.progress.term, find_highest_marked_revision(directory, "term"));
+    const std::uint64_t revision = find_highest_marked_revision(directory);
     // A restore's revision is that of the second after its time.
     const sys_seconds earlier_time = sys_seconds(seconds(revision / kRevisionsPerSecond)) - 1s;
     if (time_ < earlier_time) {
@@ -155,6 +157,8 @@ class Restore {
       if (!options_.backup_path.empty()) {
         RevisionMarker(std::filesystem::absolute(options_.backup_path))
             .raise_position(registry::make_position(summary_.new_revision, history_id_));
+        RevisionMarker(std::filesystem::absolute(options_.backup_path), "term")
+            .raise_position(registry::make_position(summary_.new_term, history_id_));
       }
     } catch (const std::runtime_error& error) {
       spdlog::warn("cannot record the restore beside the backup: {}", error.what());

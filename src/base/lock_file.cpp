@@ -1,6 +1,7 @@
 #include "base/lock_file.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -20,6 +21,15 @@ LockFile acquire_lock_file(const std::filesystem::path& path) {
   const statx_timestamp time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
   return {std::move(descriptor), status.stx_ino,
           static_cast<std::uint64_t>((time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns)};
+}
+
+std::optional<LockFile> try_acquire_lock_file(const std::filesystem::path& path) {
+  try {
+    return acquire_lock_file(path);
+  } catch (const std::system_error& error) {
+    spdlog::error("{}; the previous process of this node may still run", error.what());
+    return std::nullopt;
+  }
 }
 
 }  // namespace privacy_relay

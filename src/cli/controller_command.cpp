@@ -33,15 +33,6 @@ struct ControllerFlags : IndexedNodeFlags {
   std::string replaced_address;
 };
 
-std::optional<LockFile> lock_state_directory(const Config& config, std::size_t index) {
-  try {
-    return acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", index));
-  } catch (const std::system_error& error) {
-    spdlog::error("{}; the previous process of this controller may still run", error.what());
-    return std::nullopt;
-  }
-}
-
 void run_controller(const ControllerFlags& flags) {
   Config config = load_config(flags.config_path);
   config.registry.deployment_id = flags.deployment_id.value_or(config.registry.deployment_id);
@@ -60,7 +51,8 @@ void run_controller(const ControllerFlags& flags) {
   backup::ChangeRecorder change_recorder(
       loop, config.state_directory / backup::get_change_record_name(face_key, flags.index),
       node.get_metrics());
-  const std::optional<LockFile> lock = lock_state_directory(config, flags.index);
+  const std::optional<LockFile> lock =
+      try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
@@ -71,7 +63,7 @@ void run_controller(const ControllerFlags& flags) {
        .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
        .local_record = &change_recorder,
        .replaced_address = flags.replaced_address,
-       .disk_id = lock ? lock->creation_time ^ lock->inode : loop.generate_random()},
+       .disk_id = lock ? lock->get_disk_id() : loop.generate_random()},
       node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(
@@ -91,6 +83,11 @@ void run_controller(const ControllerFlags& flags) {
       loop, node.get_http_server(), audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
       config.state_directory / ("audit-relays-" + std::to_string(flags.index)), max_lease_duration);
   const PeriodicTimer relay_history_timer(loop, kRelayHistoryPeriod, [&] {
+    if (const std::optional<TimePoint> time =
+            controller.get_registry().get_status().earlier_leases_end_time) {
+      seal_service.get_history().set_earlier_leases_ended(audit::read_unix_nanoseconds() -
+                                                          (loop.now() - *time) / 1ns);
+    }
     for (const controller::RelaySummary& relay : controller.list_relays()) {
       seal_service.get_history().record_connection(relay.endpoint.node_name(), relay.load.is_ready());
     }

@@ -8,6 +8,7 @@
 
 #include "audit/recorder.h"
 #include "base/address.h"
+#include "base/lock_file.h"
 #include "cli/command.h"
 #include "net/loop_core.h"
 #include "node/node.h"
@@ -110,7 +111,7 @@ class RelayThread {
 };
 
 std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config& config,
-                                                       const RelayFlags& flags) {
+                                                       const RelayFlags& flags, std::uint64_t disk_id) {
   if (config.relay.audit_max_bytes == 0) {
     return nullptr;
   }
@@ -120,6 +121,7 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
   }
   audit::RelayAddress relay;
   relay.set_name(flags.name);
+  relay.set_disk_id(disk_id);
   relay.set_failure_domain(flags.failure_domain);
   relay.set_http_address(format_address(http_address));
   return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
@@ -135,7 +137,11 @@ void run_relay(const RelayFlags& flags) {
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
   TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
   node.set_secret_reload([&authorizer] { authorizer.reload_keys(); });
-  const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(node, config, flags);
+  std::string lock_name = fmt::format("relay-{}.lock", flags.name);
+  std::ranges::replace(lock_name, '/', '_');
+  const std::optional<LockFile> lock = try_acquire_lock_file(config.state_directory / lock_name);
+  const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(
+      node, config, flags, lock ? lock->get_disk_id() : node.get_loop().generate_random());
   std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
   std::vector<std::unique_ptr<RelayThread>> threads;
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {

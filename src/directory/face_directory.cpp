@@ -7,6 +7,7 @@
 #include "directory/face_cache.h"
 #include "directory/known_rosters.h"
 #include "directory/lease_group_peer.h"
+#include "directory/replaced_processes.h"
 #include "protocol/codec.h"
 #include "protocol/relay_identity.h"
 
@@ -40,6 +41,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         leases_(runtime, links.size()),
         faces_(runtime, links, leases_, metrics),
         rosters_(links.size()),
+        replaced_processes_(*options.state_file),
         relay_overrides_(get_overrides(), options.state_file,
                          {.on_direct_override = [this] { forward_direct_overrides(); },
                           .describe_relay = [this] { return describe_relay(); }}),
@@ -100,6 +102,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     request.set_controller_count(static_cast<std::uint32_t>(links_.size()));
     *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
+    *request.mutable_replaced_process_ids() = replaced_processes_.get_stored_ids();
     request.set_lacks_leases(!leases_.has_majority_grants(runtime_.now()));
     return request;
   }
@@ -123,6 +126,10 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       storage_progress_time_ = now;
     }
     const bool is_stalled = now > storage_progress_time_ + kStalledWriteDuration;
+    // A failed disk must not keep the successor of a controller from confirming writes.
+    if (storage != wire::DirectOverrideStatus::STORAGE_PENDING || is_stalled) {
+      replaced_processes_.mark_stored();
+    }
     storage_gauge_.Set(storage == wire::DirectOverrideStatus::STORAGE_FAILED || is_stalled ? 1 : 0);
     quorum_gauge_.Set(has_lease ? 1 : 0);
     group_gauge_.Set(now < leases_.get_group_expiry() ? 1 : 0);
@@ -211,6 +218,12 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   }
 
   void apply_grant(std::size_t link_index, wire::LeaseGrant grant) {
+    if (replaced_processes_.add_ids(grant.replaced_process_ids())) {
+      leases_.revoke_grants([this](std::uint64_t id) { return replaced_processes_.contains_id(id); });
+    }
+    if (replaced_processes_.contains_id(grant.process_id())) {
+      return;
+    }
     // This relay's configuration has fewer controllers than the sender's.
     if (grant.delegation().controller_index() >= links_.size()) {
       grant.clear_delegation();
@@ -244,6 +257,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   LeaseSet leases_;
   FaceCache faces_;
   KnownRosters rosters_;
+  ReplacedProcesses replaced_processes_;
   RelayOverrides relay_overrides_;
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;

@@ -7,6 +7,7 @@ namespace privacy_relay::directory {
 void LeaseSet::apply_grant(std::size_t link_index, const wire::LeaseGrant& grant) {
   Session& session = sessions_[link_index];
   session.lease_expiry = get_holder_expiry(grant.request_time(), grant.duration_ms(), runtime_.now());
+  session.process_id = grant.process_id();
   // Presenting a serial tells the members that the relay has every change that was pushed before it.
   if (grant.has_delegation() && covers_all_faces(link_index) &&
       group_lease_.set_delegation(link_index, grant)) {
@@ -25,6 +26,17 @@ void LeaseSet::close_session(std::size_t link_index, std::size_t used_face_count
   session.is_delegation_closed = true;
   session.lease_expiry = TimePoint::min();
   session.uncovered_face_count = used_face_count;
+  update_expiry();
+}
+
+void LeaseSet::revoke_grants(const std::function<bool(std::uint64_t)>& is_replaced) {
+  for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    if (Session& session = sessions_[index]; is_replaced(session.process_id)) {
+      group_lease_.remove_delegation(index);
+      session.lease_expiry = TimePoint::min();
+      session.closed_lease_expiry = TimePoint::min();
+    }
+  }
   update_expiry();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "directory/group_lease.h"
@@ -18,6 +19,8 @@ class LeaseSet {
   // The leases of the closed session count until they expire or another face comes into use, which bridges a
   // reconnection and an outage of the controller.
   void close_session(std::size_t link_index, std::size_t used_face_count);
+  // Ends each lease, and its delegation, for whose process `is_replaced` holds.
+  void revoke_grants(const std::function<bool(std::uint64_t)>& is_replaced);
   // A face comes into use. `is_covered` is by link index.
   void add_face(const std::vector<bool>& is_covered);
   // The session now covers a face in use, or a face that it did not cover is no longer used.
@@ -48,6 +51,7 @@ class LeaseSet {
     std::size_t uncovered_face_count = 0;  // Of the faces in use.
     TimePoint closed_lease_expiry = TimePoint::min();
     bool is_delegation_closed = false;  // The delegation is from a closed session.
+    std::uint64_t process_id = 0;       // Of the last grant.
   };
 
   Runtime& runtime_;

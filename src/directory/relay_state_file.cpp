@@ -53,6 +53,7 @@ class LockedStateFile : public RelayStateFile {
       spdlog::error("{}", error.what());
     }
     load_state(new_disk_id);
+    replaced_process_ids_ = state_.replaced_process_ids();
     // The lock proves that the previous process has exited, unless the directory is a copy.
     const bool has_previous_process_exited =
         lock_.descriptor && !state_.relay_address().empty() && !may_be_copy(relay_address);
@@ -83,7 +84,7 @@ class LockedStateFile : public RelayStateFile {
       finish_write();
     }
     if (!write_.valid()) {
-      if (!has_write_failed_ && list.SerializeAsString() == written_list_) {
+      if (!has_write_failed_ && !has_new_process_ids_ && list.SerializeAsString() == written_list_) {
         return Status::STORAGE_DURABLE;
       }
       try {
@@ -93,6 +94,11 @@ class LockedStateFile : public RelayStateFile {
       }
     }
     return has_write_failed_ ? Status::STORAGE_FAILED : Status::STORAGE_PENDING;
+  }
+
+  void set_replaced_process_ids(const ProcessIds& ids) override {
+    replaced_process_ids_ = ids;
+    has_new_process_ids_ = true;
   }
 
  private:
@@ -128,7 +134,8 @@ class LockedStateFile : public RelayStateFile {
 
   void start_write(const wire::DirectOverrideList& list) {
     written_list_ = list.SerializeAsString();
-    write_ = std::async(std::launch::async, [this, list] {
+    has_new_process_ids_ = false;
+    write_ = std::async(std::launch::async, [this, list, ids = replaced_process_ids_] {
       if (read_error_) {
         std::rethrow_exception(read_error_);
       }
@@ -139,6 +146,7 @@ class LockedStateFile : public RelayStateFile {
       state.set_lock_inode(lock_.inode);
       state.set_lock_creation_time(lock_.creation_time);
       *state.mutable_list() = list;
+      *state.mutable_replaced_process_ids() = ids;
       write_private_file(path_, state.SerializeAsString());
     });
   }
@@ -163,6 +171,8 @@ class LockedStateFile : public RelayStateFile {
   std::exception_ptr read_error_;  // The file may be intact and hold an override, so no write replaces it.
   LockFile lock_;                  // After the constructor, only the running write accesses it.
   std::string written_list_;       // Of the last write that was started.
+  ProcessIds replaced_process_ids_;
+  bool has_new_process_ids_ = false;  // Since the last write was started.
   bool has_write_failed_ = false;
   std::future<void> write_;  // Its destructor waits for the write.
 };

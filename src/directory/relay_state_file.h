@@ -6,10 +6,11 @@
 #include <vector>
 
 #include "protocol/overrides.pb.h"
+#include "protocol/process_ids.h"
 
 namespace privacy_relay::directory {
 
-// What a relay keeps across restarts: the ID in its identity, and its direct overrides.
+// What a relay keeps across restarts: the ID in its identity, its direct overrides, and replaced controllers.
 class RelayStateFile {
  public:
   virtual ~RelayStateFile() = default;
@@ -18,6 +19,8 @@ class RelayStateFile {
   // Starts a write unless the file has `list`, and returns its progress. The next call repeats a failed
   // write.
   virtual wire::DirectOverrideStatus::Storage store_overrides(const wire::DirectOverrideList& list) = 0;
+  // The next store_overrides() writes `ids` too.
+  virtual void set_replaced_process_ids(const ProcessIds& ids) = 0;
 };
 
 // `name` must be unique among the relays that share `state_directory`. The relay gets `new_disk_id` if the

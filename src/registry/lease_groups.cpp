@@ -48,8 +48,8 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       group_gauge_(metrics.add_gauge("registry_groups", "Lease groups: the current one and unfenced ones.")),
       relays_(2 * kFenceLagPeriods),
       stored_groups_(
-          runtime, store, options.controller_index, options.local_record,
-          [this](const auto& record) { load_groups(record); }, [this] { on_stored(); }),
+          runtime, store, options, [this](const auto& record) { load_groups(record); },
+          [this] { on_stored(); }),
       peer_rosters_(runtime, store, options_, [this](TimePoint read_time) { apply_peer_rosters(read_time); }),
       serial_timer_(runtime, period_, [this] { advance_serial(); }) {}
 
@@ -108,8 +108,9 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
   relays_.record_request(connection, serial_, runtime_.now() + options_.lease);
   const std::string& identity = relays_.find_relay(connection)->identity;
   std::erase(departed_relays_, identity);
-  // A relay has one session for each controller index.
-  predecessor_.remove_relay(identity, earlier_group_lease_ * 4 / 3, runtime_.now());
+  if (predecessor_.is_refused_by(request.replaced_process_ids())) {
+    predecessor_.remove_relay(identity);
+  }
   if (is_admitted(connection)) {
     last_grant_serial_ = serial_;
     relays_.find_relay(connection)->last_grant_serial = serial_;
@@ -126,6 +127,9 @@ bool LeaseGroups::is_admitted(const Connection& connection) const {
 }
 
 void LeaseGroups::add_delegation(wire::LeaseGrant& grant) const {
+  grant.set_process_id(stored_groups_.get_process_id());
+  *grant.mutable_replaced_process_ids() = predecessor_.get_process_ids();
+  grant.mutable_replaced_process_ids()->MergeFrom(stored_groups_.get_peer_replaced_ids());
   wire::LeaseDelegation& delegation = *grant.mutable_delegation();
   delegation.set_controller_index(static_cast<std::uint32_t>(options_.controller_index));
   delegation.set_serial(serial_);
@@ -164,7 +168,7 @@ void LeaseGroups::remove_relay(const std::string& identity) {
   }
   relays_.remove_relays([&](const RelayList::Relay& candidate) { return candidate.identity == identity; });
   roster_.set_departed(identity, true);
-  predecessor_.remove_relay(identity, {}, runtime_.now());
+  predecessor_.remove_relay(identity);
   std::erase(departed_relays_, identity);
   departed_relays_.push_back(identity);
   if (departed_relays_.size() > kMaxDepartedRelayCount) {
@@ -182,7 +186,7 @@ void LeaseGroups::apply_peer_rosters(TimePoint read_time) {
   }
   for (const std::string& identity : RelaySet(predecessor_.get_relays())) {
     if (peer_rosters_.is_excluded(identity)) {
-      predecessor_.remove_relay(identity, {}, runtime_.now());
+      predecessor_.remove_relay(identity);
     }
   }
   RelaySet silent_members;
@@ -219,7 +223,7 @@ bool LeaseGroups::forget_lost_relays() {
   }
   spdlog::warn("an administrator has given up {} relays, and any direct override that only they hold",
                roster_.get_stored_roster().admitted_relays_size());
-  predecessor_ = {};
+  predecessor_.clear_relays();
   may_replace_roster_ = true;
   return true;
 }
@@ -416,6 +420,7 @@ void LeaseGroups::store_groups() {
       std::max(options_.max_outage, has_earlier_leases ? earlier_delegation_ : Duration())));
   record.set_deployment_id(options_.deployment_id);
   record.set_disk_id(options_.disk_id);
+  *record.mutable_replaced_process_ids() = predecessor_.get_process_ids();
   *record.mutable_roster() = planned_roster_;
   *record.mutable_predecessor_relays() = {predecessor_.get_relays().begin(), predecessor_.get_relays().end()};
   for (const std::string& identity : departed_relays_) {

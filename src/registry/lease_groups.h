@@ -66,7 +66,7 @@ class LeaseGroups {
   [[nodiscard]] bool is_fenced(std::uint64_t serial) const { return history_.is_fenced(serial); }
   // True once no lease of this controller's earlier processes can be renewed.
   [[nodiscard]] bool is_restart_complete() const {
-    return is_delegating_ && is_fenced(first_serial_ - 1) && predecessor_.have_leases_ended(runtime_.now());
+    return is_delegating_ && is_fenced(first_serial_ - 1) && predecessor_.get_relays().empty();
   }
   // See StoredGroups.
   [[nodiscard]] const std::string& get_refusal() const { return stored_groups_.get_refusal(); }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/lease_rules.h"
+#include "protocol/process_ids.h"
 #include "registry/registry.h"
 #include "registry/roster.h"
 
@@ -13,30 +13,41 @@ class PredecessorGuard {
  public:
   void load_relays(const wire::StoredLeaseGroups& record, const RegistryOptions& options) {
     relays_.clear();
+    process_ids_.Clear();
+    append_process_ids(process_ids_, record.replaced_process_ids(), kMaxReplacedProcessCount);
+    const bool has_other_disk =
+        record.disk_id() != 0 && options.disk_id != 0 && record.disk_id() != options.disk_id;
+    if (has_other_disk) {
+      ProcessIds ids;
+      ids.Add(record.process_id());
+      append_process_ids(process_ids_, ids, kMaxReplacedProcessCount);
+    }
     if (record.deployment_id() != options.deployment_id || !options.replaced_address.empty()) {
       return;
     }
     relays_.insert(record.predecessor_relays().begin(), record.predecessor_relays().end());
-    if (record.disk_id() != 0 && options.disk_id != 0 && record.disk_id() != options.disk_id) {
+    if (has_other_disk) {
       relays_.insert(record.roster().admitted_relays().begin(), record.roster().admitted_relays().end());
     }
   }
 
-  // `relay` gets no further lease from the predecessor, and its last one lasts for at most `lease`.
-  void remove_relay(const std::string& relay, Duration lease, TimePoint now) {
-    if (relays_.erase(relay) > 0) {
-      lease_expiry_ = std::max(lease_expiry_, get_granter_expiry(lease, now));
-    }
+  // No lease of the predecessor counts for `relay` any more.
+  void remove_relay(const std::string& relay) { relays_.erase(relay); }
+
+  // True if a relay that has stored `replaced_ids` accepts no grant of a predecessor.
+  [[nodiscard]] bool is_refused_by(const ProcessIds& replaced_ids) const {
+    return std::ranges::all_of(process_ids_,
+                               [&](std::uint64_t id) { return std::ranges::count(replaced_ids, id) > 0; });
   }
 
+  void clear_relays() { relays_.clear(); }
+
+  [[nodiscard]] const ProcessIds& get_process_ids() const { return process_ids_; }
   [[nodiscard]] const RelaySet& get_relays() const { return relays_; }
-  [[nodiscard]] bool have_leases_ended(TimePoint now) const {
-    return relays_.empty() && now >= lease_expiry_;
-  }
 
  private:
   RelaySet relays_;
-  TimePoint lease_expiry_ = TimePoint::min();
+  ProcessIds process_ids_;
 };
 
 }  // namespace privacy_relay::registry

@@ -125,7 +125,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
             .alarm = get_alarm(),
             .revision = log_.get_revision(),
             .leased_relay_count = leases_.count_leases(),
-            .waits = describe_waits()};
+            .waits = describe_waits(),
+            .earlier_leases_end_time = earlier_leases_end_time_};
   }
 
  private:
@@ -437,6 +438,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
     groups_.update({.is_fencing_paused = !groups_.is_restart_complete() &&
                                          cache_.count_missing_records() > kMaxRecordsPerRequest,
                     .has_earlier_grants = !restart_guard_.can_confirm()});
+    if (!earlier_leases_end_time_ && have_earlier_leases_ended()) {
+      earlier_leases_end_time_ = runtime_.now();
+    }
     for (const auto& [connection, request] : std::vector(waiting_requests_)) {
       if (groups_.is_admitted(*connection)) {
         handle_lease_request(*connection, request);
@@ -472,6 +476,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   LeaseTable leases_;
   // The last request of each relay that is not admitted yet.
   std::vector<std::pair<Connection*, wire::LeaseRequest>> waiting_requests_;
+  std::optional<TimePoint> earlier_leases_end_time_;
   bool have_overrides_changed_ = false;
   std::function<void()> on_override_change_;
   ControllerLinks peers_;                                             // Outgoing connections.

@@ -39,6 +39,8 @@ struct RegistryStatus {
   std::uint64_t revision = 0;
   std::size_t leased_relay_count = 0;
   std::vector<std::string> waits;  // What delays writes or new relays on this controller, and why.
+  // Since this time, no lease of this controller's earlier processes has counted.
+  std::optional<TimePoint> earlier_leases_end_time;
 };
 
 // Every callback is invoked exactly once within a bounded time, never from inside the method that received

@@ -37,18 +37,23 @@ bool is_successor(const wire::StoredLeaseGroups& record, const wire::StoredLease
           record.write_count() >= ancestor.write_count());
 }
 
-StoredGroups::StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index,
-                           LocalRecord* local_record,
+StoredGroups::StoredGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options,
                            std::function<void(const wire::StoredLeaseGroups&)> on_read,
                            std::function<void()> on_stored)
     : runtime_(runtime),
       store_(store),
-      key_(get_groups_key(controller_index)),
-      local_record_(local_record),
+      key_(get_groups_key(options.controller_index)),
+      reads_{{.begin_key = key_}},
+      local_record_(options.local_record),
       on_read_(std::move(on_read)),
       on_stored_(std::move(on_stored)),
       process_id_(runtime.generate_random()),
       retry_timer_(runtime.create_timer([this] { write_value(); })) {
+  for (std::size_t index = 0; index < options.controller_addresses.size(); ++index) {
+    if (index != options.controller_index) {
+      reads_.push_back({.begin_key = get_groups_key(index)});
+    }
+  }
   if (local_record_ != nullptr) {
     loaded_record_ = local_record_->get_initial_state().state.groups();
   }
@@ -78,15 +83,25 @@ void StoredGroups::check_record() {
   if (!is_stored() || std::exchange(is_checking_, true)) {
     return;
   }
-  execute_guarded(store_, lifetime_, {.reads = {{.begin_key = key_}}},
-                  [this](const store::StoreResult& result) {
-                    is_checking_ = false;
-                    wire::StoredLeaseGroups stored;
-                    if (result.error.empty() && !result.ranges[0].empty() &&
-                        stored.ParseFromString(result.ranges[0].front().value)) {
-                      detect_replacement(stored);
-                    }
-                  });
+  execute_guarded(store_, lifetime_, {.reads = reads_}, [this](const store::StoreResult& result) {
+    is_checking_ = false;
+    read_peer_records(result);
+    wire::StoredLeaseGroups stored;
+    if (result.error.empty() && !result.ranges[0].empty() &&
+        stored.ParseFromString(result.ranges[0].front().value)) {
+      detect_replacement(stored);
+    }
+  });
+}
+
+void StoredGroups::read_peer_records(const store::StoreResult& result) {
+  for (std::size_t index = 1; index < result.ranges.size(); ++index) {
+    wire::StoredLeaseGroups record;
+    if (!result.ranges[index].empty() && record.ParseFromString(result.ranges[index].front().value)) {
+      append_process_ids(peer_replaced_ids_, record.replaced_process_ids(),
+                         static_cast<int>(reads_.size()) * kMaxReplacedProcessCount);
+    }
+  }
 }
 
 void StoredGroups::detect_replacement(const wire::StoredLeaseGroups& stored) {
@@ -110,7 +125,7 @@ void StoredGroups::write_value() {
   execute_guarded(store_, lifetime_,
                   {.conditions = {{key_, key_revision_}},
                    .puts = {{key_, record_ ? record_->SerializeAsString() : ""}},
-                   .reads = {{.begin_key = key_}}},
+                   .reads = reads_},
                   [this, write_count = record_ ? record_->write_count() : 0](
                       const store::StoreResult& result) { on_result(result, write_count); });
 }
@@ -120,6 +135,7 @@ void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t wri
     retry_timer_->arm_at(runtime_.now() + kRetryDelay);
     return;
   }
+  read_peer_records(result);
   const store::StoreEntry entry = result.ranges[0].empty() ? store::StoreEntry() : result.ranges[0].front();
   if (!record_ || !result.conditions_held) {
     wire::StoredLeaseGroups stored;

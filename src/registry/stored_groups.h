@@ -5,9 +5,11 @@
 #include <optional>
 #include <string>
 
+#include "protocol/process_ids.h"
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
 #include "registry/local_record.h"
+#include "registry/registry.h"
 #include "store/store.h"
 
 namespace privacy_relay::registry {
@@ -21,9 +23,9 @@ class StoredGroups {
  public:
   // `on_read` receives the record of the previous process, which is empty if there was none. It runs again,
   // with the union of both, if the store later has a record that this process has neither written nor loaded.
-  // It must call set_record(). `on_stored` runs whenever is_stored() has become true. `local_record` may be
-  // null; its copy replaces an older record in the store.
-  StoredGroups(Runtime& runtime, store::Store& store, std::size_t controller_index, LocalRecord* local_record,
+  // It must call set_record(). `on_stored` runs whenever is_stored() has become true. The copy in the
+  // local record, if there is one, replaces an older record in the store.
+  StoredGroups(Runtime& runtime, store::Store& store, const RegistryOptions& options,
                std::function<void(const wire::StoredLeaseGroups&)> on_read, std::function<void()> on_stored);
 
   // Must be called for each change. The store is read and written only while it is verified.
@@ -36,8 +38,12 @@ class StoredGroups {
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
   // True if the store has the record of the last set_record(), and no other write of this process can commit.
   [[nodiscard]] bool is_stored() const { return record_ && !is_writing_ && !needs_read_; }
+  [[nodiscard]] std::uint64_t get_process_id() const { return process_id_; }
+  // From the other controllers' records. Each write reads them, so a roster admits no relay without them.
+  [[nodiscard]] const ProcessIds& get_peer_replaced_ids() const { return peer_replaced_ids_; }
 
  private:
+  void read_peer_records(const store::StoreResult& result);
   void write_value();
   void on_result(const store::StoreResult& result, std::uint64_t write_count);
   void detect_replacement(const wire::StoredLeaseGroups& stored);
@@ -46,6 +52,8 @@ class StoredGroups {
   Runtime& runtime_;
   store::Store& store_;
   std::string key_;
+  std::vector<store::StoreRange> reads_;  // key_, then the other controllers' keys.
+  ProcessIds peer_replaced_ids_;
   LocalRecord* local_record_;
   std::function<void(const wire::StoredLeaseGroups&)> on_read_;
   std::function<void()> on_stored_;

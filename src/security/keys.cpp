@@ -50,7 +50,7 @@ std::vector<std::string> get_secret_files(Role role) {
     files.insert(files.end(), {get_token_key_file(Action::kFace), get_token_key_file(Action::kAdmin)});
   }
   if (role == Role::kController) {
-    files.insert(files.end(), {kTicketKeyFile, kFaceKeyFile});
+    files.insert(files.end(), {kFaceKeyFile, kTicketKeyFile});
   }
   return files;
 }
@@ -91,6 +91,16 @@ std::runtime_error make_pair_error(const fs::path& missing_path, const fs::path&
 void check_completable(const fs::path& key_directory) {
   const fs::path bundle_path = key_directory / kAuthorityBundleFile;
   std::vector<fs::path> paths = {key_directory / kNodeAuthorityFile, key_directory / kStoreAuthorityFile};
+  for (const fs::path& authority_path : paths) {
+    for (const fs::path& path : {authority_path, get_key_path(authority_path)}) {
+      if (fs::exists(bundle_path) && !fs::exists(path)) {
+        throw std::runtime_error(fmt::format(
+            "{} is missing, so no certificate can be issued or revoked; restore it. {} has a copy of each "
+            "authority's certificate, but not of its key",
+            path.string(), kAuthorityBundleFile));
+      }
+    }
+  }
   for (const Role role : kCertifiedRoles) {
     paths.push_back(get_certificate_paths(key_directory, role).certificate);
     if (fs::exists(paths.back()) && !fs::exists(bundle_path)) {

@@ -145,9 +145,13 @@ std::filesystem::path StoreSupervisor::wait_and_start() {
     publish_status(status);
     const Statuses statuses = client_.get_supervisor_statuses();
     const std::optional<std::size_t> contact_index = find_contact(statuses);
-    // Two voters that elect no leader have no quorum either, whatever they report.
-    const bool has_quorum = list_other_voters(statuses).size() > 1 &&
-                            (contact_index || loop_.now() - start_time < kLeaderTimeout);
+    // Two voters have a quorum only if one follows the other, which may take an election.
+    const std::vector<std::size_t> voter_indexes = list_other_voters(statuses);
+    const bool has_quorum = contact_index && has_follower(*contact_index, voter_indexes);
+    if (!has_quorum && voter_indexes.size() > 1 && loop_.now() - start_time < kLeaderTimeout) {
+      sleep_while_running(kRecoveryPollPeriod);
+      continue;
+    }
     if (!has_quorum && replicas.size() == 1 && consume_stop_token(statuses, replicas[0])) {
       spdlog::info("another member confirms that this disk is current; restarting etcd with it");
       publish_status({.state = MemberState::kVoting});
@@ -202,6 +206,15 @@ std::vector<std::size_t> StoreSupervisor::list_other_voters(const Statuses& stat
     }
   }
   return indexes;
+}
+
+// A follower keeps naming its previous leader until its election timeout, so `has_leader` is not enough.
+bool StoreSupervisor::has_follower(std::size_t leader_index, const std::vector<std::size_t>& voter_indexes) {
+  const std::optional<store::EtcdStatus> leader = client_.get_etcd_status(leader_index);
+  return leader && std::ranges::any_of(voter_indexes, [&](std::size_t index) {
+           return index != leader_index &&
+                  client_.get_etcd_status(index).value_or(store::EtcdStatus{}).leader_id == leader->member_id;
+         });
 }
 
 // A token outlasts a rejoin. Among three members, both others then know that its identity is removed. The log

@@ -68,6 +68,7 @@ class StoreSupervisor {
   void deposit_stop_token();
   // Returns true if another voter confirms that `replica` is current.
   [[nodiscard]] bool consume_stop_token(const Statuses& statuses, const Replica& replica);
+  [[nodiscard]] bool has_follower(std::size_t leader_index, const std::vector<std::size_t>& voter_indexes);
   [[nodiscard]] std::vector<std::size_t> list_other_voters(const Statuses& statuses) const;
 
   void restart_etcd(const std::filesystem::path& replica_path);

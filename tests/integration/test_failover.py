@@ -8,8 +8,8 @@ import pytest
 
 from cluster import wait_until
 from controller_support import list_admin_records, start_admitted_publisher
-from test_streams import (count_verified_frames, create_frame, find_primary, read_records, split_frames,
-                          start_subscriber)
+from test_streams import (count_verified_frames, create_frame, find_primary, has_queued_output, read_records,
+                          split_frames, start_subscriber)
 from wire_client import Connection, Stream
 
 
@@ -118,14 +118,25 @@ def test_crash_before_the_last_frame_is_emitted_loses_no_frame(cluster, tmp_path
     assert count_verified_frames(inputs, split_frames(output_path.read_bytes())) >= 15
 
 
-def test_crash_after_the_confirmed_end_completes_a_lagging_subscription(cluster, tmp_path):
-    inputs = [create_frame(index, 64, 64) for index in range(14)]
-    (tmp_path / "input").write_bytes(b"".join(inputs))
-    subscriber = start_subscriber(cluster, 1)
-    publisher = cluster.start_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
-    primary = find_primary(cluster)
-    # Nothing reads the subscriber's pipe, so the last frames and the end are still queued at the relay.
+def publish_beyond_subscriber_buffers(cluster):
+    """Return the inputs and the primary of an ended stream, whose last frames and end are queued there."""
+    publisher = cluster.start_command("publish", "--creator", 1, "--input", "-", "--fps", 10,
+                                      stdin=subprocess.PIPE)
+    inputs, primary = [], None
+    while len(inputs) < 14 or not has_queued_output(primary):
+        assert len(inputs) < 64, "the relay queues no output"
+        inputs.append(create_frame(len(inputs), 64, 64))
+        publisher.stdin.write(inputs[-1])
+        publisher.stdin.flush()
+        primary = primary or find_primary(cluster)
+    publisher.stdin.close()
     assert publisher.wait(30) == 0
+    return inputs, primary
+
+
+def test_crash_after_the_confirmed_end_completes_a_lagging_subscription(cluster):
+    subscriber = start_subscriber(cluster, 1)
+    inputs, primary = publish_beyond_subscriber_buffers(cluster)
     primary.kill()
     output, error_output = subscriber.communicate(timeout=30)
     assert subscriber.returncode == 0, error_output
@@ -133,12 +144,9 @@ def test_crash_after_the_confirmed_end_completes_a_lagging_subscription(cluster,
     assert 0 < count_verified_frames(inputs, split_frames(output)) < len(inputs)
 
 
-def test_end_survives_the_loss_of_every_relay_and_a_restart_of_every_controller(cluster, tmp_path):
-    inputs = [create_frame(index, 64, 64) for index in range(14)]
-    (tmp_path / "input").write_bytes(b"".join(inputs))
+def test_end_survives_the_loss_of_every_relay_and_a_restart_of_every_controller(cluster):
     subscriber = start_subscriber(cluster, 1)
-    # Nothing reads the subscriber's pipe, so the last frames and the end are still queued at the relay.
-    cluster.run_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
+    inputs, _ = publish_beyond_subscriber_buffers(cluster)
     subscriber.send_signal(signal.SIGSTOP)
     kill_together(cluster.relays)
     for controller in cluster.controllers:

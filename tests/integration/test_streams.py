@@ -139,6 +139,12 @@ def count_socket_bytes(node):
     return sum(int(count) for line in output.splitlines() for count in line.split()[:2])
 
 
+def has_queued_output(relay):
+    """Return whether the relay holds 1 MiB frames that a subscriber with a blocked pipe cannot have taken."""
+    # Beside the sockets, whose size varies, the subscriber holds up to 5 frames.
+    return relay.get_metric("egress_bytes_total") - count_socket_bytes(relay) > 8 << 20
+
+
 def test_relay_killed_in_the_middle_of_a_frame_leaves_no_partial_frame_and_no_gap(cluster, tmp_path):
     inputs = [create_frame(index, 64, 64) for index in range(40)]
     (tmp_path / "input").write_bytes(b"".join(inputs))
@@ -146,9 +152,7 @@ def test_relay_killed_in_the_middle_of_a_frame_leaves_no_partial_frame_and_no_ga
     publisher = cluster.start_command("publish", "--creator", 1, "--input", tmp_path / "input", "--fps", 10)
     primary = find_primary(cluster)
     # Nothing reads the subscriber's pipe, so its socket fills and the relay's write stops inside a frame.
-    # Beside the sockets, whose size varies, the subscriber holds up to 5 frames of 1 MiB.
-    wait_until(lambda: primary.get_metric("egress_bytes_total") - count_socket_bytes(primary)
-               > 8 * len(inputs[0]))
+    wait_until(lambda: has_queued_output(primary))
     primary.kill()
     output, error_output = subscriber.communicate(timeout=30)
     assert (publisher.wait(30), subscriber.returncode) == (0, 0), error_output

@@ -14,7 +14,6 @@ import subprocess
 import time
 
 from harness.case import run_main
-from harness.clock import get_time
 from harness.cluster import LocalCluster
 from harness.environment import BINARY, IS_CONTROL
 from harness.faces import register_face
@@ -57,21 +56,23 @@ def main():
             (cluster.directory / f"snapshot-{name}").rename(cluster.get_state_path(name))
         start_nodes(cluster, stores)
 
-        route_store_through_proxies(cluster, [], lambda is_request, _: 0 if is_request else 0.1)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.load_cert_chain(keys / "controller.crt", keys / "controller.key")
         key = f"registry/0/face/{1:016x}" if IS_CONTROL else "controller/leader"
         revision, record_options = read_key_revision(cluster, context, key), copy_change_records(cluster)
+
+        def interrupt_before_response(is_request, _):
+            if not is_request and read_key_revision(cluster, context, key) != revision:
+                process.send_signal(signal.SIGINT)
+            return 0 if is_request else 0.1
+
+        route_store_through_proxies(cluster, [], interrupt_before_response)
         process = subprocess.Popen(
             [BINARY, "restore", "--config", cluster.directory / "proxied.toml", *record_options], text=True,
             stdout=subprocess.PIPE, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
         )
-        deadline = get_time() + 30
-        while read_key_revision(cluster, context, key) == revision and get_time() < deadline:
-            time.sleep(0.005)
-        process.send_signal(signal.SIGINT)
-        if process.communicate(timeout=30)[0]:
+        if process.communicate(timeout=60)[0]:
             raise RuntimeError("the first restore finished before the signal")
         exit_code, _, output = cluster.time_command("restore", *record_options)
         print(f"repeated restore: exit code {exit_code}, {output}")

@@ -26,6 +26,12 @@ class MemoryStateFile : public directory::RelayStateFile {
     return wire::DirectOverrideStatus::STORAGE_DURABLE;
   }
 
+  void set_replaced_process_ids(const ProcessIds& ids) override {
+    if (!is_full) {
+      *state_.mutable_replaced_process_ids() = ids;
+    }
+  }
+
   bool is_full = false;
 
  private:

@@ -114,11 +114,19 @@ TEST_F(RestoreTest, WithoutARecordALaterRestoreStillIssuesHigherIdentifiers) {
   lose_store();
   const RestoreSummary first = restore_store(execute_, cipher_, options_);
   options_.time += std::chrono::hours(1);
+  // Without the marker of the term, only the clock is left.
+  for (const auto& entry : std::filesystem::directory_iterator(options_.backup_path.parent_path())) {
+    if (entry.path().filename().string().find("-term-") != std::string::npos) {
+      std::filesystem::remove(entry);
+    }
+  }
   lose_store();
   const RestoreSummary second = restore_store(execute_, cipher_, options_);
   EXPECT_THAT(second.incompleteness, HasSubstr("only 0 of 3"));
   EXPECT_GT(second.new_revision, first.new_revision + std::uint64_t{3600} * 1'000'000);
   EXPECT_EQ(second.new_term, first.new_term + 60);
+  lose_store();
+  EXPECT_EQ(restore_store(execute_, cipher_, options_).new_term, second.new_term + 1000);
 }
 
 TEST_F(RestoreTest, LeaseSerialsExceedThoseOfStartsAfterTheBackup) {

@@ -1,6 +1,7 @@
 // A controller whose previous process had another disk, and may therefore still run.
 #include <gmock/gmock.h>
 
+#include "protocol/codec.h"
 #include "registry/store_format.h"
 #include "unit/registry/registry_fixture.h"
 
@@ -14,6 +15,44 @@ class PredecessorTest : public testing::Test, public RegistryCluster {
   void replace_disk(std::size_t index) {
     ++controllers[index].options.disk_id;
     restart_controller(index);
+  }
+
+  // Passes every LeaseGrant through `change_grant`, with the index of its sender.
+  void intercept_grants(const std::function<void(std::size_t, wire::LeaseGrant&)>& change_grant) {
+    network.set_send_interceptor(
+        [change_grant](const auto& /*sender*/, const auto& /*receiver*/, Message& message) {
+          if (message.type == MessageType::kLeaseGrant) {
+            wire::LeaseGrant grant = parse_proto<wire::LeaseGrant>(message).value();
+            change_grant(grant.delegation().controller_index(), grant);
+            message.body = serialize_proto(grant);
+          }
+          return true;
+        });
+  }
+
+  // Replaces controller 0, and returns the process_id of its predecessor.
+  std::uint64_t replace_first_controller() {
+    wire::StoredLeaseGroups record;
+    record.ParseFromString(read_store_entries(get_groups_key(0)).at(0).value);
+    replace_disk(0);
+    EXPECT_TRUE(confirms_within(3 * kLease));
+    return record.process_id();
+  }
+
+  // Returns whether relay 0 gets a lease from controller 1 and from a controller 0 with `process_id`.
+  bool gets_lease_after_restart(std::uint64_t process_id, bool has_replaced_ids_from_peer) {
+    controllers[2].kill();
+    relays[0].kill();
+    intercept_grants([=](std::size_t index, wire::LeaseGrant& grant) {
+      if (index == 0) {
+        grant.set_process_id(process_id);
+      }
+      if (index == 0 || !has_replaced_ids_from_peer) {
+        grant.clear_replaced_process_ids();
+      }
+    });
+    relays[0].start();
+    return network.run_until([this] { return relays[0].has_lease(); }, 2 * kLease);
   }
 
   bool confirms_within(Duration timeout) {
@@ -60,6 +99,28 @@ TEST_F(PredecessorTest, TwoReplacedControllersBothWaitForASilentRelay) {
   EXPECT_FALSE(confirms_within(200s));
   relays[0].start();
   EXPECT_TRUE(confirms_within(kLease + 2s));
+}
+
+TEST_F(PredecessorTest, RestartedRelayStillRefusesTheReplacedProcess) {
+  const std::uint64_t process_id = replace_first_controller();
+  EXPECT_FALSE(gets_lease_after_restart(process_id, false));
+  EXPECT_TRUE(gets_lease_after_restart(process_id + 1, false));
+}
+
+TEST_F(PredecessorTest, RelayThatMissedTheSuccessorLearnsOfItFromAnotherController) {
+  relays[0].kill();
+  const std::uint64_t process_id = replace_first_controller();
+  EXPECT_FALSE(gets_lease_after_restart(process_id, true));
+  EXPECT_TRUE(gets_lease_after_restart(process_id + 1, true));
+}
+
+TEST_F(PredecessorTest, WaitsUntilEveryRelayKnowsOfTheReplacement) {
+  intercept_grants(
+      [](std::size_t /*index*/, wire::LeaseGrant& grant) { grant.clear_replaced_process_ids(); });
+  replace_disk(0);
+  EXPECT_FALSE(confirms_within(5 * kLease));
+  network.set_send_interceptor({});
+  EXPECT_TRUE(confirms_within(kLease));
 }
 
 TEST_F(PredecessorTest, ReplacedProcessStopsWhenItReachesTheStore) {
