@@ -46,11 +46,13 @@ def compile_client_schema() -> FileDescriptorProto:
 
 
 def format_field(field: FieldDescriptorProto) -> str:
-    if field.label == field.LABEL_REPEATED:
-        raise ValueError(f"the field {field.name} is repeated, which the Python client cannot convert")
+    if field.label == field.LABEL_REPEATED and field.name != "unusable_relays":
+        raise ValueError(f"the field {field.name} is repeated, which the Python client can only send")
     annotation, default = SCALAR_TYPES.get(field.type, ("int", "0"))
     if field.type == field.TYPE_MESSAGE:
         annotation, default = f"{get_type_name(field)} | None", "None"
+    elif field.label == field.LABEL_REPEATED:
+        annotation, default = f"tuple[{annotation}, ...]", "()"
     elif field.proto3_optional:
         annotation, default = f"{annotation} | None", "None"
     return f"    {field.name}: {annotation} = {default}\n"

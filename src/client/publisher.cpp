@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/path_comparator.h"
 #include "client/placement.h"
 #include "client/relay_search.h"
 #include "client/resend_queue.h"
@@ -29,6 +30,7 @@ constexpr Duration kHalfOpenTimeout = 500ms;
 constexpr Duration kOfflineTimeout = kBurstAllowance - 1s;
 // For the output to a silent relay that the stream has left.
 constexpr Duration kMovedDeliveryTimeout = 250ms;
+constexpr Duration kSlowRelayReportTimeout = 5s;
 constexpr Duration kCongestionReportPeriod = 1s;
 
 }  // namespace
@@ -62,6 +64,7 @@ class Publisher::Session : private ConnectionHandler {
     if (connection_ && silence_.record_send(now) && !is_update_due_ && !move_) {
       timer_->arm_at(silence_.get_deadline(kIdlePingPeriod));
     }
+    compare_paths(now);  // Before this frame, behind which a Ping would wait.
     frames_.set_is_offline(silence_.get_silence(now) >= kOfflineTimeout);
     return frames_.append_frame(std::move(frame), now, connection_.get());
   }
@@ -129,7 +132,12 @@ class Publisher::Session : private ConnectionHandler {
       schedule_update();
     }
     bool is_valid = message.type == MessageType::kPong;
-    if (message.type == MessageType::kAcknowledgment) {
+    if (message.type == MessageType::kPong) {
+      paths_.record_pong(message.arrival_time, standby_.get_ready_time());
+      if (paths_.is_standby_faster()) {
+        schedule_update();
+      }
+    } else if (message.type == MessageType::kAcknowledgment) {
       const auto header = parse_header<AcknowledgmentHeader>(message);
       is_valid = header.has_value();
       handle_acknowledgment(header.value_or(AcknowledgmentHeader{}).next_sequence);
@@ -165,6 +173,7 @@ class Publisher::Session : private ConnectionHandler {
     const UplinkController& uplink = frames_.get_uplink();
     if (const std::optional<Duration> latency = uplink.get_latency()) {
       silence_.record_latency(*latency);
+      paths_.record_latency(*latency, standby_.get_round_trip());
     }
     if (uplink.has_excessive_queue()) {
       schedule_update();
@@ -241,10 +250,34 @@ class Publisher::Session : private ConnectionHandler {
       move_.reset();
       standby_.set_address(get_standby_address());
       timer_->arm_at(silence_.get_deadline(idle_period));
+      if (paths_.is_standby_faster() && !is_ending_ && standby_.is_confirmed(get_standby_address())) {
+        leave_slow_relay();
+      }
     } else {
       timer_->arm_at(now + kMovePollPeriod);
       continue_move(now);
     }
+  }
+
+  void compare_paths(TimePoint now) {
+    if (paths_.is_comparison_due(now) && connection_ && !frames_.get_uplink().get_bytes_per_second() &&
+        standby_.is_confirmed(get_standby_address())) {
+      paths_.start_comparison(now);
+      send_proto(*connection_, MessageType::kPing, wire::Ping{});
+      standby_.measure_round_trip();
+    }
+  }
+
+  void leave_slow_relay() {
+    // Otherwise it becomes the standby, to which the leader may return the stream.
+    wire::ResumeRequest report = grant_.create_resume_request();
+    report.add_unusable_relays(relay_.address());
+    slow_relay_request_ =
+        controllers_.send_request(MessageType::kResumeRequest, report, kSlowRelayReportTimeout,
+                                  [this](const auto& /*response*/) { slow_relay_request_.reset(); });
+    redirect_ = wire::REDIRECT_GRACEFUL;
+    const wire::RelayEndpoint standby = get_other_relays().front();
+    open_stream(standby, standby_.take_connection(standby.address()));
   }
 
   [[nodiscard]] bool is_relay_responsive() const {
@@ -335,6 +368,7 @@ class Publisher::Session : private ConnectionHandler {
     connection_->set_handler(*this);
     redirect_ = wire::REDIRECT_NONE;
     is_epoch_confirmed_ = false;
+    paths_.record_move();
     frames_.set_omits_payloads(false);
 
     const TimePoint now = runtime_.now();
@@ -369,6 +403,7 @@ class Publisher::Session : private ConnectionHandler {
     is_stopped_ = true;
     result_ = error;
     admission_request_.reset();
+    slow_relay_request_.reset();
     move_.reset();
     connection_.reset();
     previous_connection_.reset();
@@ -430,6 +465,8 @@ class Publisher::Session : private ConnectionHandler {
   TimePoint next_congestion_report_time_ = TimePoint::min();
   wire::Redirect redirect_ = wire::REDIRECT_NONE;
   StandbyConnection standby_;
+  PathComparator paths_;
+  std::unique_ptr<PlacementRequest> slow_relay_request_;
   std::unique_ptr<RelaySearch> move_;
   // It outlasts a search whose relay answers the probe, and then does not accept the stream.
   std::optional<TimePoint> outage_start_time_;

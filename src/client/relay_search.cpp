@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kResumeDelay = 1s;
 constexpr Duration kMinResumeInterval = 50ms;
 constexpr Duration kResumeTimeout = 5s;
+// Until the leader has answered for this long, a failed connection may be due to the publisher's own network.
+constexpr Duration kMinLeaderContact = 3s;
 
 }  // namespace
 
@@ -50,10 +52,21 @@ std::optional<wire::Error> RelaySearch::advance(const std::vector<wire::RelayEnd
   if (!resume_request_ && now >= next_resume_time_ &&
       (selector_.have_all_failed() || now - placement_time_ >= kResumeDelay)) {
     resume_request_ =
-        controllers_.send_request(MessageType::kResumeRequest, grant_.create_resume_request(), kResumeTimeout,
+        controllers_.send_request(MessageType::kResumeRequest, create_resume_request(), kResumeTimeout,
                                   [this](const auto& response) { handle_resume_response(response); });
   }
   return std::nullopt;
+}
+
+wire::ResumeRequest RelaySearch::create_resume_request() {
+  if (leader_contact_time_ && runtime_.now() - *leader_contact_time_ >= kMinLeaderContact) {
+    for (std::string& address : selector_.list_unreachable_candidates()) {
+      unreachable_relays_.insert(std::move(address));
+    }
+  }
+  wire::ResumeRequest request = grant_.create_resume_request();
+  request.mutable_unusable_relays()->Add(unreachable_relays_.begin(), unreachable_relays_.end());
+  return request;
 }
 
 void RelaySearch::handle_resume_response(const wire::PlacementResponse& response) {
@@ -61,6 +74,8 @@ void RelaySearch::handle_resume_response(const wire::PlacementResponse& response
   const TimePoint now = runtime_.now();
   next_resume_time_ = now + resume_interval_;
   resume_interval_ = std::min(2 * resume_interval_, kResumeDelay);
+  leader_contact_time_ =
+      response.has_error() ? std::nullopt : std::optional(leader_contact_time_.value_or(now));
   if (response.has_error()) {
     const wire::ErrorCode code = response.error().code();
     if (code != wire::UNAVAILABLE && code != wire::NO_CAPACITY) {

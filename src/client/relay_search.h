@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "client/relay_selector.h"
 #include "client/stream_grant.h"
@@ -24,6 +25,7 @@ class RelaySearch {
                                                    CurrentRelayState current_state);
 
  private:
+  [[nodiscard]] wire::ResumeRequest create_resume_request();
   void handle_resume_response(const wire::PlacementResponse& response);
 
   Runtime& runtime_;
@@ -37,6 +39,8 @@ class RelaySearch {
   TimePoint next_resume_time_;
   Duration resume_interval_;
   std::optional<wire::Error> refusal_;
+  std::optional<TimePoint> leader_contact_time_;  // Since when every request has brought a placement.
+  std::set<std::string> unreachable_relays_;      // Also of earlier placements.
 };
 
 }  // namespace privacy_relay

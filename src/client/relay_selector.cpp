@@ -65,6 +65,7 @@ class RelaySelector::Probe : private ConnectionHandler {
   [[nodiscard]] const std::string& get_address() const { return relay_.address(); }
   [[nodiscard]] bool has_started() const { return is_waiting_ || has_failed_ || has_yielded_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] bool is_unreachable() const { return is_unreachable_; }
   [[nodiscard]] const std::string& get_outcome() const { return outcome_; }
 
  private:
@@ -74,6 +75,7 @@ class RelaySelector::Probe : private ConnectionHandler {
   }
 
   void on_message(Connection& connection, const Message& message) override {
+    is_unreachable_ = false;
     if (!is_waiting_) {
       return;  // The standby connection had a Ping of its own outstanding.
     }
@@ -111,6 +113,7 @@ class RelaySelector::Probe : private ConnectionHandler {
       return;
     }
     outcome_ = reason;
+    is_unreachable_ = true;
     connection_.reset();
     if (!std::exchange(has_reported_failure_, true)) {
       selector_.callbacks_.on_unreachable(relay_.address(), outcome_);
@@ -136,6 +139,7 @@ class RelaySelector::Probe : private ConnectionHandler {
   std::string outcome_ = "no answer";
   bool is_connected_ = false;  // Of connection_.
   bool has_reported_failure_ = false;
+  bool is_unreachable_ = false;
   bool is_waiting_ = false;
   bool has_failed_ = false;
   bool has_yielded_ = false;
@@ -167,6 +171,16 @@ void RelaySelector::set_candidates(const std::vector<wire::RelayEndpoint>& candi
 bool RelaySelector::have_all_failed() const {
   return !probes_.empty() &&
          std::all_of(probes_.begin(), probes_.end(), [](const auto& probe) { return probe->has_failed(); });
+}
+
+std::vector<std::string> RelaySelector::list_unreachable_candidates() const {
+  std::vector<std::string> addresses;
+  for (const auto& probe : probes_) {
+    if (probe->is_unreachable()) {
+      addresses.push_back(probe->get_address());
+    }
+  }
+  return addresses;
 }
 
 std::string RelaySelector::describe_candidates() const {

@@ -33,6 +33,8 @@ class RelaySelector {
   void set_candidates(const std::vector<wire::RelayEndpoint>& candidates, CurrentRelayState current_state);
   // True if there are candidates, and the last attempt on each has failed. They are still retried.
   [[nodiscard]] bool have_all_failed() const;
+  // The addresses whose last connection has failed, and that have not answered since.
+  [[nodiscard]] std::vector<std::string> list_unreachable_candidates() const;
   // Lists each candidate with the outcome of its last attempt, for an error message.
   [[nodiscard]] std::string describe_candidates() const;
 

@@ -54,6 +54,8 @@ void StandbyConnection::on_message(Connection& connection, const Message& messag
           message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt) {
     state_ = State::kIdle;
     has_stream_ = pong->has_stream();
+    round_trip_ = message.arrival_time - ping_time_;
+    ready_time_ = pong->is_ready() ? message.arrival_time : TimePoint{};
   } else {
     on_closed(connection, {});
   }
@@ -91,7 +93,8 @@ void StandbyConnection::send_ping(const std::string& token) {
   ping.set_stream_token(token.empty() ? "" : grant_.stream_token);
   send_proto(*connection_, MessageType::kPing, ping);
   state_ = State::kAwaitingPong;
-  timer_->arm_at(runtime_.now() + kPingPeriod);
+  ping_time_ = runtime_.now();
+  timer_->arm_at(ping_time_ + kPingPeriod);
 }
 
 }  // namespace privacy_relay

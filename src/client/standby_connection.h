@@ -27,6 +27,11 @@ class StandbyConnection : private ConnectionHandler {
   [[nodiscard]] bool is_confirmed(const std::string& address) const {
     return address == address_ && connection_ && state_ == State::kIdle && has_stream_;
   }
+  // Requires is_confirmed().
+  void measure_round_trip() { send_ping({}); }
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  // The arrival of the last Pong with is_ready.
+  [[nodiscard]] TimePoint get_ready_time() const { return ready_time_; }
 
  private:
   enum class State : std::uint8_t { kConnecting, kAwaitingPong, kIdle };
@@ -44,6 +49,9 @@ class StandbyConnection : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   State state_ = State::kConnecting;
   bool has_stream_ = false;  // From the last Pong.
+  TimePoint ping_time_;
+  Duration round_trip_{};
+  TimePoint ready_time_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -95,7 +95,9 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)),
                                                 message.arrival_time, now));
   if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
-    send_acknowledgment(now);
+    // Only here: if a Pong postponed the next acknowledgment, each Ping could cause another.
+    acknowledgment_time_ = now;
+    send_acknowledgment();
   }
   return true;
 }
@@ -156,7 +158,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   pong.set_is_ready(context_.accepts_moves && (stream == nullptr || stream->has_face()));
   pong.set_has_stream(stream != nullptr && stream->can_open());
   send_proto(*connection_, MessageType::kPong, pong);
-  send_acknowledgment(context_.runtime.now());
+  send_acknowledgment();
 }
 
 // A stream token can be checked only against its stream. Without that, the answer is UNKNOWN_STREAM.
@@ -202,9 +204,8 @@ void ClientSession::send_publish_update(const wire::PublishUpdate& update) {
   }
 }
 
-void ClientSession::send_acknowledgment(TimePoint now) {
+void ClientSession::send_acknowledgment() {
   if (published_stream_ != nullptr && connection_->get_queued_bytes() <= kMaxReplyQueueBytes) {
-    acknowledgment_time_ = now;
     send_header(*connection_, MessageType::kAcknowledgment,
                 AcknowledgmentHeader{published_stream_->get_emitted_end()});
   }
@@ -268,7 +269,7 @@ void ClientSession::sweep(TimePoint now) {
       idle_duration_ = {};
     }
     if (is_throttled_) {
-      send_acknowledgment(now);  // Otherwise a publisher would take the pause for a relay failure.
+      send_acknowledgment();  // Otherwise a publisher would take the pause for a relay failure.
       is_throttled_ = !read_limiter_.has_tokens(now);
       connection_->set_reading_enabled(!is_throttled_);
     }

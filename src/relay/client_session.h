@@ -36,7 +36,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
                                                                const std::string& stream_token,
                                                                CreatorId creator, const Stream* stream) const;
   void open_publisher(const wire::PublishOpen& open);
-  void send_acknowledgment(TimePoint now);
+  void send_acknowledgment();
   // Charges a message that no token's quota has paid for.
   void limit_read_rate(const Message& message, TimePoint now);
   // Sends `error` and stops serving the client, if there is an error.

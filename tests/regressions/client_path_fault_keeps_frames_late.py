@@ -2,14 +2,17 @@
 
 Options: [--fault=delay|loss] [--delay_ms=80] [--loss_percent=5] The fault affects only packets between the
 primary and the clients. The script fails if the p99 delay from publisher to subscriber exceeds 150 ms from 10
-to 25 s after its start. --control: no fault.
+to 25 s after its start. --control: no fault. With --cli the publisher is `publish`, and the script fails
+unless the stream leaves the slow relay within 20 s.
 """
 
 import asyncio
 import socket
+import sys
 import time
 
 from harness.case import run_main
+from harness.client_processes import start_publisher
 from harness.clock import get_time
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL, get_option
@@ -17,7 +20,7 @@ from harness.processes import FORK, run_tool, start_process
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=40, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=40, core_count=2), Variant("--cli", seconds=20)]
 
 
 FAULT, DELAY, PROXY_PORT, PROXY_MARK = (
@@ -59,6 +62,17 @@ async def run_proxies(cluster, delays):
     await asyncio.sleep(120)
 
 
+def keeps_slow_relay(cluster, relays, delays):
+    start_publisher(cluster, 1)
+    time.sleep(3)
+    primary, start_time = cluster.find_relays(1)[0], get_time()
+    delays[relays.index(primary)] = 0 if IS_CONTROL else DELAY
+    while (placement := cluster.find_relays(1))[0] == primary and get_time() - start_time < 20:
+        time.sleep(0.2)
+    print(f"primary {primary}, after {get_time() - start_time:.1f} s {placement}")
+    return placement[0] == primary and not IS_CONTROL
+
+
 def main():
     with LocalCluster(3, 6, is_routed=True) as cluster:
         relays, delays = cluster.list_nodes("relay"), FORK.Array("d", 3, lock=False)
@@ -78,6 +92,8 @@ def main():
                 ),
             )
         time.sleep(3)
+        if "--cli" in sys.argv:
+            return keeps_slow_relay(cluster, relays, delays)
         publisher = RecordedPublisher(cluster, 1).wait_until_open()
         subscriber = RecordedSubscriber(cluster, 1).wait_until_open()
         time.sleep(3)

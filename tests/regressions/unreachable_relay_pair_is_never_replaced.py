@@ -1,20 +1,22 @@
 """A stream whose two relays its publisher cannot reach never gets a new pair, although four others are idle.
 
 Clients lose their path to the two relays of a running stream. Those relays still reach every node.
-With --control, they are killed instead.
+With --control, they are killed instead. With --python, the running stream has the Python publisher.
 """
 
 import subprocess
+import sys
 import time
 
 from harness.case import run_main
+from harness.client_processes import start_stream
 from harness.clock import wait_until
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.processes import run_tool, set_parent_death_signal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=80, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=2), Variant("--python", seconds=30, core_count=2)]
 
 
 def main():
@@ -27,7 +29,8 @@ def main():
                 stderr=subprocess.PIPE, text=True, preexec_fn=set_parent_death_signal,
             )
 
-        publishers = [start_publisher(1)]
+        is_python = "--python" in sys.argv
+        publishers = [start_stream(cluster, "python", 1, 300) if is_python else start_publisher(1)]
         wait_until(
             lambda: any(stream["is_active"] for stream in cluster.list_streams()), 15, "an active stream"
         )

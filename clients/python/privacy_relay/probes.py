@@ -23,13 +23,14 @@ class _Probe:
             standby_connection.on_message = self.store_pong
         self.pong: Pong | None = None
         self.has_failed = False
+        self.is_unreachable = False  # Its last connection has failed, and it has not answered since.
         self.ping_time = start_time
         self.retry_time = start_time  # Infinite while a Ping is outstanding.
         self.backoff = Backoff(0.02, 0.5)
 
     def store_pong(self, message: object) -> None:
         if isinstance(message, Pong):
-            self.pong = message
+            self.pong, self.is_unreachable = message, False
 
 
 class Prober:
@@ -69,6 +70,9 @@ class Prober:
         self.have_all_failed = all(probe.has_failed for probe in self._probes.values())
         return None
 
+    def list_unreachable_addresses(self) -> list[str]:
+        return [address for address, probe in self._probes.items() if probe.is_unreachable]
+
     def take_standby_connection(self) -> Connection | None:
         connection, self._standby_probe.connection = self._standby_probe.connection, None
         return connection
@@ -97,5 +101,6 @@ class Prober:
         elif pong or error:
             if error and not probe.has_failed and not link.is_answering():
                 logging.getLogger(__package__).warning("%s; retrying", error)
+            probe.is_unreachable = error is not None
             probe.has_failed, probe.retry_time = True, now + probe.backoff.draw_delay()
         return False

@@ -11,6 +11,7 @@ from .cluster import Cluster, Token, resolve_token, validate_creator_id
 from .connection import Connection
 from .errors import ErrorCode, RelayError
 from .frames import read_dimensions
+from .paths import PathComparator
 from .probes import Prober
 from .publisher_link import PublisherLink
 from .standby import StandbyConnection
@@ -23,6 +24,9 @@ _MAX_QUEUED_BYTES = 16 << 20
 _MAX_UNACKNOWLEDGED_COUNT = 1 << 16
 _RECONNECT_DELAY = 0.5
 _RESUME_DELAY = 1
+# Until the leader has answered for this long, a failed connection may be due to the publisher's own network.
+_MIN_LEADER_CONTACT = 3
+_RESUME_TIMEOUT = 5
 _OFFLINE_TIMEOUT = 4
 _DEFAULT_BYTES_PER_SECOND = 375_000
 _BURST_ALLOWANCE = 5
@@ -72,6 +76,8 @@ class Publisher:
         self._link: PublisherLink
         self._standby = StandbyConnection(cluster.tls_context, token)
         self._prober: Prober | None = None
+        self._paths = PathComparator()
+        self._slow_relay_task: asyncio.Task[None] | None = None
         self._task: asyncio.Task[None] | None = None
         self._resume_task: asyncio.Task[None] | None = None
         self._opened = asyncio.Event()
@@ -138,6 +144,7 @@ class Publisher:
         retained = _RetainedFrame(self._next_sequence, time.monotonic(), read_dimensions(content), content)
         self._next_sequence += 1
         self._unacknowledged.append(retained)
+        self._compare_paths()  # Before this frame, behind which a Ping would wait.
         self._send_frame(retained)
         return retained.sequence
 
@@ -210,6 +217,8 @@ class Publisher:
         finally:
             if self._report_task and self._is_ended:
                 self._report_task.cancel()
+            if self._slow_relay_task:
+                self._slow_relay_task.cancel()
             self._stop_probing()
             self._standby.close()
             self._link.connection.close()
@@ -257,9 +266,11 @@ class Publisher:
             while self._unacknowledged and self._unacknowledged[0].sequence < message.next_sequence:
                 newest = self._unacknowledged.popleft().transmission or newest
             if newest:
-                now = time.monotonic()
-                self._uplink.record_acknowledgment(newest, now)
-                self._link.round_trip = min(self._link.round_trip, now - newest.send_time)
+                self._uplink.record_acknowledgment(newest, time.monotonic())
+                self._link.round_trip = min(self._link.round_trip, self._uplink.latency)
+                self._paths.record_latency(self._uplink.latency, self._standby.round_trip)
+        elif isinstance(message, messages.Pong):
+            self._paths.record_pong(time.monotonic(), self._standby.ready_time)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
@@ -295,6 +306,8 @@ class Publisher:
         if link.is_answering() and not is_redirected:
             self._stop_probing()
             self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
+            if self._paths.is_standby_faster() and not self._is_ending and self._is_standby_confirmed():
+                self._leave_slow_relay()
             return
 
         if error and candidates and self._standby.is_confirmed(candidates[0]):
@@ -317,8 +330,34 @@ class Publisher:
         elif self._prober.have_all_failed or now - self._prober.start_time >= _RESUME_DELAY:
             self._resume_task = asyncio.create_task(self._resume_stream())
 
+    def _is_standby_confirmed(self) -> bool:
+        return any(map(self._standby.is_confirmed, self._get_other_addresses()))
+
+    def _compare_paths(self) -> None:
+        now = time.monotonic()
+        if (self._paths.is_comparison_due(now) and self._uplink.bytes_per_second is None
+                and self._is_standby_confirmed()):
+            self._paths.start_comparison(now)
+            self._link.send_message(messages.Ping())
+            self._standby.measure_round_trip(self.stream_id, self._clock.now)
+
+    def _leave_slow_relay(self) -> None:
+        if connection := self._standby.take_connection():
+            if self._slow_relay_task:
+                self._slow_relay_task.cancel()
+            self._slow_relay_task = asyncio.create_task(self._report_slow_relay(self.relay_address))
+            self._unacknowledged.clear()
+            self._move_stream(connection)
+
+    async def _report_slow_relay(self, address: str) -> None:
+        """Otherwise it stays the standby, to which the leader may return the stream."""
+        with contextlib.suppress(RelayError):
+            request = self._create_resume_request(unusable_relays=(address,))
+            await self._cluster.request_placement(request, _RESUME_TIMEOUT)
+
     def _move_stream(self, connection: Connection) -> None:
         self._stop_probing()
+        self._paths.record_move()
         self._link.connection.close_after(messages.PublishMoved(),
                                           is_backlog_obsolete=not self._link.is_answering())
         self._link = PublisherLink(connection, self._clock, self._handle_message, self._link.pong_timeout)
@@ -332,19 +371,28 @@ class Publisher:
             self._resume_task.exception()  # The relays decide from here on.
         self._prober = self._resume_task = None
 
-    def _create_resume_request(self, end_sequence: int | None = None) -> messages.ResumeRequest:
+    def _create_resume_request(self, end_sequence: int | None = None,
+                               unusable_relays: tuple[str, ...] = ()) -> messages.ResumeRequest:
         return messages.ResumeRequest(0, resolve_token(self._token), self._ticket, self._placement.generation,
-                                      end_sequence, self._stream_token)
+                                      end_sequence, self._stream_token, unusable_relays)
 
     async def _resume_stream(self) -> None:
-        backoff = Backoff(0.05, 1)
+        backoff, contact_time = Backoff(0.05, 1), math.inf
+        unreachable_addresses: set[str] = set()  # Also of earlier placements.
         while True:
+            if self._prober and self._clock.now - contact_time >= _MIN_LEADER_CONTACT:
+                unreachable_addresses.update(self._prober.list_unreachable_addresses())
+            request = self._create_resume_request(unusable_relays=tuple(sorted(unreachable_addresses)))
             try:
-                response = await self._cluster.request_placement(self._create_resume_request(), self._timeout)
+                request_time = self._clock.now
+                response = await self._cluster.request_placement(request, self._timeout)
+                is_late = self._clock.now - request_time > _RESUME_TIMEOUT
+                contact_time = self._clock.now if is_late else min(contact_time, self._clock.now)
                 self._ticket = response.ticket or self._ticket
                 if not self._adopt_placement(response.placement):
                     self._cluster.skip_controller()
             except RelayError as error:
+                contact_time = math.inf
                 is_refused = error.code in (ErrorCode.UNKNOWN_STREAM, ErrorCode.UNAUTHORIZED)
                 if error.code == ErrorCode.STREAM_REPLACED or (is_refused and not self._link.is_answering()):
                     raise

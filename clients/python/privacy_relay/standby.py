@@ -1,6 +1,7 @@
 """An idle connection that saves a move its handshake: "The standby connection" in docs/protocol.md."""
 import math
 import random
+import time
 
 from .cluster import Token, resolve_token
 from .connection import Connection
@@ -20,6 +21,9 @@ class StandbyConnection:
         self._due_time = math.inf  # Of the next connection attempt or Ping.
         self._awaits_pong = False
         self._has_stream = False
+        self._ping_time = 0.0
+        self.round_trip = 0.0
+        self.ready_time = -math.inf  # The time.monotonic() of the last Pong with is_ready.
 
     def maintain_connection(self, address: str | None, stream_id: int, now: float) -> None:
         if address != self._address:
@@ -35,11 +39,17 @@ class StandbyConnection:
         self._connection = self._connection or Connection(self._tls_context, address, "relay",
                                                           self._record_pong)
         self._connection.send_message(ping)
+        self._ping_time = time.monotonic()
         self._awaits_pong, self._due_time = True, now + _PING_INTERVAL
 
     def is_confirmed(self, address: str) -> bool:
         """Return whether the relay at `address` has the stream and has answered every Ping."""
         return address == self._address and self._has_stream and not self._awaits_pong
+
+    def measure_round_trip(self, stream_id: int, now: float) -> None:
+        """Ping at once. Requires is_confirmed()."""
+        self._due_time = now
+        self.maintain_connection(self._address, stream_id, now)
 
     def take_connection(self, address: str | None = None) -> Connection | None:
         """The caller then owns the connection, which may be half open. `address` defaults to any."""
@@ -63,3 +73,5 @@ class StandbyConnection:
     def _record_pong(self, message: object) -> None:
         self._awaits_pong = False
         self._has_stream = isinstance(message, Pong) and message.has_stream
+        self.round_trip = time.monotonic() - self._ping_time
+        self.ready_time = time.monotonic() if isinstance(message, Pong) and message.is_ready else -math.inf

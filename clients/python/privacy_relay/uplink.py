@@ -32,6 +32,7 @@ class UplinkController:
     def reset_connection(self) -> None:
         """The network may still hold the bytes in flight, so the next latency is not that of the path."""
         self.has_excessive_queue = False
+        self.latency = 0.0  # Of the last acknowledgment on this connection.
         self._acknowledged_offset = self._connection_offset = self._sent_offset
         self._queue_start_time = math.inf
 
@@ -46,7 +47,7 @@ class UplinkController:
         return Transmission(now, self._sent_offset - byte_count, self._sent_offset, self._acknowledged_offset)
 
     def record_acknowledgment(self, newest: Transmission, now: float) -> None:
-        latency = now - newest.send_time
+        latency = self.latency = now - newest.send_time
         is_path_sample = newest.start_offset == newest.acknowledged_offset != self._connection_offset
         self._base_latency = latency if is_path_sample else min(self._base_latency, latency)
         self._acknowledged_offset = newest.end_offset

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -38,7 +39,9 @@ struct StreamRecord {
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
   bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
-  StreamLoad pool_load;      // Its share of AdmittedStreams::get_total_load().
+  // The RelayAllocation::index of each relay in the publisher's last ResumeRequest.unusable_relays.
+  std::vector<std::uint32_t> unusable_relay_indexes;
+  StreamLoad pool_load;  // Its share of AdmittedStreams::get_total_load().
 
   [[nodiscard]] StreamId get_id() const { return StreamId{assignment.placement().stream_id()}; }
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }
@@ -47,6 +50,9 @@ struct StreamRecord {
     return {assignment.frames_per_second(), assignment.bytes_per_second(), 1};
   }
   [[nodiscard]] ViewerLoad get_viewer_load() const { return relays.primary->get_viewer_load(get_id()); }
+  [[nodiscard]] bool can_use_relay(const RelayAllocation& relay) const {
+    return std::ranges::count(unusable_relay_indexes, relay.index) == 0;
+  }
   [[nodiscard]] bool is_grant_of(std::uint64_t request_id) const {
     return request_id != 0 && assignment.request_id() == request_id;
   }

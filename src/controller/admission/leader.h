@@ -52,6 +52,8 @@ class Leader {
   // The requests must be valid and authorized.
   void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply);
+  // Call it before resume_stream(), which then replaces a listed standby.
+  void record_unusable_relays(StreamId id, const wire::ResumeRequest& request);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
   // A new leader may have adopted them before it read their replacement from the store.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;
 constexpr std::uint32_t kNoCapacityRetryMilliseconds = 5000;
+constexpr std::size_t kMaxUnusableRelayCount = 32;
 
 wire::Error make_retry_error(wire::ErrorCode code, const std::string& description) {
   wire::Error error = make_error(code, description);
@@ -179,6 +180,29 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
         previous == nullptr &&
         pacer_.defer_stream(runtime_.now(), StreamId{last_stream_id_}, load.frames_per_second, pool);
     create_stream(std::move(assignment), pair, is_deferred, reply);
+  }
+}
+
+void Leader::record_unusable_relays(StreamId id, const wire::ResumeRequest& request) {
+  StreamRecord* stream = table_.find_stream(id);
+  if (stream == nullptr) {
+    return;
+  }
+  std::vector<std::uint32_t> indexes;
+  for (const std::string& address : request.unusable_relays()) {
+    const auto relay = allocations_.get_all().find(address);
+    if (relay != allocations_.get_all().end() && indexes.size() < kMaxUnusableRelayCount) {
+      indexes.push_back(relay->second.index);
+    }
+  }
+  if (indexes == stream->unusable_relay_indexes) {
+    return;
+  }
+  // Like a grant, a new standby costs face loads.
+  RateLimiter& quota = grant_quotas_.get_limiter(to_integer(stream->get_creator()), runtime_.now());
+  if (quota.has_tokens(runtime_.now())) {
+    quota.consume_tokens(1, 0);
+    stream->unusable_relay_indexes = std::move(indexes);
   }
 }
 

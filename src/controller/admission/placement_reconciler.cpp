@@ -38,23 +38,25 @@ bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacemen
   return replacement != nullptr && (replacement->is_stable() || !is_live(relay));
 }
 
-// Whether a standby is available, has room for the viewers, and is in another failure domain than the
-// primary.
-using StandbyQuality = std::tuple<bool, bool, bool>;
-constexpr StandbyQuality kBestQuality{true, true, true};
+// Whether a standby is available, is usable for the publisher, has room for the viewers, and is in another
+// failure domain than the primary.
+using StandbyQuality = std::tuple<bool, bool, bool, bool>;
+constexpr StandbyQuality kBestQuality{true, true, true, true};
 
 StandbyQuality get_standby_quality(const StreamRecord& stream, const RelayAllocation* standby) {
   if (!is_available(standby)) {
     return {};
   }
-  return {true, standby->has_viewer_room(stream.get_viewer_load(), kResumeHeadroom),
+  return {true, stream.can_use_relay(*standby),
+          standby->has_viewer_room(stream.get_viewer_load(), kResumeHeadroom),
           standby->domain_index != stream.relays.primary->domain_index};
 }
 
 // The publisher of an unavailable primary may be moving to the standby now.
 bool should_keep_standby(const StreamRecord& stream) {
   return get_standby_quality(stream, stream.relays.standby) == kBestQuality ||
-         (is_available(stream.relays.standby) && !is_available(stream.relays.primary));
+         (is_available(stream.relays.standby) && stream.can_use_relay(*stream.relays.standby) &&
+          !is_available(stream.relays.primary));
 }
 
 bool is_valid(const wire::Assignment& assignment) {
@@ -475,8 +477,8 @@ void PlacementReconciler::repair_standby(StreamRecord& stream) {
   }
   installer_.withdraw_candidate(stream);
   const RelayAllocation* standby = stream.relays.standby;
-  RelayAllocation* best =
-      allocations_.select_standby(*stream.relays.primary, stream.get_load(), stream.get_viewer_load());
+  RelayAllocation* best = allocations_.select_standby(
+      *stream.relays.primary, stream.get_load(), stream.get_viewer_load(), stream.unusable_relay_indexes);
   if (!can_replace(standby, best) ||
       get_standby_quality(stream, best) <= get_standby_quality(stream, standby)) {
     return;

@@ -197,6 +197,7 @@ void PlacementService::resume_stream(const wire::TicketContent& ticket, const wi
     return;
   }
   if (!request.has_end_sequence() && !ends_.contains(StreamId{ticket.stream_id()})) {
+    leader_->record_unusable_relays(StreamId{ticket.stream_id()}, request);
     leader_->resume_stream(ticket, credential, reply);
     return;
   }

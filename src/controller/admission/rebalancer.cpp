@@ -189,7 +189,7 @@ void Rebalancer::finish_moves() {
 
 bool Rebalancer::can_serve(const RelayAllocation& target, const StreamRecord& stream) const {
   if (!target.is_available() || target.node->load.is_readiness_unstable() || target.lacks_workers() ||
-      (&target != stream.relays.standby && !target.can_load_faces())) {
+      !stream.can_use_relay(target) || (&target != stream.relays.standby && !target.can_load_faces())) {
     return false;
   }
   ViewerLoad viewers = stream.get_viewer_load();

@@ -159,16 +159,17 @@ RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::strin
 }
 
 RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load,
-                                                  const ViewerLoad& viewers) {
-  using Rank = std::tuple<bool, bool, bool, bool, bool, std::int64_t, double>;
+                                                  const ViewerLoad& viewers,
+                                                  const std::vector<std::uint32_t>& unusable_indexes) {
+  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, std::int64_t, double>;
   return select_best(allocations_, [&](const RelayAllocation& relay) -> std::optional<Rank> {
     if (relay.node_index == primary.node_index) {
       return std::nullopt;
     }
     const auto count = primary.standby_counts.find(relay.index);
-    return Rank(!relay.can_load_faces(), !has_standby_capacity(primary, relay, load),
-                relay.ejection.is_gray(), !relay.has_viewer_room(viewers, kResumeHeadroom),
-                relay.domain_index == primary.domain_index,
+    return Rank(std::ranges::count(unusable_indexes, relay.index) > 0, !relay.can_load_faces(),
+                !has_standby_capacity(primary, relay, load), relay.ejection.is_gray(),
+                !relay.has_viewer_room(viewers, kResumeHeadroom), relay.domain_index == primary.domain_index,
                 count == primary.standby_counts.end() ? 0 : count->second,
                 relay.get_utilization(relay.primary_load + relay.standby_load));
   });

@@ -112,7 +112,8 @@ class RelayAllocations {
   // see has_capacity().
   [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& zone);
   [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load,
-                                                const ViewerLoad& viewers = {});
+                                                const ViewerLoad& viewers = {},
+                                                const std::vector<std::uint32_t>& unusable_indexes = {});
 
   // True if both relays can add `load` and still take over their share of any one failure.
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);
