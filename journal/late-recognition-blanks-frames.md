@@ -6,4 +6,6 @@
 
 **Fix.** 20 ms before the deadline the frame is emitted with the creator hidden. The overloaded run was not repeated.
 
+Two tests of `test_video.py` still required the creator in every verified frame, so a noisy host could fail them. `late_releases_total` now counts such frames, and the tests excuse only that many.
+
 **Test.** `LateRecognitionHidesTheCreatorInsteadOfBlankingTheFrame`.

@@ -12,6 +12,6 @@ failed match would hide the creator for 10 frames. A frame that shows the creato
 
 **Test.** `tests/regressions/stranger_in_ellipse_is_not_held.py`.
 
-**A frame that fails.** A later reading found that a frame without a quorum recorded nothing, so a stranger in its only valid result was visible inside the ellipse in the next frame, with both policies.
+**A frame that fails.** A later reading, and an independent model test (21 of 21 frames), found that a frame without a quorum recorded nothing, so a stranger in its only valid result was visible inside the ellipse in the next frame, with both policies.
 Every valid result now records its faces, as a frame without a match does. A frame without any valid result still records none, and does not hide the creator.
-The test is `StrangerInTheOnlyResultOfAFailedFrameStaysHiddenForTenMoreFrames`.
+The tests are `stranger_of_black_frame_is_not_held.py` and `StrangerInTheOnlyResultOfAFailedFrameStaysHiddenForTenMoreFrames`.

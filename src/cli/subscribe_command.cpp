@@ -107,11 +107,15 @@ class SubscribeJob : private SubscriptionHandler {
 
   void write_frame(OutputFrame frame) {
     // The fillers of an outage already stand for the frames that were missed in it.
-    if (frame.black_reason == BlackReason::kNotRetained && filler_count_ > 0) {
+    const bool is_same_stream = std::exchange(written_stream_, frame.stream) == frame.stream;
+    const bool is_missed = frame.black_reason == BlackReason::kNotRetained ||
+                           (frame.black_reason == BlackReason::kExpired && is_same_stream);
+    if (is_missed && filler_count_ > 0) {
       --filler_count_;
       return;
     }
-    filler_count_ = 0;
+    // The frames that the outage has interrupted come first, as `deadline`.
+    filler_count_ = frame.black_reason == BlackReason::kDeadline && is_same_stream ? filler_count_ : 0;
     if (frame.frames_per_second == 0) {  // The stream ended before a relay described it.
       frame.format = sink_.get_expected_format(get_frame_format(client_.config.verifier));
       frame.frames_per_second = frame.format == FrameFormat::kPicture ? flags_.client.frames_per_second : 0;
@@ -253,6 +257,7 @@ class SubscribeJob : private SubscriptionHandler {
   bool is_resuming_ = false;        // Until a relay accepts the subscription to that stream again.
   std::string loss_;                // Fails the command even if later streams are complete.
   std::uint64_t filler_count_ = 0;  // Since the last frame.
+  StreamId written_stream_{};       // Of the last frame.
   bool is_subscribed_ = false;
   std::uint64_t frame_count_ = 0;
   std::uint64_t black_count_ = 0;

@@ -14,7 +14,7 @@ namespace privacy_relay {
 // reordered. Any other gap is either reported by libav or the variable rate of a camera.
 class FrameGapDetector {
  public:
-  explicit FrameGapDetector(double nominal_step) : nominal_step_(nominal_step) {}
+  FrameGapDetector(double nominal_step, bool is_h264) : nominal_step_(nominal_step), is_h264_(is_h264) {}
 
   // Returns true if frames may be lost before this packet. All times are in seconds.
   [[nodiscard]] bool add_packet(double time, bool is_key, bool is_reordered) {
@@ -30,6 +30,8 @@ class FrameGapDetector {
     const bool is_key_missing = !is_key && key_interval_ > 0 && !recent_steps_.empty() &&
                                 (packet_count_ == key_packet_interval_ || (is_key_due && !was_key_due_)) &&
                                 step > kShortGap * compute_median_step();
+    const bool has_loss = has_gap || is_key_missing || (is_h264_ && !is_key && may_hide_key_frame(step));
+    has_interval_loss_ |= has_loss;
     was_key_due_ = is_key_due && !is_key;
     // A media server puts its first decoding times 1 ms apart.
     if (step > kMinStep) {
@@ -37,13 +39,37 @@ class FrameGapDetector {
       recent_steps_.resize(std::min(recent_steps_.size(), kMaxStepCount));
     }
     if (is_key) {
-      key_interval_ = time - std::exchange(key_time_, time).value_or(time);
-      key_packet_interval_ = std::exchange(packet_count_, 0);
+      start_key_interval(time);
     }
-    return has_gap || is_key_missing;
+    return has_loss;
   }
 
  private:
+  // An interval with a loss may be two, and would then predict no key frame where the next one is due.
+  void start_key_interval(double time) {
+    const double interval = time - std::exchange(key_time_, time).value_or(time);
+    const std::int64_t packet_count = std::exchange(packet_count_, 0);
+    const bool is_suspect =
+        std::exchange(has_interval_loss_, false) && key_interval_ > 0 && interval > key_interval_;
+    suspect_interval_count_ = is_suspect ? suspect_interval_count_ + 1 : 0;
+    if (!is_suspect || suspect_interval_count_ > kMaxSuspectIntervalCount) {
+      key_interval_ = interval;
+      key_packet_interval_ = packet_count;
+    }
+  }
+
+  // Frame numbers restart at a key frame, and wrap at a multiple of 16. So libav misses the loss of an
+  // unpredicted one only just after a wrap. Among uneven steps, such a gap is more likely the camera's.
+  [[nodiscard]] bool may_hide_key_frame(double step) const {
+    if (packet_count_ <= kFrameNumberCycle || recent_steps_.empty()) {
+      return false;
+    }
+    const double median_step = compute_median_step();
+    const std::int64_t frame_number = packet_count_ % kFrameNumberCycle;
+    return frame_number > 0 && step > (static_cast<double>(frame_number) - 1 + kShortGap) * median_step &&
+           std::ranges::max(recent_steps_) <= kShortGap * median_step;
+  }
+
   [[nodiscard]] double compute_median_step() const {
     std::vector<double> steps = recent_steps_;
     std::ranges::sort(steps);
@@ -59,6 +85,9 @@ class FrameGapDetector {
   }
 
   static constexpr std::size_t kMaxStepCount = 15;
+  static constexpr std::int64_t kFrameNumberCycle = 16;
+  // After this many in a row, the sender has lengthened its interval.
+  static constexpr int kMaxSuspectIntervalCount = 3;
   static constexpr double kMinStep = 0.002;
   static constexpr double kOutageRatio = 3;  // To the median step.
   // In mean steps.
@@ -66,6 +95,7 @@ class FrameGapDetector {
   static constexpr double kLongGap = 8;
 
   double nominal_step_;
+  bool is_h264_;
   std::optional<double> previous_time_;
   std::optional<double> key_time_;
   std::vector<double> recent_steps_;  // Newest first.
@@ -73,6 +103,8 @@ class FrameGapDetector {
   std::int64_t key_packet_interval_ = 0;
   std::int64_t packet_count_ = 0;  // Since the last key packet.
   bool was_key_due_ = false;
+  bool has_interval_loss_ = false;  // Since the last key packet.
+  int suspect_interval_count_ = 0;
 };
 
 // Decides which decoded frames may depend on lost or invalid data. A detector misses a face that such data

@@ -181,7 +181,7 @@ class StreamDecoder {
   CodecContext decoder_;
   OrientationTracker orientation_;
   LibavFrame frame_{av_frame_alloc()};
-  FrameGapDetector gaps_{to_seconds(duration_)};
+  FrameGapDetector gaps_{to_seconds(duration_), decoder_->codec_id == AV_CODEC_ID_H264};
   DamageTracker damage_;
   std::deque<HeldPicture> held_pictures_;
   std::size_t b_frame_count_ = 0;  // At the end of held_pictures_.

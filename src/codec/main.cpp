@@ -3,6 +3,8 @@
 //   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE]   writes pictures to standard output
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
 // URL may be env:NAME.
+#include <poll.h>
+
 #include <csignal>
 #include <cstdio>
 #include <system_error>
@@ -12,9 +14,12 @@
 #include "codec/decoder.h"
 #include "codec/encoder.h"
 #include "codec/libav_log.h"
+#include "picture/drawing.h"
 
 namespace privacy_relay {
 namespace {
+
+constexpr Duration kMaxBlackInterval = 1s;
 
 void write_picture(const Buffer& picture) {
   if (std::fwrite(picture.data(), picture.size(), 1, stdout) != 1 || std::fflush(stdout) != 0) {
@@ -37,16 +42,35 @@ bool read_picture(std::vector<std::uint8_t>& picture) {
   return true;
 }
 
+// Requires that standard input is unbuffered.
+bool has_waiting_input() {
+  pollfd request{.fd = STDIN_FILENO, .events = POLLIN};
+  return poll(&request, 1, 0) == 1 && (request.revents & POLLIN) != 0;
+}
+
 // The output is opened only for the first picture, so that a failed subscription does not truncate a
 // recording.
 void encode_video(const std::string& url, const std::string& ca_path, bool is_audio_omitted) {
+  std::setvbuf(stdin, nullptr, _IONBF, 0);
   std::vector<std::uint8_t> picture;
   if (!read_picture(picture)) {
     return;
   }
   Encoder encoder(url, parse_picture_header(picture).value(), ca_path, is_audio_omitted);
+  std::optional<Duration> black_start_time;
+  Duration encoded_time{};
   do {
-    encoder.encode_picture(picture);
+    const PictureHeader header = parse_picture_header(picture).value();
+    black_start_time = header.size == kBlackPlaceholderSize
+                           ? std::optional<Duration>(black_start_time.value_or(header.timestamp))
+                           : std::nullopt;
+    // The black frames of an outage arrive at once. Encoding them all would delay the live ones for seconds.
+    const bool is_redundant = black_start_time && header.timestamp > *black_start_time + kMaxBlackInterval &&
+                              header.timestamp < encoded_time + kMaxBlackInterval && has_waiting_input();
+    if (!is_redundant) {
+      encoder.encode_picture(picture);
+      encoded_time = header.timestamp;
+    }
   } while (read_picture(picture));
   encoder.finish();
 }

@@ -164,6 +164,7 @@ void FrameScheduler::advance_held_frame(PendingFrame& frame, TimePoint now) {
   std::optional<verify::VerifiedFrame> verified =
       frame.verifier->release_frame(frame.verification, now, is_near_deadline);
   if (verified && now <= frame.deadline) {
+    context_.counters.late_releases.Increment(is_near_deadline ? 1 : 0);
     complete_frame(frame, std::move(*verified));
   } else if (now + kTickPeriod > frame.deadline) {
     fail_frame(frame, now);

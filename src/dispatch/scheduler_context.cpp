@@ -19,6 +19,9 @@ AttemptCounters::AttemptCounters(const Metrics& metrics)
       hedges(add_attempt_counter(metrics, "hedge")),
       retries(add_attempt_counter(metrics, "retry")),
       hold_canaries(metrics.add_counter("hold_canaries_total", "Canaries that followed a held frame.")),
+      late_releases(metrics.add_counter(
+          "late_releases_total",
+          "Held frames that were released near their deadline, which can hide the creator.")),
       wrong_results(add_failure_counter(metrics, "wrong")),
       refusals(add_failure_counter(metrics, "refused")),
       timeouts(add_failure_counter(metrics, "timeout")),

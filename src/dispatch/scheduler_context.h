@@ -12,6 +12,7 @@ struct AttemptCounters {
   prometheus::Counter& hedges;
   prometheus::Counter& retries;
   prometheus::Counter& hold_canaries;
+  prometheus::Counter& late_releases;
   prometheus::Counter& wrong_results;
   prometheus::Counter& refusals;
   prometheus::Counter& timeouts;

@@ -6,6 +6,9 @@
 
 namespace privacy_relay {
 
+// Of the black pictures that `subscribe` sends to its encoder, which scales them.
+inline constexpr PictureSize kBlackPlaceholderSize{2, 2};
+
 using Color = std::array<std::uint8_t, 3>;  // Y, U and V.
 
 inline constexpr Color kBlack = {16, 128, 128};

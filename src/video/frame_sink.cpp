@@ -67,7 +67,7 @@ void FrameSink::write_frame(const OutputFrame& frame) {
     return;
   }
   if (!picture_writer_) {
-    picture_writer_.emplace(output_, frame.frames_per_second);
+    picture_writer_.emplace(output_, frame.frames_per_second, encoder_ != nullptr);
   }
   picture_writer_->write_frame(frame);
 }

@@ -35,6 +35,14 @@ def measure_recording(cluster, clip_path, on_first_frame=None):
     return exposure
 
 
+def assert_creator_is_visible(cluster, exposure, frame_count):
+    """Only a frame whose recognition missed its deadline may hide the creator."""
+    verified_count = frame_count - exposure.black_count
+    late_count = cluster.relays[0].get_metric("late_releases_total")
+    min_count = max(verified_count - late_count, frame_count - FRAME_COUNT / 2)
+    assert min_count <= exposure.faces["creator"].exposed_count <= verified_count
+
+
 def test_measurement_finds_every_face_in_an_unmasked_recording(clip_path, tmp_path):
     run_ffmpeg("-i", clip_path, "-crf", 35, tmp_path / "copy.mp4")
     faces = measure_exposure(clip_path, tmp_path / "copy.mp4", "close", FRAME_RATE).faces
@@ -57,7 +65,7 @@ def test_only_the_creator_is_visible_also_while_two_of_three_workers_fail(start_
 
     exposure = measure_recording(cluster, clip_path)
     assert exposure.count_exposed_strangers() == 0
-    assert exposure.faces["creator"].exposed_count == FRAME_COUNT - exposure.black_count >= FRAME_COUNT / 2
+    assert_creator_is_visible(cluster, exposure, FRAME_COUNT)
     description = probe_video(cluster.directory / "output.mp4")
     assert [stream["codec_name"] for stream in description["streams"]] == ["h264"]
     assert "private title" in json.dumps(probe_video(clip_path)) and "private" not in json.dumps(description)
@@ -92,9 +100,8 @@ def test_strangers_policy_hides_every_face_while_one_worker_skips_them(start_clu
         time.sleep(OBSCURED_FRAME_COUNT / FRAME_RATE)
         cluster.workers[0].set_fault("skip_face")
     exposure = measure_recording(cluster, clip_path, inject_fault)
-    verified_count = frame_count - exposure.black_count
     assert exposure.count_exposed_strangers() == 0
-    assert exposure.faces["creator"].exposed_count == verified_count >= frame_count - FRAME_COUNT / 2
+    assert_creator_is_visible(cluster, exposure, frame_count)
 
 
 def test_everyone_is_hidden_without_the_recognition_model(start_cluster, clip_path):
@@ -124,7 +131,7 @@ def test_workers_of_a_local_cluster_have_a_core_for_each_slot(start_cluster):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(cores)[:2])
     try:
-        cluster = start_cluster(**{**get_video_options(), "workers": 2, "extra_arguments": []})
+        cluster = start_cluster(**{**get_video_options(), "workers": 2})
     finally:
         os.sched_setaffinity(0, cores)
     assert [worker.get_metric("worker_slots") for worker in cluster.workers] == [1, 1]

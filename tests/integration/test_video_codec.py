@@ -4,6 +4,7 @@ import os
 import select
 import struct
 import subprocess
+import zlib
 from collections import namedtuple
 
 import numpy
@@ -273,6 +274,22 @@ def test_truncated_file_yields_each_complete_picture(tmp_path, extension):
     path.write_bytes(path.read_bytes()[:int(probe_video(path)["packets"][10]["pos"])])
     result = subprocess.run([CODEC, "decode", f"file:{path}", "720", "30"], capture_output=True, timeout=30)
     assert (result.returncode, len(parse_pictures(result.stdout))) == (1, 10)
+
+
+def test_backlog_of_black_placeholders_is_encoded_once_a_second(tmp_path):
+    def create_picture(side, index, luma):
+        samples = bytes([luma]) * side**2 + b"\x80" * (side**2 // 2)
+        body = HEADER.pack(b"PIC1", 0, side, side, 40_000, 40_000 * index)[8:] + samples
+        return b"PIC1" + struct.pack("<I", zlib.crc32(body)) + body
+
+    black_pictures = [create_picture(2, index, 16) for index in range(1, 102)]
+    content = b"".join([create_picture(32, 0, 200), *black_pictures, create_picture(32, 102, 200)])
+    (tmp_path / "in").write_bytes(content)
+    with (tmp_path / "in").open("rb") as pictures:
+        run_codec("encode", f"file:{tmp_path}/out.mkv", stdin=pictures)
+    outputs = decode_pictures(tmp_path / "out.mkv")
+    assert [picture.timestamp // 40_000 for picture in outputs] == [*range(27), 51, 76, 101, 102]
+    assert [picture.samples[:32 * 32].max() > 100 for picture in outputs] == [True, *[False] * 29, True]
 
 
 @pytest.mark.parametrize("options, duration", [

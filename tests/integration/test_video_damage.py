@@ -158,12 +158,27 @@ def test_lost_frames(tmp_path, encoder, container):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no key frame is due, and frame numbers fit")
-def test_lost_key_frame_of_a_scene_cut(tmp_path):
+@pytest.mark.parametrize("key_index, lost_range, selection", [
+    (57, (57, 57), "1"), (59, (58, 60), "1"),
+    pytest.param(57, (57, 57), r"mod(n+1\,6)", marks=pytest.mark.xfail(
+        raises=AssertionError, strict=True, reason="the steps are uneven, and frame numbers fit"))])
+def test_lost_key_frame_of_a_scene_cut(tmp_path, key_index, lost_range, selection):
     path = tmp_path / "clip.ts"
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v", 70,
-               *ENCODERS["h264"], "-g", 40, "-force_key_frames", "expr:eq(n,57)", "-forced-idr", 1, path)
-    assert "!" not in classify_pictures(decode_without_frames(path, (57, 57)), decode_pictures(path))
+    run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=size=256x144:rate=30,noise=alls=20:allf=t,select={selection}",
+               "-fps_mode", "vfr", "-frames:v", 70, *ENCODERS["h264"], "-g", 40, "-force_key_frames",
+               f"expr:eq(n,{key_index})", "-forced-idr", 1, path)
+    pictures = decode_without_frames(path, lost_range)
+    assert re.fullmatch("i{57,}o+", classify_pictures(pictures, decode_pictures(path)))
+
+
+def test_lost_key_frame_after_an_earlier_one(tmp_path):
+    """With an interval of 17 the frame numbers fit, and the uneven steps hide the gap."""
+    path = tmp_path / "clip.ts"
+    run_ffmpeg("-f", "lavfi", "-i", r"testsrc2=size=256x144:rate=30,noise=alls=20:allf=t,select=mod(n+1\,6)",
+               "-fps_mode", "vfr", "-frames:v", 130, *ENCODERS["h264"], "-g", 17, path)
+    pictures = decode_without_frames(path, (34, 34), (68, 68), (102, 102))
+    classes = classify_pictures(pictures, decode_pictures(path))
+    assert "!" not in classes and classes.endswith("i"), classes
 
 
 @pytest.mark.parametrize("lost_index", [17, 34, 51, 68])

@@ -29,8 +29,7 @@ def get_video_options(policy="creator_only", model_directory="", detector="dlib"
         worker.slot_count = 2
         video = {{policy = "{policy}", model_directory = "{model_directory}", detection_height = 180}}
     """
-    return {"relays": 1, "controllers": 1, "workers": 3, "failure_domains": 3, "settings": settings,
-            "extra_arguments": ["--cores", 8]}
+    return {"relays": 1, "controllers": 1, "workers": 3, "failure_domains": 3, "settings": settings}
 
 
 def run_ffmpeg(*arguments):

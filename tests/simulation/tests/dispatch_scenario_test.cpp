@@ -41,19 +41,22 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
   for (const std::uint32_t stream_count : {120, 4}) {
     load_scenario("witness_correlated.toml");
     scenario.stream_groups.at(0).count = stream_count;
-    // One run in twelve quarantines every worker, and is black for over 2 s. Every run must recover.
-    constexpr int kSeedCount = 3;
+    // After the quarantine of every worker, a quiet relay needs 0.5 s more to collect the results that end
+    // the episode. tests/regressions/quiet_relay_recovers_late.py requires 2 s of each of its runs too.
+    const bool is_quiet = stream_count == 4;
+    const int seed_count = is_quiet ? 12 : 3;
     scenario.duration = scenario.stream_groups.at(0).stop = 14s;
-    double blank_seconds = 0;
-    for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
+    double mean_blank_seconds = 0;
+    for (int count = 0; count < seed_count; ++count, ++scenario.seed) {
       const nlohmann::json report = run_scenario(kOpaqueV1Path);
       EXPECT_EQ(report.at("wrong_frames"), 0);
       EXPECT_GT(report.at("blank_by_cause").value("unverified", 0), 0);
-      EXPECT_LT(report.at("blank_ppm"), 500'000);
-      blank_seconds += report.at("blank_ppm").get<double>() / 1e6 *
-                       to_seconds(scenario.duration - scenario.warmup) / kSeedCount;
+      const double blank_seconds =
+          report.at("blank_ppm").get<double>() / 1e6 * to_seconds(scenario.duration - scenario.warmup);
+      EXPECT_LT(blank_seconds, is_quiet ? 2.6 : 2);
+      mean_blank_seconds += blank_seconds / seed_count;
     }
-    EXPECT_LT(blank_seconds, 2);
+    EXPECT_LT(mean_blank_seconds, 2);
   }
 }
 

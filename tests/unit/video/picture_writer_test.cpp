@@ -58,6 +58,12 @@ TEST(PictureWriterTest, NextStreamContinuesTheTimestamps) {
               ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(40ms, 4, 128), FieldsAre(90ms, 4, 128)));
 }
 
+TEST(PictureWriterTest, BlackFrameHasTheDurationOfItsOwnStream) {
+  std::vector<OutputFrame> frames = {create_gray_frame(0s), {.black_reason = BlackReason::kDeadline}};
+  frames[1].frames_per_second = 10;
+  EXPECT_THAT(write_frames(frames), ElementsAre(FieldsAre(0ms, 4, 128), FieldsAre(100ms, 4, 16)));
+}
+
 TEST(PictureWriterTest, StreamWithoutAKnownSizeIsWrittenAtItsEnd) {
   EXPECT_THAT(write_frames({{.black_reason = BlackReason::kExpired}}), ElementsAre(FieldsAre(0ms, 320, 16)));
 }
