@@ -96,6 +96,8 @@ struct Scenario {
   std::uint32_t worker_count = 0;
   std::uint32_t failure_domain_count = 1;
   VerifierKind verifier = VerifierKind::kChecker;
+  // Each relay is a zone with the load shard of the same index, which shares the relay's periodic pauses.
+  bool has_colocated_clients = false;
 
   WorkerConfig worker;
   double worker_speed_spread = 0;
@@ -112,6 +114,10 @@ struct Scenario {
   [[nodiscard]] std::uint32_t get_node_count(NodeKind kind) const;
   [[nodiscard]] std::uint32_t get_failure_domain(std::uint32_t node_index) const {
     return node_index % failure_domain_count;
+  }
+  // Of a relay and its load shard. Empty without has_colocated_clients.
+  [[nodiscard]] std::string get_zone(std::uint32_t relay_index) const {
+    return has_colocated_clients ? "zone-" + std::to_string(relay_index) : "";
   }
   // The factor that scales the synthetic times of a worker.
   [[nodiscard]] double get_worker_slowdown(std::uint32_t worker_index) const;

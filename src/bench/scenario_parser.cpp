@@ -43,6 +43,7 @@ void read_cluster(TableReader table, Scenario& scenario) {
                                       .value_or(std::max(scenario.relay_count, scenario.worker_count));
   scenario.verifier =
       table.read_choice<VerifierKind>("verifier", kVerifierNames).value_or(VerifierKind::kChecker);
+  scenario.has_colocated_clients = table.read_boolean("colocated_clients").value_or(false);
   table.finish({"relays", "workers"});
 }
 

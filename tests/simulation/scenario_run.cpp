@@ -88,7 +88,9 @@ bench::PartialReport ScenarioRun::run_scenario() {
 
 void ScenarioRun::start_load() {
   const auto get_token = [](CreatorId /*creator*/) { return "token"; };
-  const auto shard_count = static_cast<std::uint32_t>(plan_.streams.size() / kStreamsPerShard + 1);
+  const auto shard_count = scenario_.has_colocated_clients
+                               ? scenario_.relay_count
+                               : static_cast<std::uint32_t>(plan_.streams.size() / kStreamsPerShard + 1);
   for (std::uint32_t index = 0; index < shard_count; ++index) {
     Runtime& runtime =
         *load_hosts_.emplace_back(&cluster_.add_host(fmt::format("load-{}", index), Role::kClient));
@@ -101,7 +103,8 @@ void ScenarioRun::start_load() {
                            .get_publish_token = get_token,
                            .get_subscribe_token = get_token,
                            .transform = cluster_.get_known_transform(),
-                           .shares_controller_connections = options_.shares_controller_connections},
+                           .shares_controller_connections = options_.shares_controller_connections,
+                           .zone = scenario_.get_zone(index)},
         faces_);
   }
 }
@@ -190,6 +193,11 @@ void ScenarioRun::set_event_active(const bench::Event& event, const std::vector<
     const SimulatedNode& node = cluster_.get_node(fault.node);
     fault.host = node.runtime;
     if (event.action != EventAction::kFault || node.worker) {
+      apply_fault(fault, is_active, network_, cluster_);
+    }
+    if (event.target == NodeKind::kRelay && event.action == EventAction::kPause && event.period &&
+        scenario_.has_colocated_clients) {
+      fault.host = load_hosts_.at(index);
       apply_fault(fault, is_active, network_, cluster_);
     }
     if (event.target == NodeKind::kWorker) {

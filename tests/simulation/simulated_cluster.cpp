@@ -153,6 +153,7 @@ void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
     options.endpoint.set_address(node.address);
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);
+    options.endpoint.set_zone(scenario_.get_zone(id.index));
     if (!node.state_file) {
       node.state_file = std::make_shared<MemoryStateFile>(node.address, ++last_disk_id_);
     }

@@ -32,8 +32,8 @@ bool needs_old_disks(const Scenario& scenario) {
   return std::ranges::count(scenario.events, EventAction::kRestartOldDisk, &Event::action) > 0;
 }
 
-EventRunner::EventRunner(RunContext& context, Coordinator& coordinator)
-    : context_(context), faults_(context) {
+EventRunner::EventRunner(RunContext& context, Coordinator& coordinator, LoadThreads& load_threads)
+    : context_(context), load_threads_(load_threads), faults_(context) {
   if (needs_old_disks(context.scenario)) {
     copy_store_disks();
   }
@@ -66,7 +66,7 @@ void EventRunner::start_event(std::size_t event_index, const std::vector<std::ui
   const std::optional<Duration> end = get_undo_time(event, context_.scenario);
   const bool is_periodic_pause = event.action == EventAction::kPause && event.period;
   if (is_periodic_pause) {
-    pausers_.emplace_back(context_, event_index, targets);
+    pausers_.emplace_back(context_, load_threads_, event_index, targets);
   }
   for (const std::uint32_t node_index : targets) {
     const std::size_t node_id = context_.get_node_id(event.target, node_index);

@@ -12,7 +12,7 @@ namespace privacy_relay::bench {
 class EventRunner {
  public:
   // Copies the data directories of local stores if an event needs an old disk.
-  EventRunner(RunContext& context, Coordinator& coordinator);
+  EventRunner(RunContext& context, Coordinator& coordinator, LoadThreads& load_threads);
 
  private:
   void copy_store_disks();
@@ -23,6 +23,7 @@ class EventRunner {
   void resume_node(std::size_t node_id);
 
   RunContext& context_;
+  LoadThreads& load_threads_;
   FaultRunner faults_;
   std::list<PeriodicPauser> pausers_;
 };

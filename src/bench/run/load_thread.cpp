@@ -72,7 +72,8 @@ std::vector<std::string> get_controller_http_addresses(const Config& config) {
 }
 
 LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uint32_t shard_index,
-                       std::uint32_t shard_count) {
+                       std::uint32_t shard_count)
+    : loop_(context.cluster.get_plan().config.key_directory, Role::kClient) {
   const TokenAuthority& tokens = context.tokens;
   LoadOptions options{
       .start_time = context.start_time,
@@ -87,32 +88,36 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
                                  CreatorId /*creator*/) { return token; },
       .transform = context.options.transform == "opaque" ? KnownTransform::kOpaque : KnownTransform::kStandIn,
       .shares_controller_connections = context.options.shares_controller_connections,
-      .zone = context.options.get_zone(context.options.host_index),
+      .zone = context.options.is_distributed() ? context.options.get_zone(context.options.host_index)
+                                               : context.scenario.get_zone(shard_index),
       .host = context.options.hosts[context.options.host_index]};
   result_ = std::async(std::launch::async, &LoadThread::run_load, this, std::cref(context), std::cref(plan),
                        std::move(options));
 }
 
+void LoadThread::pause_until(TimePoint end_time) {
+  loop_.post([end_time] { std::this_thread::sleep_for(end_time - read_boot_clock()); });
+}
+
 // Uses only the members of `context` that are constant or thread-safe.
 LoadStatistics LoadThread::run_load(const RunContext& context, const LoadPlan& plan, LoadOptions options) {
   const Config& config = context.cluster.get_plan().config;
-  EventLoop loop(config.key_directory, Role::kClient);
   if (context.options.is_distributed()) {
-    loop.set_coalescing_interval(kLoadCoalescingInterval);
+    loop_.set_coalescing_interval(kLoadCoalescingInterval);
   }
-  HttpFaceApi faces(loop, config, context.tokens);
-  const Load load(loop, context.scenario, plan, std::move(options), faces);
-  const PeriodicTimer poll_timer(loop, 100ms, [&] {
+  HttpFaceApi faces(loop_, config, context.tokens);
+  const Load load(loop_, context.scenario, plan, std::move(options), faces);
+  const PeriodicTimer poll_timer(loop_, 100ms, [&] {
     const LoadStatistics& statistics = load.get_statistics();
     progress_.admitted_streams = statistics.admitted_streams;
     progress_.frames = statistics.published_frames;
     progress_.blank_frames =
         std::accumulate(statistics.blank_frames.begin(), statistics.blank_frames.end(), std::uint64_t{0});
     if (is_aborted_ || load.is_finished()) {
-      loop.stop();
+      loop_.stop();
     }
   });
-  loop.run();
+  loop_.run();
   return load.get_statistics();
 }
 

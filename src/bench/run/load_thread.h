@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <future>
 
 #include "bench/load.h"
@@ -24,6 +25,9 @@ class LoadThread {
   LoadThread& operator=(const LoadThread&) = delete;
   ~LoadThread() { is_aborted_ = true; }
 
+  // Blocks the shard's event loop. Any thread may call it.
+  void pause_until(TimePoint end_time);
+
   [[nodiscard]] const LoadProgress& get_progress() const { return progress_; }
   [[nodiscard]] bool is_finished() const { return result_.wait_for(0s) == std::future_status::ready; }
   // Rethrows an exception of the thread.
@@ -32,10 +36,13 @@ class LoadThread {
  private:
   LoadStatistics run_load(const RunContext& context, const LoadPlan& plan, LoadOptions options);
 
+  EventLoop loop_;
   LoadProgress progress_;
   std::atomic<bool> is_aborted_ = false;
   std::future<LoadStatistics> result_;  // Its destructor joins the thread.
 };
+
+using LoadThreads = std::deque<LoadThread>;
 
 [[nodiscard]] std::vector<std::string> get_controller_http_addresses(const Config& config);
 

@@ -12,7 +12,8 @@ namespace {
 struct Transition {
   TimePoint time;
   std::size_t node_id = 0;
-  bool is_pause = false;
+  std::optional<TimePoint> pause_end_time;  // Absent if the node resumes.
+  LoadThread* colocated_clients = nullptr;
 };
 
 void apply_transitions(const std::stop_token& stop_token, Cluster& cluster,
@@ -25,21 +26,31 @@ void apply_transitions(const std::stop_token& stop_token, Cluster& cluster,
                                 [&stop_token] { return stop_token.stop_requested(); })) {
       return;
     }
-    transition.is_pause ? cluster.pause_node(transition.node_id) : cluster.resume_node(transition.node_id);
+    if (!transition.pause_end_time) {
+      cluster.resume_node(transition.node_id);
+      continue;
+    }
+    cluster.pause_node(transition.node_id);
+    if (transition.colocated_clients != nullptr) {
+      transition.colocated_clients->pause_until(*transition.pause_end_time);
+    }
   }
 }
 
 }  // namespace
 
-PeriodicPauser::PeriodicPauser(RunContext& context, std::size_t event_index,
+PeriodicPauser::PeriodicPauser(RunContext& context, LoadThreads& load_threads, std::size_t event_index,
                                const std::vector<std::uint32_t>& targets) {
+  const NodeKind kind = context.scenario.events[event_index].target;
+  const bool pauses_clients = kind == NodeKind::kRelay && context.scenario.has_colocated_clients;
   std::vector<Transition> transitions;
   for (const std::uint32_t node_index : targets) {
-    const std::size_t node_id = context.get_node_id(context.scenario.events[event_index].target, node_index);
+    const std::size_t node_id = context.get_node_id(kind, node_index);
     if (context.is_local(node_id)) {
       for (const PauseInterval& pause : list_periodic_pauses(context.scenario, event_index, node_index)) {
-        transitions.push_back({context.start_time + pause.start, node_id, true});
-        transitions.push_back({context.start_time + pause.end, node_id, false});
+        transitions.push_back({context.start_time + pause.start, node_id, context.start_time + pause.end,
+                               pauses_clients ? &load_threads.at(node_index) : nullptr});
+        transitions.push_back({context.start_time + pause.end, node_id});
       }
     }
   }

@@ -4,7 +4,7 @@
 #include <thread>
 #include <vector>
 
-#include "bench/run/run_context.h"
+#include "bench/run/load_thread.h"
 
 namespace privacy_relay::bench {
 
@@ -12,7 +12,8 @@ namespace privacy_relay::bench {
 // nodes blocks the main loop for milliseconds, which would lengthen the pauses.
 class PeriodicPauser {
  public:
-  PeriodicPauser(RunContext& context, std::size_t event_index, const std::vector<std::uint32_t>& targets);
+  PeriodicPauser(RunContext& context, LoadThreads& load_threads, std::size_t event_index,
+                 const std::vector<std::uint32_t>& targets);
 
  private:
   std::jthread thread_;

@@ -106,12 +106,16 @@ ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& op
       cluster.role_hosts[*role] = indexes;
     }
   }
+  if (scenario.has_colocated_clients && (options.is_distributed() || options.load_thread_count != 0)) {
+    throw std::runtime_error("colocated_clients cannot be combined with --hosts or --load-threads");
+  }
   ClusterPlan plan = plan_cluster(cluster);
   for (NodePlan& node : plan.nodes) {
     if (node.role == Role::kWorker) {
       node.arguments.insert(node.arguments.end(),
                             {"--slowdown", fmt::to_string(scenario.get_worker_slowdown(node.index))});
-    } else if (const std::string zone = options.get_zone(node.host_index);
+    } else if (const std::string zone = options.is_distributed() ? options.get_zone(node.host_index)
+                                                                 : scenario.get_zone(node.index);
                node.role == Role::kRelay && !zone.empty()) {
       node.arguments.insert(node.arguments.end(), {"--zone", zone});
     }
@@ -122,6 +126,9 @@ ClusterPlan plan_scenario_cluster(const Scenario& scenario, const RunOptions& op
 std::uint32_t get_load_thread_count(const Scenario& scenario, const RunOptions& options) {
   if (options.load_thread_count != 0) {
     return options.load_thread_count;
+  }
+  if (scenario.has_colocated_clients) {
+    return scenario.relay_count;
   }
   double thread_count = 0;
   for (const StreamGroup& group : scenario.stream_groups) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <list>
 #include <nlohmann/json.hpp>
 
 #include "bench/run/cluster_setup.h"
@@ -147,7 +146,7 @@ class ScenarioRun {
     start_load_threads();
     schedule_host_samples(context_);
     const NodeMonitor nodes(context_);
-    const EventRunner events(context_, coordinator_);
+    const EventRunner events(context_, coordinator_, load_threads_);
     std::optional<EventScheduler> scheduler;
     if (options_.host_index == 0) {
       scheduler.emplace(context_, coordinator_);
@@ -218,7 +217,7 @@ class ScenarioRun {
   Coordinator coordinator_{context_};
   std::optional<double> start_unix_time_;
   bool is_aborting_ = false;
-  std::list<LoadThread> load_threads_;
+  LoadThreads load_threads_;
 };
 
 }  // namespace
