@@ -268,8 +268,9 @@ void WorkerPool::update_affinity_candidates() {
   affinity_candidates_.clear();
   for (const auto& [incarnation, member] : members_) {
     if (member.is_selected && !has_failed(member)) {
-      affinity_candidates_.push_back(
-          {member.link->get_name_hash(), member.link->get_source().failure_domain_hash, member.link.get()});
+      affinity_candidates_.push_back({member.link->get_name_hash(),
+                                      member.link->get_source().failure_domain_hash,
+                                      member.link->get_slot_count(), member.link.get()});
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "dispatch/worker_ranking.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "base/mix_bits.h"
@@ -57,8 +58,13 @@ WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate>
   const auto get_score = [&](const AffinityCandidate& candidate) {
     return mix_bits(creator_hash ^ candidate.name_hash);
   };
+  // A worker ranks first in proportion to its slots. For equal slot counts, this is the order of the scores.
+  const auto get_weighted_score = [&](const AffinityCandidate& candidate) {
+    return std::log(std::ldexp(static_cast<double>(get_score(candidate)), -64)) / candidate.slot_count;
+  };
   const auto is_better = [&](const AffinityCandidate& left, const AffinityCandidate& right) {
-    return get_score(left) > get_score(right);
+    return left.slot_count == right.slot_count ? get_score(left) > get_score(right)
+                                               : get_weighted_score(left) > get_weighted_score(right);
   };
   absl::InlinedVector<AffinityCandidate, kShortlistFactor * kAffinitySetSize> shortlist(kShortlistFactor *
                                                                                         count);

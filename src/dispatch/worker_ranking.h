@@ -10,10 +10,11 @@
 
 namespace privacy_relay::dispatch {
 
-// Copies of a link's hashes, so that ranking reads contiguous memory.
+// Copies of a link's properties, so that ranking reads contiguous memory.
 struct AffinityCandidate {
   std::uint64_t name_hash;
   std::uint64_t failure_domain_hash;
+  double slot_count;
   WorkerLink* link;
 };
 
@@ -32,8 +33,8 @@ class WitnessPairFinder {
   std::array<WorkerLink*, 2> pair_{};
 };
 
-// Selects up to `count` workers for a creator by rendezvous hashing, spread over failure domains. They
-// include a pair that can confirm each other's results, if `candidates` does.
+// Selects up to `count` workers for a creator by rendezvous hashing, weighted by slots and spread over
+// failure domains. They include a pair that can confirm each other's results, if `candidates` does.
 [[nodiscard]] WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate> candidates,
                                          std::size_t count);
 
