@@ -5,3 +5,14 @@
 - **Cause.** Frames reach a worker in batches, whose last results see few busy slots. At half load Little's law therefore gave 11,600 for a pool of 9,600, and a surge gets all its grants at that load.
 - **Fix.** Rule 4 of [capacity-of-each-worker.md](capacity-of-each-worker.md).
 - **Tests.** `SurgeIsAdmittedBeyondTheRoundTripOnlyAsItsLoadIsMeasured`, and the check "over-admission" of `reconnect_storm`.
+
+## The last 15%
+
+- **Symptom.** The storm still admitted 1.12 to 1.15 times the reported room: on an idle machine 8,040 frames/s, against a limit that then settled at 7,124.
+  In the simulator, frames that arrive every 12 ms gave 308 streams, where the pool serves about 315 and its limit is 247.
+- **Cause.** Rule 4 assumes that the error of Little's law ends near the limit. With batches it lasts until the pool is nearly full.
+- **Fix.** A worker reports for how long each attempt held its slot, and admission uses at least that time. It counts for at most the round trip, so a false report gains
+  nothing. Shedding does not use it. The simulated surge admits 245 to 247 streams in 8 seeds.
+- **Rejected, on paper.** Smaller steps of rule 4 do not remove a lasting error. The kernel's round-trip time measures only the way to a proxy.
+- **Cost.** A flag in `Dispatch`, and the upper half of a counter in `Result`. Earlier workers and relays report no slot time, and are admitted as before.
+- **Tests.** `SurgeWhoseFramesArriveInBatchesLeavesTheReserve`, which runs `scenarios/extra/batched_surge.toml`.

@@ -76,11 +76,14 @@ void fill_sums(const std::vector<WorkerInterval>& workers, double max_headroom, 
     total.service_seconds += sums.service_seconds;
     total.squared_service_seconds += sums.squared_service_seconds;
     total.queue_wait_seconds += sums.queue_wait_seconds;
+    total.occupied_seconds += sums.occupied_seconds;
   }
   if (const double count = total.result_count; count > 0) {
     const double variance =
         total.squared_service_seconds / count - std::pow(total.service_seconds / count, 2);
     const double slot_seconds = compute_pool_slot_seconds(workers);
+    total.occupied_seconds *=
+        count * slot_seconds / std::max(total.service_seconds, WorkerMeter::kMinSlotSeconds);
     total.service_seconds = count * slot_seconds;
     total.squared_service_seconds = count * (slot_seconds * slot_seconds + variance);
     total.backlogged_count = count * backlogged_slot_count / slot_count;
@@ -92,6 +95,7 @@ void fill_sums(const std::vector<WorkerInterval>& workers, double max_headroom, 
   report.set_service_seconds(total.service_seconds);
   report.set_squared_service_seconds(total.squared_service_seconds);
   report.set_queue_wait_seconds(total.queue_wait_seconds);
+  report.set_occupied_seconds(total.occupied_seconds);
   report.set_worker_share(total.worker_share);
 }
 

@@ -78,7 +78,8 @@ bool WorkerLink::has_creators() const {
 
 // This relay's own attempts are subtracted, because selection adds their exact current number.
 void WorkerLink::record_load_report(TimePoint now, const ResultHeader& header) {
-  const double own_count = pending_count_ - std::min(pending_burst_count_, header.queued_burst_count);
+  const double own_count =
+      pending_count_ - std::min<std::uint32_t>(pending_burst_count_, header.queued_burst_count);
   const double other_count = static_cast<double>(header.busy_slot_count) + header.queued_count - own_count;
   // A refusal counts as a full worker whatever the report claims, so one that refuses everything is avoided.
   const bool is_refusal = header.status != ResultStatus::kOk && header.status != ResultStatus::kPatch &&
@@ -152,11 +153,12 @@ std::uint32_t WorkerLink::take_frame_count() {
 void WorkerLink::send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification,
                                Duration remaining, std::uint32_t flags) {
   const bool has_reference = !verification.face->reference.empty() && !get_verifier().is_reference_secret();
-  const DispatchHeader header{.attempt_id = attempt_id,
-                              .binding = verification.binding,
-                              .creator = verification.face->creator,
-                              .remaining_microseconds = to_wire_microseconds(remaining),
-                              .flags = flags | (has_reference ? 0 : kDispatchNoReference)};
+  const DispatchHeader header{
+      .attempt_id = attempt_id,
+      .binding = verification.binding,
+      .creator = verification.face->creator,
+      .remaining_microseconds = to_wire_microseconds(remaining),
+      .flags = flags | kDispatchAllowSlotTime | (has_reference ? 0 : kDispatchNoReference)};
   last_attempt_time_ = context_.runtime.now();
   send_header(*connection_, MessageType::kDispatch, header, verification.payload);
 }

@@ -35,6 +35,7 @@ Duration WorkerMeter::record_result(const ResultSample& sample) {
   sums_.backlogged_count += wait > kBacklogWait && !has_queue && !sample.is_cold ? 1 : 0;
   sums_.service_seconds += service_seconds;
   sums_.squared_service_seconds += service_seconds * service_seconds;
+  sums_.occupied_seconds += std::min(to_seconds(header.slot_time * kSlotTimeUnit), service_seconds);
   sums_.queue_wait_seconds += to_seconds(sample.get_queue_wait());
   sums_.worker_share += 1 / std::min(header.busy_slot_count + 1.0, slot_count_);
   // Single results vary, so their bound is lower than that of the mean.

@@ -34,6 +34,7 @@ class WorkerMeter {
     double squared_service_seconds = 0;
     double queue_wait_seconds = 0;
     double worker_share = 0;
+    double occupied_seconds = 0;
   };
 
   explicit WorkerMeter(double slot_count) : slot_count_(slot_count) {}

@@ -40,6 +40,10 @@ inline constexpr std::uint32_t kDispatchNoReference = 1U << 0U;
 inline constexpr std::uint32_t kDispatchBurst = 1U << 2U;
 // The worker may answer with ResultStatus::kPatch.
 inline constexpr std::uint32_t kDispatchAllowPatch = 1U << 3U;
+// The worker may set ResultHeader::slot_time, which earlier relays read as part of queued_burst_count.
+inline constexpr std::uint32_t kDispatchAllowSlotTime = 1U << 4U;
+
+inline constexpr Duration kSlotTimeUnit = 10us;
 
 // Followed by the input frame. An attempt whose face is still loading waits for that load.
 // The worker answers every attempt with exactly one kResult.
@@ -79,7 +83,8 @@ struct ResultHeader {
   ResultStatus status = ResultStatus::kOk;
   std::uint16_t busy_slot_count = 0;  // After this attempt has released its slot.
   std::uint32_t queued_count = 0;     // Queued attempts and face loads, without kDispatchBurst attempts.
-  std::uint32_t queued_burst_count = 0;
+  std::uint16_t queued_burst_count = 0;
+  std::uint16_t slot_time = 0;  // For how long the attempt held its slot, in kSlotTimeUnit, or 0.
 };
 
 }  // namespace privacy_relay

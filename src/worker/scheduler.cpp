@@ -246,6 +246,8 @@ void Scheduler::send_result(const Attempt& attempt, ResultStatus status, const B
                             TimePoint start_time) {
   metrics_.results[to_integer(status == ResultStatus::kPatch ? ResultStatus::kOk : status)]->Increment();
   const std::size_t burst_count = queue_.get_burst_count();
+  const Duration slot_time =
+      (attempt.header.flags & kDispatchAllowSlotTime) != 0 ? runtime_.now() - start_time : Duration{};
   const ResultHeader header{
       .attempt_id = attempt.header.attempt_id,
       .binding = output.binding,
@@ -253,7 +255,8 @@ void Scheduler::send_result(const Attempt& attempt, ResultStatus status, const B
       .status = status,
       .busy_slot_count = static_cast<std::uint16_t>(get_busy_slot_count()),
       .queued_count = static_cast<std::uint32_t>(queue_.size() - burst_count + queued_loads_.size()),
-      .queued_burst_count = static_cast<std::uint32_t>(burst_count)};
+      .queued_burst_count = static_cast<std::uint16_t>(std::min<std::size_t>(burst_count, UINT16_MAX)),
+      .slot_time = static_cast<std::uint16_t>(std::min<std::int64_t>(slot_time / kSlotTimeUnit, UINT16_MAX))};
   sink_.send_result(attempt.session, header, output.frame);
 }
 

@@ -16,7 +16,7 @@ inline constexpr double kSheddingUtilization = 0.92;
 // In dispatches per second. The loss that the reserve exists for does not lower it, so that streams which end
 // meanwhile can be replaced.
 [[nodiscard]] inline double get_admission_limit(const PoolCapacity& pool) {
-  return kAdmissionUtilization * pool.get_usable_fraction(true) * pool.get_total() /
+  return kAdmissionUtilization * pool.get_usable_fraction(true) * pool.get_confirmed_total() /
          std::max(pool.get_remaining_fraction(), kMinRemainingFraction);
 }
 

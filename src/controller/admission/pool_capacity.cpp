@@ -84,6 +84,7 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   };
   update_average(service_seconds_, rates.service_seconds / rates.results);
   update_average(squared_service_seconds_, rates.squared_service_seconds / rates.results);
+  update_average(occupied_seconds_, rates.occupied_seconds / rates.results);
   update_average(share_per_worker_, rates.worker_share / peak_worker_count_);
   const double slow_gain = elapsed_seconds / to_seconds(kMaxAveragingDuration);
   earlier_slot_seconds_ = std::lerp(earlier_slot_seconds_, get_slot_seconds(), slow_gain);
@@ -124,6 +125,7 @@ PoolCapacity::Rates PoolCapacity::sum_rates(TimePoint now, const Membership& mem
     rates.service_seconds += frequency * report.service_seconds();
     rates.squared_service_seconds += frequency * report.squared_service_seconds();
     rates.queue_wait_seconds += frequency * report.queue_wait_seconds();
+    rates.occupied_seconds += frequency * report.occupied_seconds();
     rates.worker_share += frequency * report.worker_share();
   }
   return rates;
@@ -172,17 +174,25 @@ double PoolCapacity::get_service_deviation() const {
   return std::sqrt(std::max(squared_service_seconds_ - service_seconds_ * service_seconds_, 0.0));
 }
 
+double PoolCapacity::compute_total(double slot_seconds) const {
+  return is_measured()
+             ? (1 - unpaired_fraction_) * std::max(slot_count_ / slot_seconds - canaries_per_second_, 0.0)
+             : 0;
+}
+
 double PoolCapacity::get_total() const {
-  return (1 - unpaired_fraction_) * std::max(slot_count_ * get_slot_capacity() - canaries_per_second_, 0.0);
+  return compute_total(get_slot_seconds());
+}
+
+double PoolCapacity::get_confirmed_total() const {
+  return compute_total(get_confirmed_slot_seconds());
 }
 
 // The face loads after a loss of workers make the round trip the lower estimate. That step is no slowdown.
 double PoolCapacity::get_sustained_total() const {
   const double slowdown_seconds = std::max(service_seconds_ - earlier_service_seconds_, 0.0);
   const double slot_seconds = std::max(earlier_slot_seconds_ + slowdown_seconds, backlog_slot_seconds_);
-  return is_measured() ? std::max(get_total(), (1 - unpaired_fraction_) *
-                                                   (slot_count_ / slot_seconds - canaries_per_second_))
-                       : 0;
+  return std::max(get_total(), compute_total(slot_seconds));
 }
 
 // The error is three standard errors of slot times whose deviation is a third of their mean.

@@ -22,6 +22,9 @@ class PoolCapacity {
 
   // Without the share that canaries take.
   [[nodiscard]] double get_total() const;
+  // Like get_total(), but its slot time is at least the one that the workers report. Busy slots alone
+  // overstate the capacity while frames arrive in batches, whose last results see few of them.
+  [[nodiscard]] double get_confirmed_total() const;
   // Like get_total(), but its slot time rises at first only by as much as the round trip does.
   [[nodiscard]] double get_sustained_total() const;
   [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / get_slot_seconds() : 0; }
@@ -42,9 +45,10 @@ class PoolCapacity {
   [[nodiscard]] double get_unpaired_fraction() const { return unpaired_fraction_; }
   // False while there are workers and no result, or the relays are still discovering the workers.
   [[nodiscard]] bool is_known() const { return !is_discovering_ && (is_measured() || slot_count_ == 0); }
-  // The share of get_total() that the round trip alone shows. The rest is extrapolated from busy slots.
+  // The share of get_confirmed_total() that the round trip alone shows. The rest is extrapolated from busy
+  // slots.
   [[nodiscard]] double get_proven_fraction() const {
-    return is_measured() ? std::min(get_slot_seconds() / service_seconds_, 1.0) : 1;
+    return is_measured() ? std::min(get_confirmed_slot_seconds() / service_seconds_, 1.0) : 1;
   }
   // The time of a frame and of the canary that follows it on a worker, if they share one slot. Otherwise 0.
   [[nodiscard]] double get_serial_canary_seconds() const {
@@ -71,6 +75,7 @@ class PoolCapacity {
     double service_seconds = 0;
     double squared_service_seconds = 0;
     double worker_share = 0;
+    double occupied_seconds = 0;
     double queue_wait_seconds = 0;
   };
 
@@ -79,6 +84,10 @@ class PoolCapacity {
   void update_backlog_limit(TimePoint now, double elapsed_seconds);
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
   [[nodiscard]] double get_slot_seconds() const;
+  [[nodiscard]] double get_confirmed_slot_seconds() const {
+    return std::max(get_slot_seconds(), occupied_seconds_);
+  }
+  [[nodiscard]] double compute_total(double slot_seconds) const;
   [[nodiscard]] double get_service_deviation() const;
 
   Rates rates_;
@@ -100,6 +109,7 @@ class PoolCapacity {
   double service_seconds_ = 0;
   double squared_service_seconds_ = 0;
   double share_per_worker_ = 0;
+  double occupied_seconds_ = 0;
   double canaries_per_second_ = 0;
   // Moving averages over the longest averaging duration.
   double earlier_slot_seconds_ = 0;

@@ -40,6 +40,10 @@ TEST(AdmissionScenario, SlowFaceLoads) {
   expect_scenario_passes(load_extra_scenario("slow_face_loads_surge"));
 }
 
+TEST(AdmissionScenario, SurgeWhoseFramesArriveInBatchesLeavesTheReserve) {
+  expect_scenario_passes(load_extra_scenario("batched_surge"));
+}
+
 TEST(AdmissionScenario, DistantWorkers) {
   bench::Scenario scenario = load_extra_scenario("slow_face_loads_surge");
   scenario.worker.reference_load = 20ms;

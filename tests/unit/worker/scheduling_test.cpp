@@ -15,6 +15,13 @@ TEST_F(WorkerTest, RunsOneAttemptInEachSlot) {
   EXPECT_EQ(expect_result(ids[2]).wait_microseconds, 10'000U);
 }
 
+TEST_F(WorkerTest, ReportsTheSlotTimeOnlyIfTheRelayAllowsIt) {
+  start_worker();
+  const std::array ids = {dispatch(), dispatch(140ms, kDispatchAllowSlotTime)};
+  EXPECT_EQ(expect_result(ids[0]).slot_time, 0);
+  EXPECT_EQ(expect_result(ids[1]).slot_time * kSlotTimeUnit, 10ms);
+}
+
 TEST_F(WorkerTest, ServesInDeadlineOrderWithBurstAttemptsLast) {
   start_worker();
   const std::array ids = {dispatch(), dispatch(128ms, kDispatchBurst), dispatch(130ms), dispatch(90ms)};
