@@ -119,6 +119,23 @@ which do not share the relay's host, on a dead relay. Not tried: a publisher tha
 The refusals had another cause. A log of the admission limit showed it between 255,000 and 296,000 frames/s around a load of 275,000, and a request during a dip got the final
 `NO_CAPACITY`. It now gets `UNAVAILABLE` while it would have fitted shortly before. Both later full runs had no `NO_CAPACITY`, but neither had that of 0.3.0.
 
+### A zone keeps its last relay
+
+Ejection for stalls and for missed deadlines is now undone too, unless the zone has a healthy relay or the relay is cut off from the workers. Phones are thereby not left on a dead relay, but they
+are left on a stalling one, as in 0.3.0. The relay cannot tell the two kinds of clients apart: a stalled virtual machine also stamps remote frames only when it resumes.
+
+`stalling_hosts.toml` stops three of ten relays together with their own clients. Real processes on 32 cores, alternating, with under 1% steal; 0.3.0 had only the new key of `bench` added:
+
+| | Blanks per million | Longest blank run, ms | p99 delay, ms | Moved streams |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 55,339 / 54,729 / 54,695 | 200 / 200 / 200 | 196 / 195 / 195 | 0 |
+| Now | 54,032 / 54,539 / 52,997 | 133 / 167 / 167 | 180 / 180 / 178 | 0 |
+
+One machine has no link that a moved stream would cross twice, so this shows only that such relays keep their streams at no greater cost. Nothing has run on many hosts since.
+
+The same rule now decides the return. Before, the exception for zones only prevented an ejection, so a distant zone's relay stayed ejected for good after one stall. An independent model
+test of the frame path found that; `distant_zone_relay_never_returns` shows it.
+
 ## Costs
 
 - One long pause ejects a relay for about 3.5 s after it has resumed. In the simulated `stream_ends.toml`, half of the relays pause and then the

@@ -15,7 +15,14 @@
   the workers still lower the median.
 - **Tests.** `GrayRelayTest.MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream`, and the regression case
   `healthy_relay_shed_for_partitioned_peers`. `OutageOfEveryWorkerMovesNothing` checks the opposite direction.
-- **Expected failures.** `MajorityThatReachesNoWorkerIsBlackForUnderASecond` has the limit that only the first attempt met. `RestartOfEveryWorkerMovesNothing` also failed before
-  this fix, in 5 of 5 seeds: a relay that reconnects much later than the others is ejected.
 - **The end of an outage.** An outage of every worker still moved streams in 4 of 96 seeds. The 2 s kept the cut-off relays in the median, but they were still judged once most had recovered.
   A relay without a usable worker is now not gray until some relay has had one for 2 s. Seeds 1 to 100 move nothing. The test runs seeds 1 to 5.
+
+## The 2 s of black, and the restart of every worker
+
+- **Causes.** Waiting 1.5 s without a sample was the only way to tell a cut-off majority from an outage that the last relay had yet to notice. And the
+  2 s after an outage protected only relays without a usable worker, not those that had one again and were still gray.
+- **Fix.** Evidence replaces the wait: a relay is cut off once another has had a result in a report interval that began after the loss. In an outage no relay has
+  one. In the 2 s after an outage, no relay is newly ejected.
+- **Tests.** `MajorityThatReachesNoWorkerIsBlackForUnderASecond` and `RestartOfEveryWorkerMovesNothing` were expected failures. With their limits unchanged they and
+  `OutageOfEveryWorkerMovesNothing` pass for 32 of 32 other seeds.

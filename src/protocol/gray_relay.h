@@ -20,12 +20,6 @@ namespace privacy_relay {
   return std::min(delay.widespread_microseconds(), delay.p95_microseconds()) * 1us;
 }
 
-// True if the relay has had no canary result for so long that both delays are at their maximum. If the
-// workers themselves have failed, every other relay has noticed that by then.
-[[nodiscard]] inline bool is_cut_off(const wire::CanaryDelay& delay) {
-  return !delay.has_usable_worker() && get_lower_delay(delay) == get_higher_delay(delay);
-}
-
 // The canary delay that is clearly worse than `peer_delay`.
 [[nodiscard]] constexpr Duration get_gray_threshold(Duration peer_delay) {
   return peer_delay * 3 / 2 + 30ms;

@@ -62,8 +62,9 @@ void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, T
     context_.metrics.duplicate_frames.Increment();
     return;
   }
-  const TimePoint arrival_time = arrival_estimator_.estimate_arrival(receive_time, context_.poll_time, now);
   const Duration age = std::chrono::microseconds(header.age_microseconds);
+  const TimePoint arrival_time = arrival_estimator_.estimate_arrival(
+      receive_time, context_.polls.get_poll_time(), now, age >= kFrameDeadline);
   // The estimate and the age may both include the wait at the publisher, so they are not added.
   const TimePoint deadline = std::min(arrival_time, receive_time - age) + kFrameDeadline;
   OutputSlot slot{

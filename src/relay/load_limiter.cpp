@@ -28,18 +28,22 @@ void LoadLimiter::apply_limit(double frames_per_second) {
 void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
   utilization_ += (sample.utilization - utilization_) * kUtilizationGain;
   const bool is_busy = sample.utilization > kBusyUtilization;
-  idle_duration_ = is_busy ? Duration{} : idle_duration_ + std::min(sample.elapsed, kMaxSampleDuration);
+  const Duration sample_duration = std::min(sample.elapsed, kMaxSampleDuration);
+  idle_duration_ = is_busy ? Duration{} : idle_duration_ + sample_duration;
   // Frames that stay late while nothing is busy have slow workers, which shedding does not cure.
   const bool is_late =
       sample.frame_count == 0
           ? is_busy
           : idle_duration_ < kInterval / 2 && static_cast<double>(sample.late_frame_count) >=
                                                   kMaxLateFraction * static_cast<double>(sample.frame_count);
-  // Dropping expired frames gives an overloaded loop moments of idle time, so one such sample resets nothing.
-  backlog_duration_ += std::min(sample.elapsed, kMaxSampleDuration) * (is_late && is_busy ? 1
-                                                                       : is_late          ? 0
-                                                                                          : -1);
-  backlog_duration_ = std::max(backlog_duration_, Duration{});
+  // Dropping expired frames gives an overloaded loop moments of idle time, so those alone reset nothing. With
+  // frames on time as well, the backlog has cleared, and repeated stalls must not add up to an overload.
+  if (is_busy) {
+    backlog_duration_ =
+        std::max(backlog_duration_ + (is_late ? sample_duration : -sample_duration), Duration{});
+  } else if (!is_late) {
+    backlog_duration_ = {};
+  }
   has_backlog_ = is_late && is_busy;
 
   // As in CoDel, a loop that is known to be overloaded gets less time.

@@ -78,6 +78,8 @@ class Relay::Server : private ControllerLinks::Observer {
             [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); })),
         readiness_timer_(runtime, kReadinessPeriod,
                          [this] {
+                           context_.polls.record_tick(context_.runtime.now(),
+                                                      context_.runtime.get_idle_time());
                            measure_delay();
                            update_readiness();
                          }),
@@ -132,7 +134,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
   void measure_delay() {
     const wire::CanaryDelay& delay = *load_.mutable_canary_delay() = dispatcher_->measure_canary_delay();
-    ejection_.record_delay(delay);
+    ejection_.record_delay(context_.runtime.now(), delay);
     dispatcher_->set_relay_health(ejection_.get_health());
     const bool is_ejected = ejection_.should_redirect();
     // A relay that is proving its health keeps the cause of its ejection.
@@ -158,7 +160,6 @@ class Relay::Server : private ControllerLinks::Observer {
     // A gray relay would finish its frames late, and subscribers would delay the following ones for them.
     const wire::Redirect redirect = ejection_.should_redirect() ? wire::REDIRECT_IMMEDIATE : drain_redirect;
     const TimePoint now = context_.runtime.now();
-    context_.poll_time = now;
     has_been_ready_ = has_been_ready_ || redirect == wire::REDIRECT_NONE;
     if (has_been_ready_ &&
         (drain_redirect == wire::REDIRECT_IMMEDIATE || ejection_.is_suspect_without_leader())) {

@@ -2,6 +2,7 @@
 
 #include "protocol/client.pb.h"
 #include "protocol/request_quotas.h"
+#include "relay/arrival_estimator.h"
 #include "relay/relay.h"
 #include "relay/relay_metrics.h"
 
@@ -39,8 +40,7 @@ struct RelayContext {
   absl::btree_map<StreamId, std::size_t>
       viewer_connection_counts;  // By the stream of their first subscription.
   std::uint32_t teardown_budget = kTeardownsPerSweep;
-  // The last run of a short timer. Timers follow reads, so the connections had been read by then.
-  TimePoint poll_time = runtime.now();
+  PollTracker polls{runtime.now()};
 };
 
 }  // namespace privacy_relay::relay

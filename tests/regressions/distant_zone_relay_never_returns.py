@@ -22,7 +22,7 @@ from harness.processes import FORK, start_process
 from harness.summaries import format_summary
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=45, core_count=2, xfail="intermittent")]
+VARIANTS = [Variant(seconds=45, core_count=2)]
 
 
 DELAY_SECONDS = 0.06

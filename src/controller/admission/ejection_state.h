@@ -25,6 +25,10 @@ class EjectionState {
     }
   }
 
+  void record_workers(TimePoint now, bool has_usable_worker) {
+    worker_loss_time_ = has_usable_worker ? TimePoint::max() : std::min(worker_loss_time_, now);
+  }
+
   void set_ejected(TimePoint now, bool is_ejected) {
     if (std::exchange(is_ejected_, is_ejected) == is_ejected) {
       return;
@@ -43,6 +47,7 @@ class EjectionState {
   [[nodiscard]] bool was_gray_recently(TimePoint now) const {
     return is_gray_ || now - change_time_ < kMinBackoff;
   }
+  [[nodiscard]] bool has_had_no_worker_since(TimePoint time) const { return worker_loss_time_ <= time; }
   [[nodiscard]] bool is_gray() const { return is_gray_; }
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }
   // The share of its capacity that the relay may use.
@@ -62,6 +67,7 @@ class EjectionState {
   TimePoint return_time_;  // While ejected, the time of the ejection.
   Duration backoff_{};     // For how long an ejected relay must be healthy. It doubles with each relapse.
   double load_fraction_ = 1;
+  TimePoint worker_loss_time_ = TimePoint::max();
 };
 
 }  // namespace privacy_relay::controller

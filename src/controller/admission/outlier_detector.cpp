@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "protocol/gray_relay.h"
 
 namespace privacy_relay::controller {
@@ -9,6 +11,22 @@ namespace {
 
 // After an outage of all workers, the relays reconnect within this time of each other.
 constexpr Duration kReconnectionDuration = 2s;
+
+const wire::CanaryDelay& get_delay(const RelayAllocation* relay) {
+  return relay->node->load.canary_delay();
+}
+
+// Returns a time after which one of `relays` has had a result from a worker.
+TimePoint find_last_result_time(const std::vector<RelayAllocation*>& relays) {
+  TimePoint time = TimePoint::min();
+  for (const RelayAllocation* relay : relays) {
+    const wire::PoolReport& pool = relay->node->load.pool();
+    if (get_delay(relay).has_usable_worker() && pool.result_count() > 0) {
+      time = std::max(time, relay->node->last_report_time - from_seconds(pool.interval_seconds()));
+    }
+  }
+  return time;
+}
 
 }  // namespace
 
@@ -32,29 +50,8 @@ void OutlierDetector::run_round(TimePoint now) {
   if (relays.empty()) {
     return;
   }
-  const auto get_delay = [](const RelayAllocation* relay) -> const wire::CanaryDelay& {
-    return relay->node->load.canary_delay();
-  };
-  // Relays that are cut off from the workers are no peers, even if they are the majority.
-  const auto first_cut_off = std::partition(relays.begin(), relays.end(),
-                                            [&](auto* relay) { return !is_cut_off(get_delay(relay)); });
-  if (std::ranges::none_of(relays, [&](auto* relay) { return get_delay(relay).has_usable_worker(); })) {
-    reconnection_end_time_ = now + kReconnectionDuration;
-  }
-  const auto peers_end = now < reconnection_end_time_ ? relays.end() : first_cut_off;
-  const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
-  std::ranges::nth_element(relays.begin(), median, peers_end, {},
-                           [&](auto* relay) { return get_higher_delay(get_delay(relay)); });
-  peer_delay_ = get_higher_delay(get_delay(*median));
-
-  absl::btree_set<std::string_view> healthy_zones{""};
+  judge_relays(now, relays);
   std::erase_if(relays, [&](RelayAllocation* relay) {
-    const bool is_reconnecting = now < reconnection_end_time_ && !get_delay(relay).has_usable_worker() &&
-                                 !relay->ejection.is_ejected();
-    relay->ejection.record_judgment(now, !is_reconnecting && is_gray(get_delay(relay), peer_delay_));
-    if (!relay->ejection.is_gray()) {
-      healthy_zones.insert(relay->endpoint.zone());
-    }
     if (relay->ejection.should_be_ejected(now)) {
       return false;
     }
@@ -70,15 +67,9 @@ void OutlierDetector::run_round(TimePoint now) {
   absl::btree_set<std::uint32_t> ejected_indexes;
   bool has_new_ejection = false;
   for (RelayAllocation* relay : relays) {
-    // A slow path that a whole zone shares may be its uplink, which a moved stream would cross twice.
-    if (!relay->ejection.is_ejected() && !healthy_zones.contains(relay->endpoint.zone()) &&
-        !get_delay(relay).is_spent_in_relay() && get_lower_delay(get_delay(relay)) <= kFrameDeadline) {
-      continue;
-    }
     ejected_indexes.insert(relay->index);
     // Streams that get no frame lose nothing by using up the reserve.
-    const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker() &&
-                               get_lower_delay(get_delay(relay)) > kFrameDeadline;
+    const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker();
     // One new ejection in each round bounds the rate of moves.
     const bool is_ejected = (relay->ejection.is_ejected() || !has_new_ejection) &&
                             (has_no_output || allocations_.can_replace(ejected_indexes));
@@ -87,6 +78,42 @@ void OutlierDetector::run_round(TimePoint now) {
     if (!is_ejected) {
       ejected_indexes.erase(relay->index);
     }
+  }
+}
+
+void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>& relays) {
+  for (RelayAllocation* relay : relays) {
+    relay->ejection.record_workers(now, get_delay(relay).has_usable_worker());
+  }
+  if (std::ranges::none_of(relays, [](auto* relay) { return get_delay(relay).has_usable_worker(); })) {
+    reconnection_end_time_ = now + kReconnectionDuration;
+  }
+  const bool is_reconnecting = now < reconnection_end_time_;
+  // If the workers themselves have failed, no relay has a later result, however late it notices the failure.
+  const TimePoint last_result_time = is_reconnecting ? TimePoint::min() : find_last_result_time(relays);
+  const auto is_cut_off = [&](const RelayAllocation* relay) {
+    return relay->ejection.has_had_no_worker_since(last_result_time);
+  };
+  // Relays that are cut off from the workers are no peers, even if they are the majority.
+  const auto peers_end = std::partition(relays.begin(), relays.end(), std::not_fn(is_cut_off));
+  const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
+  std::ranges::nth_element(relays.begin(), median, peers_end, {},
+                           [](auto* relay) { return get_higher_delay(get_delay(relay)); });
+  peer_delay_ = get_higher_delay(get_delay(*median));
+
+  absl::btree_set<std::string_view> healthy_zones{""};
+  for (const RelayAllocation* relay : relays) {
+    if (relay->is_available() && !is_gray(get_delay(relay), peer_delay_)) {
+      healthy_zones.insert(relay->endpoint.zone());
+    }
+  }
+  for (RelayAllocation* relay : relays) {
+    // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
+    // twice. So its streams leave the zone only if they get no frame there.
+    const bool is_slow =
+        is_gray(get_delay(relay), peer_delay_) && healthy_zones.contains(relay->endpoint.zone());
+    relay->ejection.record_judgment(
+        now, (is_slow || is_cut_off(relay)) && (!is_reconnecting || relay->ejection.is_ejected()));
   }
 }
 

@@ -24,6 +24,8 @@ class OutlierDetector {
   [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) const;
 
  private:
+  // Updates the peer delay and each relay's judgment. It reorders `relays`, which must not be empty.
+  void judge_relays(TimePoint now, std::vector<RelayAllocation*>& relays);
   void set_ejected(TimePoint now, RelayAllocation& relay, bool is_ejected);
 
   RelayAllocations& allocations_;

@@ -222,14 +222,11 @@ TEST_F(GrayRelayTest, MajorityThatReachesNoWorkerIsEjectedAndShedsNoStream) {
   EXPECT_LT(get_blank_seconds(), 3 * 2.5);
 }
 
-// An expected failure: it is skipped while the bug shows, and fails once the bug is gone.
 TEST_F(GrayRelayTest, MajorityThatReachesNoWorkerIsBlackForUnderASecond) {
   run_with_cut_off_majority();
-  ASSERT_GE(get_blank_seconds(), 3) << "make this an ordinary test, and remove its known issue";
-  GTEST_SKIP() << "known issue: " << get_blank_seconds() << " s of one relay's output are black, not under 3";
+  EXPECT_LT(get_blank_seconds(), 3);
 }
 
-// An expected failure too.
 TEST_F(GrayRelayTest, RestartOfEveryWorkerMovesNothing) {
   bench::Event& event = scenario.events.emplace_back();
   event.start = 4s;
@@ -243,8 +240,7 @@ TEST_F(GrayRelayTest, RestartOfEveryWorkerMovesNothing) {
     ASSERT_GT(get_blank_seconds(), 10);
     moved_count += get_field("moved_streams");
   }
-  ASSERT_GT(moved_count, 0) << "make this an ordinary test, and remove its known issue";
-  GTEST_SKIP() << "known issue: " << moved_count << " streams moved in 5 runs";
+  EXPECT_EQ(moved_count, 0);
 }
 
 TEST_F(GrayRelayTest, OutageOfEveryWorkerMovesNothing) {
@@ -279,6 +275,24 @@ TEST_F(GrayRelayTest, StallsThatAllRelaysShareMoveNothing) {
     EXPECT_GT(get_blank_seconds(), 1);
     EXPECT_EQ(get_field("moved_streams"), 0) << "has_controllers " << has_controllers;
   }
+}
+
+TEST_F(GrayRelayTest, RelaysThatStallWithTheirOwnClientsKeepTheirStreams) {
+  scenario.has_colocated_clients = true;
+  add_pauses(2);
+  run_scenario();
+  EXPECT_GT(get_blank_seconds(), 0.5);
+  EXPECT_THAT(first_ejections, testing::IsEmpty());
+  EXPECT_EQ(get_field("moved_streams"), 0);
+  EXPECT_EQ(get_field("shed_streams"), 0);
+}
+
+TEST_F(GrayRelayTest, StreamsLeaveTheirZoneIfItsRelayReachesNoWorker) {
+  scenario.has_colocated_clients = true;
+  run_with_gray_link({.delay = 200ms});
+  EXPECT_EQ(first_ejections.size(), 1);
+  EXPECT_EQ(get_field("moved_streams"), kStreamsPerRelay);
+  EXPECT_LT(get_blank_seconds(), 2);
 }
 
 TEST_F(GrayRelayTest, ClientsWhoseFramesAreLateEjectNoRelay) {

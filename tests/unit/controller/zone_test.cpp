@@ -53,7 +53,7 @@ class ZoneTest : public testing::Test {
   std::uint64_t last_creator_id = 0;
 };
 
-TEST_F(ZoneTest, SlowPathOfAWholeZoneEjectsOnlyBeyondTheDeadline) {
+TEST_F(ZoneTest, GrayRelayIsEjectedOnlyWhileItsZoneHasAHealthyOne) {
   const auto set_delay = [&](std::size_t index, Duration duration, bool is_spent_in_relay = false) {
     wire::CanaryDelay& delay = plane.relays[index]->canary_delay;
     delay.set_widespread_microseconds(to_wire_microseconds(duration));
@@ -75,8 +75,12 @@ TEST_F(ZoneTest, SlowPathOfAWholeZoneEjectsOnlyBeyondTheDeadline) {
   };
   EXPECT_EQ(count_ejections(100ms, 100ms, false), 0);
   EXPECT_EQ(count_ejections(100ms, 20ms, false), 1);
-  EXPECT_EQ(count_ejections(200ms, 200ms, false), 2);
-  EXPECT_EQ(count_ejections(100ms, 100ms, true), 2);
+  EXPECT_EQ(count_ejections(200ms, 200ms, false), 0);
+  EXPECT_EQ(count_ejections(100ms, 100ms, true), 0);
+  EXPECT_EQ(count_ejections(100ms, 20ms, true), 1);
+  set_delay(1, 100ms);
+  plane.network.run_for(10s);
+  EXPECT_EQ(plane.controllers[plane.wait_for_leader()]->list_relays().at(0).ejection_reason, "");
 }
 
 TEST_F(ZoneTest, PrimariesAreInThePublishersZoneAndStayThere) {

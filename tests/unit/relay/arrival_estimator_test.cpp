@@ -37,5 +37,27 @@ TEST_F(ArrivalEstimatorTest, FrameIsNoOlderThanTheStall) {
   EXPECT_EQ(read_frame(5000ms, 60ms), 60ms);
 }
 
+TEST_F(ArrivalEstimatorTest, FramesThatExpiredAtThePublisherMakeNoLaterFrameLookYounger) {
+  read_frame(0ms);
+  const TimePoint now(1000ms);
+  for (int index = 0; index < 15; ++index) {
+    EXPECT_EQ(estimator.estimate_arrival(now, now - 400ms, now, true), now - 400ms);
+  }
+  EXPECT_EQ(read_frame(1000ms, 400ms), 360ms);
+}
+
+TEST(PollTrackerTest, LateTickProvesAReadOnlyIfTheLoopHasBeenIdle) {
+  PollTracker polls{TimePoint()};
+  polls.record_tick(TimePoint(20ms), 10ms);
+  EXPECT_EQ(polls.get_poll_time(), TimePoint(20ms));
+  polls.record_tick(TimePoint(420ms), 15ms);
+  polls.record_tick(TimePoint(820ms), 15ms);
+  EXPECT_EQ(polls.get_poll_time(), TimePoint(20ms));
+  polls.record_tick(TimePoint(1220ms), 16ms);
+  EXPECT_EQ(polls.get_poll_time(), TimePoint(820ms));
+  polls.record_tick(TimePoint(1240ms), 16ms);
+  EXPECT_EQ(polls.get_poll_time(), TimePoint(1240ms));
+}
+
 }  // namespace
 }  // namespace privacy_relay::relay

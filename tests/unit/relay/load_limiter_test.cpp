@@ -52,6 +52,15 @@ TEST_F(LoadLimiterTest, StallsOfAnyLengthAndBurstsOfStealShedNothing) {
   }
 }
 
+TEST_F(LoadLimiterTest, RepeatedStallsWhoseBacklogsClearShedNothing) {
+  for (int index = 0; index < 100; ++index) {
+    limiter.record_sample({200ms, 0.9, 0ms, 600, 300}, {kOfferedRate, kOfferedRate});
+    limiter.record_sample({100ms, 0.7, 0ms, 1200, 400}, {kOfferedRate, kOfferedRate});
+    limiter.record_sample({100ms, 0.4, 0ms, 600, 0}, {kOfferedRate, kOfferedRate});
+    ASSERT_FALSE(limiter.get_limit());
+  }
+}
+
 TEST_F(LoadLimiterTest, MomentsOfIdleTimeDoNotHideAnOverload) {
   for (int index = 0; index < 15; ++index) {
     limiter.record_sample({100ms, index % 4 == 3 ? 0.6 : 0.95, 0ms, 600, 600}, {kOfferedRate, kOfferedRate});
