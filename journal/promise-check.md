@@ -3,6 +3,74 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
+## Unequal pools, partial partitions and recovery
+
+Aimed tests of release c7dc7ce found streams that stayed black after a fault had ended, and pools that admitted too much. The check had
+missed them for three reasons: all its workers and domains were equal, a partition between relays and workers exempted every frame, and
+only a ratio over a whole run judged the recovery. It now draws `unequal_workers`, `unequal_domains`, `partial_partitions` and
+`recovery`, and has the check `visible again`. A model that did not write the product made these changes and these runs.
+
+Each new kind has its own generator, so an earlier seed keeps its sequences. `--infrastructure partitions resets scaling disks`
+repeats an earlier run without the new kinds.
+
+### Runs
+
+All are `--extended --infrastructure`, on 6 cores of a shared 32-core virtual machine with up to 9% of steal time, of which the clients had 3, or 2
+with pictures. Compilers ran on them at idle priority. Each run was made once. None had a wrong frame, a lost write or a failed `force-black`.
+
+| Commit | Seed | Seconds, options | Failed checks |
+| --- | --- | --- | --- |
+| `c7dc7ce` | 3843210877 | 600, the earlier check | Seven. Two from shed streams that stayed black without a leader, three on saturated cores, the recorder's parser, and 11 false quarantines |
+| `786185a` | 3843210877 | 600, the earlier recorder | The same 11 false quarantines. Five black ratios, all while our other clusters saturated the cores. `relay partition`: 11 black frames on the only moved stream. `P5 refusals`, where the check was wrong |
+| `786185a` | 11 | 0, so only `recovery` | `visible again` and `P2 delay`: 5 streams had no output while the clients were cut off from both their relays |
+| `786185a` | 1207190576 | Stopped at 220, `witness`, opaque | `P5 refusals` and black ratios: the check counted two dispatches for a frame, not three |
+| `786185a` | 1207190576 | 400, `witness`, opaque | `client resets` and `P5 existing streams`: 13 black frames in one second, as one worker began to skip 2% of the faces. `shed order`, where the check was wrong |
+| `786185a` | 1838548777 | Stopped at 120, pictures | Void: our copy of the check lacked the photographs |
+| `786185a` | 1267677407 | 120, pictures | `tolerated faults`: 5 of 668 frames, at a median delay of 58 ms, which leaves little time for a retry. `creator visible`, where the check was wrong |
+| `c7dc7ce` | 11 | 0, so only `recovery` | `visible again` for all 22 streams, and both black ratios: they stayed shed without a leader |
+
+| Finding | Cause |
+| --- | --- |
+| The 11 false quarantines of seed 3843210877. We had taken them for a defect of the check. | A relay that starts while every worker is wrong defers its verdicts, and published them with an age of 0. The recovered pool was black for 3.3 s instead of 1.6 s. |
+| Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so `recovery` no longer pauses every relay. |
+
+### Defects of the check
+
+| Defect | Repair |
+| --- | --- |
+| The recorder took "cannot reach relay ...; retrying" for a failed admission | It reads on to the result |
+| `--infrastructure` could not start the workers of `c7dc7ce` | Each has its own key directory instead of `--certificate` |
+| The opaque transform had two dispatches for each frame. Its canary after each frame is a third. | Three times the slots |
+| `P5 refusals` required two thirds of the capacity in the short run, whose slow workers are documented to admit 51% | That pool has the documented limit |
+| `P5 refusals` and `P5 accounting` freed an unopened grant after 11 s, although its relay had been killed meanwhile | The 11 s count from that loss, as documented |
+| `shed order` took a stream for shed while it was `forced` | Every frame of the 0.75 s must be shed |
+| `creator visible` counted the 10 frames after a move, a black frame or a new registration, which take 3.3 s at this frame rate | They are exempt, as documented. The ratio rose from 83% to 95%; the limit is still 90%. |
+
+### The short run
+
+It ignored 28 checks, and now enforces all. `black reason` needs no allowance. The others have a limit on time, and are excused only near a stall that
+a probe has recorded.
+
+| Attempt | Result |
+| --- | --- |
+| The ratios as they are | 0 to 4 of about 4,000 frames are black without a stall, because this pool is always at its limit. 0.1% would fail a few runs in 100, so a count must exceed its ratio by four standard deviations. |
+| A sleeping probe on each core | After the repair of `P5 refusals`, 10 runs beside at most two other clusters passed, and 3 beside three busy processes. All 6 that shared two or three cores with another cluster failed on delay or refusals: subscribers started late, while the probes woke in time. |
+| Also a probe that computes for 10 ms, and reports a wait of 10 ms | 10 of 10 passed, 6 of them on such shared cores. But it excused 90% of a run that had three cores to itself. |
+| The same, with a wait of 20 ms | It excuses 6% of a run on six cores, 53 to 74% on three, and all of a run on shared cores. 10 of 10 passed on `1171141`, two at a time, most beside a third cluster. |
+
+### Exemptions that were added after failures
+
+We removed each one from the checker, and checked the two longest records again.
+
+| Exemption | Result |
+| --- | --- |
+| Audit records on a full disk | Still needed: 100 and 27 frames |
+| `force-black time` without a controller and without every relay's disk | Still needed: 3 and 6 commands |
+| `force-black time` while a removed relay is in the rosters; `P2 delay` for a stream without both relays and a controller; the recorder's wait for a fence | The product still has these documented limits |
+| The probe stream's refusal by a full pool | The short run's pool is full |
+| 0.1% of black or late frames | Still needed: 14 of 88,605 frames with `witness`. The long run exempts no stall. |
+| Pictures at a `detection_height` of 270 | Already undone |
+
 ## After 0.3.0: the faults that the check had never drawn
 
 Release 0.3.0 had passed 908 random faults, yet aimed tests lost a stream after one connection reset and got a false success from
@@ -370,7 +438,8 @@ connections are now replaced after 3 s without an acknowledgment.
 
 ## Not checked
 
-- Partitions between clients and nodes, or among store members.
+- Partitions between clients and controllers, or among store members.
+- Relays that share a failure domain, and with pictures, workers of unequal speed.
 - Power loss and clock drift. All nodes share one host.
 - Synthetic frames over 100 KB, and more than about 36 streams.
 - That a relay which lacks CPU time keeps its oldest streams intact.

@@ -2,18 +2,15 @@
 import math
 import re
 
-from history import OUTAGES
+from history import ABANDONED_STREAM_SECONDS, OUTAGES, STATE_LOSING_FAULTS
 from intervals import has_overlap
 from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
 from stream_exemptions import list_stream_partitions
 
 # docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
 MIN_REFUSAL_UTILIZATION = 2 / 3
-# docs/worker-health.md: for each worker, from each event loop of a relay.
-CANARIES_PER_SECOND = 1.7
 RELEASE_SECONDS = 1
-# The capacity of a publisher that has disappeared is free after 10 s.
-ABANDONED_RELEASE_SECONDS = 10 + RELEASE_SECONDS
+ABANDONED_RELEASE_SECONDS = ABANDONED_STREAM_SECONDS + RELEASE_SECONDS
 # An election takes up to 2 s, and the new leader reserves its predecessor's load for 5 s.
 LEADER_CHANGE_SECONDS = 7
 STATUS_TIMEOUT_SECONDS = 1
@@ -35,6 +32,18 @@ def list_unreported_intervals(history, stream):
     """The periods in which the leader may not hear from a relay of `stream`, and so miss its state."""
     return [(fault["time"], fault["end_time"] + LEADER_CHANGE_SECONDS)
             for fault, _ in list_stream_partitions(history, stream)]
+
+
+def get_reservation_end(history, stream):
+    """docs/admission.md: a stream stays counted if its relay is lost and no publisher moves it."""
+    release_time = get_release_time(stream)
+    end_times = [end for _, end in list_unreported_intervals(history, stream) if stream.is_admitted]
+    if stream.admission and not stream.is_admitted and "NO_CAPACITY" not in stream.admission["log"]:
+        # Its grant may have crossed the client's timeout.
+        end_times += [fault["time"] + ABANDONED_RELEASE_SECONDS for fault in history.faults["relay"]
+                      if stream.admission["time"] < fault["time"] < release_time
+                      and fault["fault"] in STATE_LOSING_FAULTS]
+    return max([release_time, *end_times])
 
 
 def count_possible_streams(reservations, start_time, end_time):
@@ -60,13 +69,13 @@ def is_probe_refused_by_live_load(history):
             any(stream.request_time > end_time for stream in history.admitted_streams))
 
 
-def get_worker_capacity(history, start_time, end_time):
+def get_refusal_limit(history, workers, start_time, end_time):
     """MIN_REFUSAL_UTILIZATION allows for the canaries of the initial relays. Added relays send more."""
-    settings = history.events["start"][0]
-    added_count = max(len(history.list_nodes("relay", start_time, end_time)) - settings["relay_count"], 0)
-    loop_count = added_count * (2 if history.is_extended else 1)
-    dispatches_per_frame = 2 if settings.get("verifier") == "witness" else 1
-    return history.worker_capacity - CANARIES_PER_SECOND * loop_count / dispatches_per_frame
+    if history.usable_fraction < 1:  # It does not allow for slow workers either.
+        return history.get_admission_limit(workers, start_time, end_time)
+    relay_count = len(history.list_nodes("relay", start_time, end_time))
+    added_count = max(relay_count - history.events["start"][0]["relay_count"], 0)
+    return MIN_REFUSAL_UTILIZATION * history.pool.get_capacity(workers, added_count)
 
 
 def check_refusals(checker, reservations, leader_changes):
@@ -81,15 +90,17 @@ def check_refusals(checker, reservations, leader_changes):
         if "NO_CAPACITY" not in log:
             checker.counts["admission errors"] += 1
             if "UNAVAILABLE" not in log or not has_overlap(unavailable_intervals, interval[1], interval[1]):
-                checker.report_violation("admission error", interval[1], f"stream {stream.index}: {log!r}")
+                report = checker.report_timing_violation if "UNAVAILABLE" in log else checker.report_violation
+                report("admission error", interval[1], f"stream {stream.index}: {log!r}")
         elif not has_overlap(outages, *interval):
             checker.counts["P5 refusals: examined"] += 1
             workers = history.list_ready_nodes("worker", interval[0] - OUTAGES["worker"][1], interval[1])
-            healthy_count = len(workers - history.list_recovering_workers(*interval))
-            limit = MIN_REFUSAL_UTILIZATION * get_worker_capacity(history, *interval) * healthy_count
+            workers -= history.list_recovering_workers(*interval)
+            limit = get_refusal_limit(history, workers, *interval)
             if (load := DECLARED_FRAME_RATE * count_possible_streams(reservations, *interval)) < limit:
-                checker.report_violation("P5 refusals", interval[1], f"stream {stream.index} was refused at "
-                                         f"{load=} frames/s with {healthy_count} healthy workers: {log!r}")
+                checker.report_timing_violation(
+                    "P5 refusals", interval[1], f"stream {stream.index} was refused at {load=} frames/s, "
+                    f"below {limit:.0f} with {len(workers)} healthy workers: {log!r}", is_sensitive=True)
 
 
 def check_stream_counts(checker, reservations, leader_changes):
@@ -105,8 +116,8 @@ def check_stream_counts(checker, reservations, leader_changes):
                         not has_overlap(intervals, start_time, end_time) for stream, intervals in streams)
         max_count = count_possible_streams(reservations, start_time, end_time)
         if not min_count <= (count := event["status"]["stream_count"]) <= max_count:
-            checker.report_violation("P5 accounting", end_time, f"{event['node']} counts {count} streams, "
-                                     f"expected {min_count} to {max_count}")
+            checker.report_timing_violation("P5 accounting", end_time, f"{event['node']} counts {count} "
+                                            f"streams, expected {min_count} to {max_count}")
 
 
 def check_stream_ids(checker):
@@ -136,9 +147,8 @@ def check_leaders(checker):
 
 def run_checks(checker):
     history = checker.history
-    reservations = [(stream.request_time, max([get_release_time(stream), *(
-        end_time for _, end_time in list_unreported_intervals(history, stream) if stream.is_admitted)]))
-        for stream in history.streams.values()]
+    reservations = [(stream.request_time, get_reservation_end(history, stream))
+                    for stream in history.streams.values()]
     leader_changes = history.list_fault_intervals("controller", 1, 0, LEADER_CHANGE_SECONDS)
     check_refusals(checker, reservations, leader_changes)
     check_stream_counts(checker, reservations, leader_changes)

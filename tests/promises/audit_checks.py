@@ -4,7 +4,7 @@ import math
 import re
 
 from history import BLACK_HASHES, KILL_FAULTS, OUTAGES, PLACEMENT_LAG_SECONDS
-from intervals import has_overlap
+from intervals import exclude_intervals, has_overlap
 from record_format import (create_black_frame, create_input_frame, get_dimensions, get_written_identity,
                            hash_frame)
 from stream_exemptions import exclude_relay_faults
@@ -77,22 +77,23 @@ def check_black_dimensions(checker, stream):
 
 def check_deadline(checker):
     """Unlike `P2 delay`, it also applies while any number of workers is slow."""
-    records = [record for frame in exclude_relay_faults(checker.history, checker.frames)
-               for record in frame.audit_records]
+    frames = exclude_intervals(exclude_relay_faults(checker.history, checker.frames), checker.stalls)
+    records = [record for frame in frames for record in frame.audit_records]
     late_records = [record for record in records if record.delay > MAX_RELAY_DELAY_SECONDS]
     checker.counts.update({"P2 deadline: records": len(records), "P2 deadline: late": len(late_records)})
-    if len(late_records) > MAX_LATE_RATIO * len(records):
+    if len(late_records) > checker.get_max_count(MAX_LATE_RATIO, len(records)):
         checker.report_violation("P2 deadline", late_records[0].time, f"{len(late_records)} of "
                                  f"{len(records)} frames left their relay late, first {late_records[0]}")
 
 
 def check_visible_deadline(checker):
     """A faulty relay may emit late, but only black. The time is measured from the input."""
-    frames = [frame for frame in checker.frames if not frame.is_black and frame.audit_records]
+    frames = [frame for frame in exclude_intervals(checker.frames, checker.stalls)
+              if not frame.is_black and frame.audit_records]
     late_frames = [frame for frame in frames if min(record.time for record in frame.audit_records) >
                    frame.time + MAX_RELAY_DELAY_SECONDS + TIME_TOLERANCE_SECONDS]
     checker.counts.update({"P2 late visible: frames": len(frames), "P2 late visible: late": len(late_frames)})
-    if len(late_frames) > MAX_LATE_RATIO * len(frames):
+    if len(late_frames) > checker.get_max_count(MAX_LATE_RATIO, len(frames)):
         checker.report_violation("P2 late visible", late_frames[0].time,
                                  f"{len(late_frames)} of {len(frames)} visible frames left their relay late")
 
@@ -146,17 +147,20 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
                 unretained_count -= 1
                 continue
             # On a slow host, the writer thread can be further behind when its relay is killed.
-            check = "audit time" if has_overlap(kill_intervals, input_time, output_time + 2) else "audit"
-            checker.report_violation(check, output_time, f"{name} ({is_black=}) matches none of the records "
-                                     f"{stream.audit_records.get(sequence, [])}")
+            records = stream.audit_records.get(sequence, [])
+            message = f"{name} ({is_black=}) matches none of the records {records}"
+            if has_overlap(kill_intervals, input_time, output_time + 2):
+                checker.report_timing_violation("audit time", output_time, message, 2)
+            else:
+                checker.report_violation("audit", output_time, message)
             continue
         checker.counts["audit: matched frames"] += 1
         previous_record = record = min(records, key=lambda record: record.time)
         is_late = (record.time > output_time + TIME_TOLERANCE_SECONDS and
                    not has_overlap(relay_intervals, input_time, output_time))
         if is_late or record.time < input_time - TIME_TOLERANCE_SECONDS:
-            checker.report_violation("audit time", output_time, f"{name} has {record}, outside {input_time=} "
-                                     f"and {output_time=}")
+            checker.report_timing_violation("audit time", output_time, f"{name} has {record}, outside "
+                                            f"{input_time=} and {output_time=}")
         if not is_black:
             check_face_version(checker, stream, record, visible)
     if (sequence := max(stream.audit_records, default=-1)) >= len(stream.input_times):

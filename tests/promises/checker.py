@@ -16,12 +16,14 @@ import override_checks
 import quarantine_checks
 import recovery_checks
 import shared_registry_checks
+import visibility_checks
 import write_checks
 from history import BLACK_HASHES, RESUMPTION_SECONDS, History
 from intervals import exclude_intervals, has_overlap, list_gaps, select_interval
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROBE_CREATOR, RECOVERY_SECONDS,
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
+from stall_exemptions import list_stall_intervals
 from stream_exemptions import exclude_placement_losses, exclude_relay_faults, list_stream_partitions
 
 MAX_P99_DELAY_SECONDS = 0.15
@@ -59,10 +61,14 @@ def is_expected_exit(disruption, client, event):
 
 
 class Checker:
-    """`violations` maps the name of a check to its messages. `counts` shows how much each check examined."""
+    """`violations` maps the name of a check to its messages. `counts` shows how much each check examined.
 
-    def __init__(self, events):
+    With `allows_stalls`, no limit on time or on black frames applies during the host's recorded stalls.
+    """
+
+    def __init__(self, events, allows_stalls=False):
         self.history = history = History(events)
+        self.stalls, self.long_stalls = list_stall_intervals(history) if allows_stalls else ([], [])
         self.violations = defaultdict(list)
         self.counts = Counter()
         self.check_subscriptions()
@@ -72,7 +78,9 @@ class Checker:
                               for sequence, (time, output) in
                               enumerate(zip(stream.input_times[1:], stream.outputs[1:]), 1)),
                              key=lambda frame: frame.time)
-        self.unforced_frames = override_checks.exclude_forced_frames(history, self.frames)
+        self.forced_intervals = override_checks.list_forced_intervals(history)
+        self.unforced_frames = override_checks.exclude_forced_frames(self.frames, self.forced_intervals)
+        self.counts["stalls of the host"] = len(history.events["stall"] + history.events["disk_stall"])
         self.run_checks()
 
     def run_checks(self):
@@ -90,11 +98,18 @@ class Checker:
         self.check_processes()
         self.check_liveness()
         for module in (admission_checks, audit_checks, failure_checks, override_checks, quarantine_checks,
-                       recovery_checks, shared_registry_checks, write_checks):
+                       recovery_checks, shared_registry_checks, visibility_checks, write_checks):
             module.run_checks(self)
 
     def report_violation(self, check, time, message):
         self.violations[check].append(f"at {self.history.format_time(time)}: {message}")
+
+    def report_timing_violation(self, check, time, message, duration=0, is_sensitive=False):
+        """For what a long stall in the `duration` from `time` can cause, or any stall if `is_sensitive`."""
+        if has_overlap(self.stalls if is_sensitive else self.long_stalls, time, time + duration):
+            self.counts[f"{check}: misses during stalls"] += 1
+        else:
+            self.report_violation(check, time, message)
 
     def check_subscriptions(self):
         """The outputs of another stream cannot be compared with the inputs, so only this reports them."""
@@ -172,12 +187,13 @@ class Checker:
     def check_delay(self):
         """Only the documented limits exempt a fault of relays, controllers or the store."""
         intervals = self.history.list_fault_intervals("worker", MIN_EXEMPT_FAULTY_WORKER_COUNT)
-        frames = exclude_intervals(self.frames, intervals + self.history.list_shortage_intervals())
+        intervals = intervals + self.history.list_shortage_intervals() + self.stalls
+        frames = exclude_intervals(self.frames, intervals)
         self.counts["P2 frames later than 1 s"] = sum(frame.delay > 1 for frame in frames)
         if frames := exclude_placement_losses(self.history, frames):
             delay = get_p99_delay(frames)
             self.counts.update({"P2 frames": len(frames), "P2 p99 delay in ms": round(delay * 1000, 1)})
-            if delay >= MAX_P99_DELAY_SECONDS:
+            if self.is_p99_delay_exceeded(frames):
                 self.report_violation("P2 delay", frames[-1].time, f"p99 delay is {delay * 1000:.1f} ms")
 
     def check_registry(self):
@@ -211,27 +227,37 @@ class Checker:
             "NO_CAPACITY" in stream.admission["log"]
             for stream in history.streams.values() if stream.admission)
         capacity_losses = override_checks.list_capacity_losses(history)
+        capacities = {time: history.pool.get_capacity(history.list_nodes("worker", time, time))
+                      for time in {entry.start_time for entry in history.memberships}}
         for stream in history.admitted_streams:
             time = stream.admission["time"]
             detected_time = stream.request_time - quarantine_checks.DETECTION_SECONDS
-            healthy_count = len(history.list_nodes("worker", detected_time, time).difference(
+            workers = history.list_nodes("worker", detected_time, time).difference(
                 *(nodes for start_time, end_time, nodes in capacity_losses
-                  if start_time < detected_time and time < end_time)))
+                  if start_time < detected_time and time < end_time))
             # The product cannot tell a removed worker from a failed one.
-            peak_count = max(len(history.list_nodes("worker", entry.start_time, entry.start_time))
-                             for entry in history.memberships if entry.start_time < time)
-            limit = history.admission_utilization * history.worker_capacity * min(
-                peak_count, healthy_count / (1 - SPARE_WORKER_FRACTION))
+            peak_capacity = max(capacity for start_time, capacity in capacities.items() if start_time < time)
+            limit = history.admission_utilization * min(
+                peak_capacity, history.pool.get_capacity(workers) / (1 - SPARE_WORKER_FRACTION))
             load = DECLARED_FRAME_RATE * sum(other.admission["time"] <= time < other.end_time
                                              for other in history.admitted_streams)
             if load > limit:
                 self.report_violation("P5 load", time, f"stream {stream.index} raised the load to {load} "
-                                      f"frames/s, above {limit:.0f} with {healthy_count} healthy workers")
+                                      f"frames/s, above {limit:.0f} with {len(workers)} healthy workers")
+
+    def get_max_count(self, ratio, frame_count):
+        """The number of black or late frames that `ratio` allows."""
+        return ratio * frame_count
+
+    def is_p99_delay_exceeded(self, frames):
+        late_count = sum(frame.delay >= MAX_P99_DELAY_SECONDS for frame in frames)
+        return late_count > self.get_max_count(0.01, len(frames))
 
     def check_black_ratio(self, check, frames):
-        black_times = [frame.time for frame in frames if frame.is_black]
+        black_times = [frame.time for frame in frames
+                       if frame.is_black and not has_overlap(self.stalls, frame.time, frame.time)]
         self.counts.update({f"{check}: frames": len(frames), f"{check}: black frames": len(black_times)})
-        if len(black_times) > MAX_UNAFFECTED_BLACK_RATIO * len(frames):
+        if len(black_times) > self.get_max_count(MAX_UNAFFECTED_BLACK_RATIO, len(frames)):
             seconds = Counter(int(time - self.history.start_time) for time in black_times).most_common(10)
             self.report_violation(check, black_times[0], f"{len(black_times)} of {len(frames)} frames are "
                                   f"black; (second, count): {seconds}")
@@ -252,8 +278,10 @@ class Checker:
         frames = [frame for frame in frames if not frame.stream.is_surge and
                   any(surge["time"] < frame.time < surge["end_time"] for surge in history.surges)]
         self.check_black_ratio("P5 existing streams", frames)
-        if frames and (delay := get_p99_delay(frames)) >= MAX_P99_DELAY_SECONDS:
-            self.report_violation("P5 existing streams", frames[0].time, f"p99 delay is {delay:.3f} s")
+        frames = exclude_intervals(frames, self.stalls)
+        if self.is_p99_delay_exceeded(frames):
+            self.report_violation("P5 existing streams", frames[0].time,
+                                  f"p99 delay is {get_p99_delay(frames):.3f} s")
 
     def check_processes(self):
         history = self.history
@@ -291,7 +319,10 @@ class Checker:
 def run_command_line(checker_class):
     parser = argparse.ArgumentParser(description=sys.modules["__main__"].__doc__)
     parser.add_argument("record", type=Path)
-    checker = checker_class(read_events(parser.parse_args().record))
+    parser.add_argument("--allow-stalls", dest="allows_stalls", action="store_true",
+                        help="apply no limit on time or black frames during the host's recorded stalls")
+    options = parser.parse_args()
+    checker = checker_class(read_events(options.record), options.allows_stalls)
     fault_counts = Counter(f"{role} {fault['fault']}" for role, faults in checker.history.faults.items()
                            for fault in faults)
     print(json.dumps({"is_complete": bool(checker.history.events["end"]), "counts": checker.counts,

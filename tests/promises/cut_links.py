@@ -25,7 +25,7 @@ class CutLinks:
             "controller": CONTROLLERS if is_controller_outage else self.list_impaired_controllers(relays),
             "relay": set() if is_controller_outage else
             {relay for relay in relays if self.peers[relay] & self.candidates or
-             self.list_cut_peers(relay, "worker")},
+             self.list_cut_peers(relay, "worker", "client")},
             "worker": {node for node in list(self.peers)
                        if get_role(node) == "worker" and self.list_cut_peers(node, "controller", "relay")},
             "store": set()}

@@ -32,7 +32,8 @@ def check_relay_faults(checker):
             other_outages += history.list_outage_intervals("controller")
         if len(fault["nodes"]) > 1 or has_overlap(other_outages, start_time, end_time):
             continue
-        frames = select_interval(checker.unforced_frames, start_time, end_time)
+        frames = exclude_intervals(select_interval(checker.unforced_frames, start_time, end_time),
+                                   checker.stalls)
         if fault["fault"] in SHORTAGE_FAULTS:
             continue
         if name not in MAX_BLACK_FRAMES_PER_MOVE:
@@ -88,21 +89,23 @@ def check_kept_streams(checker):
 
 
 def check_shed_order(checker):
-    """Relays learn a threshold at different times, so a stream must be shed for three buckets in a row."""
+    """Relays learn a threshold at different times, so every frame of three buckets in a row must be shed."""
     history = checker.history
-    shed_ids, verified_ids = defaultdict(set), defaultdict(set)
+    shed_ids, unshed_ids, verified_ids = defaultdict(set), defaultdict(set), defaultdict(set)
     for frame in exclude_intervals(checker.frames, history.list_outage_intervals("relay", "controller")):
+        bucket = int(frame.time / SHED_BUCKET_SECONDS)
         for record in frame.audit_records:
-            if record.reason in ("shed", None):
-                stream_ids = shed_ids if record.reason else verified_ids
-                stream_ids[int(frame.time / SHED_BUCKET_SECONDS)].add(frame.stream.stream_id)
+            (shed_ids if record.reason == "shed" else unshed_ids)[bucket].add(frame.stream.stream_id)
+            if record.reason is None:
+                verified_ids[bucket].add(frame.stream.stream_id)
     for bucket in sorted(shed_ids):
-        steady_ids = set.intersection(*(shed_ids[index] - verified_ids[index]
+        steady_ids = set.intersection(*(shed_ids[index] - unshed_ids[index]
                                         for index in range(bucket - 1, bucket + 2)))
         checker.counts["shed order: buckets"] += bool(steady_ids)
         if (oldest_id := min(steady_ids, default=math.inf)) < max(verified_ids[bucket], default=0):
-            checker.report_violation("shed order", bucket * SHED_BUCKET_SECONDS, f"stream ID {oldest_id} is "
-                                     f"shed, but {max(verified_ids[bucket])} is verified")
+            checker.report_timing_violation(
+                "shed order", bucket * SHED_BUCKET_SECONDS,
+                f"stream ID {oldest_id} is shed, but {max(verified_ids[bucket])} is verified")
 
 
 def has_futile_move(stream, fault, reset_relays):
@@ -125,8 +128,9 @@ def check_futile_moves(checker):
                         if fault["time"] < reset["end_time"] + 1 and reset["time"] < fault["undo_time"]}
         if moved_streams := [stream.index for stream in history.admitted_streams
                              if not stream.disruption and has_futile_move(stream, fault, reset_relays)]:
-            checker.report_violation("futile moves", fault["time"], f"streams {moved_streams} moved while "
-                                     f"{fault['nodes']} had failed")
+            checker.report_timing_violation("futile moves", fault["time"], f"streams {moved_streams} moved "
+                                            f"while {fault['nodes']} had failed",
+                                            fault["undo_time"] - fault["time"])
 
 
 def run_checks(checker):

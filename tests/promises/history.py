@@ -7,9 +7,10 @@ from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
 from cut_links import CutLinks, get_role
-from intervals import list_overlaps, widen_intervals
-from record_format import (BASE_DIMENSIONS, MIXED_DIMENSIONS, PROBE_CREATOR, WORKER_SLOT_COUNT,
-                           create_black_frame, get_service_ms, hash_frame)
+from intervals import has_overlap, list_overlaps, merge_intervals, widen_intervals
+from pool_capacity import PoolCapacity
+from record_format import (BASE_DIMENSIONS, DECLARED_FRAME_RATE, MIXED_DIMENSIONS, PROBE_CREATOR,
+                           create_black_frame, hash_frame)
 
 # A black frame of unknown dimensions has one tile.
 BLACK_HASHES = {hash_frame(create_black_frame(*dimensions[::step]))
@@ -27,6 +28,8 @@ STATE_LOSING_FAULTS = (*KILL_FAULTS, "drain", "drain_remove", "drain_replace")
 IDENTITY_LOSING_FAULTS = tuple(fault for fault in STATE_LOSING_FAULTS if fault not in ("kill", "drain"))
 # The recorder lists the placements every 0.5 s, and a request can take 1 s.
 PLACEMENT_LAG_SECONDS = 1.5
+# The capacity of a publisher that has disappeared is free after this time.
+ABANDONED_STREAM_SECONDS = 10
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
 AuditRecord = namedtuple("AuditRecord",
@@ -106,15 +109,19 @@ class History:
         self.pending_faults = {}  # By role and schedule.
         self.memberships = []  # One for each relay or worker, and a new one if its name is reused.
         self.list_fault_intervals = functools.cache(self.list_fault_intervals)
+        self.list_domain_shortages = functools.cache(self.list_domain_shortages)
+        self.last_time = 0
         for event in events:
             self.add_event(event)
         self.start_time = self.events["start"][0]["time"]
         self.admission_utilization = self.events["start"][0]["admission_utilization"]
+        self.usable_fraction = self.events["start"][0].get("usable_fraction", 1)
         self.admitted_streams = [stream for stream in self.streams.values() if stream.is_admitted]
         self.is_extended = self.events["start"][0]["is_extended"]
         creators = {stream.creator for stream in self.streams.values() if not stream.is_surge}
-        # Frames per second of one worker, from its settings.
-        self.worker_capacity = WORKER_SLOT_COUNT * 1000 / get_service_ms(len(creators - {PROBE_CREATOR}) or 1)
+        self.has_pictures = self.events["start"][0].get("verifier") == "regions"
+        self.pool = PoolCapacity(self.events["start"][0], self.events["worker_settings"],
+                                 len(creators - {PROBE_CREATOR}) or 1)
         self.attach_stream_events()
         for fault in self.faults["network"]:
             fault["cut_links"] = CutLinks(fault["links"],
@@ -133,6 +140,7 @@ class History:
 
     def add_event(self, event):
         time = event["time"]
+        self.last_time = max(self.last_time, time)
         stream = self.streams.get(event.get("stream"))
         match event["kind"]:
             case "start":
@@ -238,7 +246,60 @@ class History:
     def list_outage_intervals(self, *roles):
         """The periods in which `roles` may not serve. Those of relays and workers may cost frames."""
         return [interval for role in roles
-                for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1])]
+                for interval in self.list_fault_intervals(role, OUTAGES[role][0], 0.5, OUTAGES[role][1]) +
+                (self.list_domain_shortages() if role == "worker" else [])]
+
+    def get_peak_load(self, start_time, end_time, max_stream_id=None):
+        """The declared frames per second of the streams that hold capacity at one time in the interval."""
+        periods = [(stream.request_time,
+                    stream.last_time + ABANDONED_STREAM_SECONDS * bool(stream.disruption))
+                   for stream in self.admitted_streams
+                   if stream.request_time < end_time and stream.stream_id <= (max_stream_id or math.inf)]
+        periods = [(max(start, start_time), end) for start, end in periods if start_time < end]
+        return DECLARED_FRAME_RATE * max((sum(start <= time < end for start, end in periods)
+                                          for time, _ in periods), default=0)
+
+    def list_usable_workers(self, start_time, end_time):
+        """Those without a fault in the interval. A worker that starts is used only once a controller runs."""
+        outages = self.list_fault_intervals("controller", 2, 0, RESUMPTION_SECONDS)
+        outage_time = min([start_time, *(start for start, end in outages if start_time < end)])
+        workers = self.list_ready_nodes("worker", outage_time, end_time)
+        for fault in self.faults["worker"]:
+            if has_overlap([(fault["time"], fault["end_time"])],
+                           outage_time if fault["fault"] in STATE_LOSING_FAULTS else start_time, end_time):
+                workers -= set(fault["nodes"])
+        for fault in self.faults["network"]:
+            if has_overlap([(fault["time"], fault["end_time"])], start_time, end_time):
+                workers = {worker for worker in workers
+                           if not fault["cut_links"].peers[worker] & fault["cut_links"].candidates}
+        return workers
+
+    def get_admission_limit(self, workers, start_time, end_time):
+        """That of docs/admission.md, in frames per second."""
+        capacity = self.pool.get_capacity(workers, len(self.list_nodes("relay", start_time, end_time)))
+        return self.admission_utilization * self.usable_fraction * capacity
+
+    def list_domain_shortages(self):
+        """The periods in which the streams do not fit, because workers outside the largest domain are lost.
+
+        With `witness`, each of those also makes as much of the largest domain unusable, so the admission
+        limit's reserve does not cover even one.
+        """
+        shortages = []
+        for fault in self.faults["worker"] if self.pool.settings else ():
+            time = fault["time"]
+            workers = self.list_nodes("worker", time, time)
+            remaining_workers = workers - set(fault["nodes"])
+            if self.pool.get_unusable_capacity(remaining_workers) <= self.pool.get_unusable_capacity(workers):
+                continue
+            # After a removal, the streams that were admitted before it must end first.
+            end_times = [stream.last_time for stream in self.admitted_streams
+                         if stream.request_time < time and fault["fault"].endswith("_remove")]
+            end_time = min(max([fault["end_time"], *end_times]), self.last_time)
+            shortages += [(second, second + 1) for second in range(int(time), math.ceil(end_time))
+                          if self.get_peak_load(second, second + 1) >
+                          self.get_admission_limit(remaining_workers, second, second + 1)]
+        return widen_intervals(merge_intervals(shortages), 0.5, OUTAGES["worker"][1])
 
     def list_control_plane_outages(self):
         """The periods in which nothing may be admitted or stored."""

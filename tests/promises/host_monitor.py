@@ -4,34 +4,17 @@ It runs as its own process, so that the recorder's threads do not delay it. Each
 input is a JSON object with the `name` and `http_address` of a node to monitor.
 """
 import argparse
-import contextlib
 import http.client
 import json
-import multiprocessing
-import os
 import ssl
 import sys
 import threading
 import time
 from pathlib import Path
 
-from record_format import RecordWriter, get_time
+from record_format import RecordWriter
 
-SLEEP_SECONDS = 0.005
-MIN_STALL_SECONDS = 0.015
 SAMPLE_SECONDS = 0.5
-
-
-def record_stalls(writer, core, parent_pid):
-    """A real-time process preempts every node, so it is late only if the hypervisor or the kernel is."""
-    os.sched_setaffinity(0, {core})
-    with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-    while os.getppid() == parent_pid:
-        start_time = get_time()
-        time.sleep(SLEEP_SECONDS)
-        if (duration := get_time() - start_time - SLEEP_SECONDS) > MIN_STALL_SECONDS:
-            writer.write_event("stall", core=core, duration=round(duration, 4))
 
 
 def record_cpu_times(writer):
@@ -69,11 +52,8 @@ def record_metrics(writer, node, context):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="of a running recorder")
-    parser.add_argument("cores", type=int, nargs="+")
     options = parser.parse_args()
     host_writer = RecordWriter(options.directory / "host.jsonl")
-    for core in options.cores:
-        multiprocessing.Process(target=record_stalls, args=(host_writer, core, os.getpid())).start()
     tls_context = ssl.create_default_context(cafile=options.directory / "cluster/keys/ca.crt")
     metrics_writer = RecordWriter(options.directory / "metrics.jsonl")
     threading.Thread(target=record_cpu_times, args=(host_writer,)).start()

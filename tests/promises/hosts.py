@@ -18,7 +18,6 @@ CLONE_NEWNS = 0x20000
 DISK_SIZE = "8g"
 # Below the ephemeral ports and those that `up` selects. The network namespace has no other listeners.
 FIRST_PORT = 2000
-FAILURE_DOMAIN_COUNT = 4
 
 
 def enter_namespaces():
@@ -29,10 +28,6 @@ def enter_namespaces():
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
-def get_port(address):
-    return int(address.rpartition(":")[2])
-
-
 def replace_argument(arguments, flag, value):
     index = arguments.index(flag) + 1
     return [*arguments[:index], str(value), *arguments[index + 1:]]
@@ -41,8 +36,11 @@ def replace_argument(arguments, flag, value):
 class Hosts:
     """`cluster.nodes` keeps removed nodes. `cluster.relays` and `cluster.workers` have the current ones."""
 
-    def __init__(self, cluster, relay_thread_count):
+    def __init__(self, cluster, relay_thread_count, worker_settings, write_event):
+        """`worker_settings` yields an unequal_workers.WorkerSettings for each new worker."""
         self.cluster = cluster
+        self.worker_settings = worker_settings
+        self.write_event = write_event
         self.wire_port_counts = {"relay": relay_thread_count, "worker": 1}
         self.name_indexes = {"relay": itertools.count(), "worker": itertools.count()}
         self.disk_indexes = itertools.count()
@@ -82,31 +80,46 @@ class Hosts:
     def create_name(self, role):
         return f"{role}-{next(self.name_indexes[role])}"
 
+    def create_worker_config(self, name, settings):
+        """The worker gets its own certificate, which names its domain in the releases that support that."""
+        cluster = self.cluster
+        self.write_event("worker_settings", node=name, **settings._asdict())
+        key_directory = cluster.directory.resolve() / "worker-keys" / name
+        binds_domain = "--failure-domain" in cluster.run_command("keys", "export", "--help").stdout
+        cluster.run_command("keys", "export", "--role", "worker", "--node", name, "--output-directory",
+                            key_directory, *["--failure-domain", f"domain-{settings.domain}"] * binds_domain)
+        text = re.sub(r"(?m)^key_directory = .*", f"key_directory = '{key_directory}'",
+                      cluster.config_path.read_text())
+        text = re.sub(r"(?m)^slot_count = (\d+)",
+                      lambda match: f"slot_count = {round(int(match[1]) * settings.slot_factor)}", text)
+        config_path = cluster.directory.resolve() / f"{name}.toml"
+        config_path.write_text(text)
+        return config_path
+
     def start_node(self, role, name, first_port=None, advertised_address=None):
         """Start a relay or worker with an empty disk, without waiting for readiness."""
         cluster = self.cluster
         first_port = first_port or next(self.first_ports)
         address, http_address = (f"127.0.0.1:{first_port + offset}"
                                  for offset in (0, self.wire_port_counts[role]))
-        disk, config_path = self.create_disk(name) if role == "relay" else (None, cluster.config_path)
-        # With a domain for each relay, the lease group's size depends only on the number of relays.
-        index = int(name.rpartition("-")[2])
-        domain = index if role == "relay" else index % FAILURE_DOMAIN_COUNT
+        if role == "relay":
+            # With a domain for each relay, the lease group's size depends only on the number of relays.
+            disk, config_path, domain = *self.create_disk(name), int(name.rpartition("-")[2])
+        else:
+            settings = next(self.worker_settings)
+            disk, config_path, domain = None, self.create_worker_config(name, settings), settings.domain
         arguments = [role, "--config", str(config_path), "--name", name, "--listen", address, "--advertise",
                      advertised_address or address, "--http-listen", http_address, "--failure-domain",
                      f"domain-{domain}", "--enable-fault-injection"]
         if role == "worker":
-            key_directory = cluster.directory.resolve() / "worker-keys" / name
-            cluster.run_command("keys", "export", "--role", role, "--node", name, "--failure-domain",
-                                f"domain-{domain}", "--output-directory", key_directory)
-            arguments += ["--certificate", str(key_directory / "worker.crt")]
+            arguments += ["--slowdown", str(settings.slowdown)]
         log_path = cluster.directory / "logs" / f"{name}.log"
         with cluster.membership_lock, log_path.open("ab") as log:
             partitions.assign_group_id(cluster, arguments, partitions.FIRST_GROUP_ID + len(cluster.nodes))
             process = cluster.start_command(*arguments, stdout=log, stderr=log, process_group=0)
             node = Node(cluster, {"name": name, "role": role, "pid": process.pid, "address": address,
                                   "http_address": http_address, "arguments": arguments, "log_path": log_path,
-                                  "data_directory": None, "disk": disk,
+                                  "data_directory": None, "disk": disk, "domain": domain,
                                   "advertised_address": advertised_address or address})
             node.restarted_process = process
             cluster.nodes.append(node)

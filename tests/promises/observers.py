@@ -24,6 +24,7 @@ def run_controller_monitor(run, controller):
             if not status.get("is_leader"):
                 placements = {}
                 continue
+            run.leader = controller
             run.write_event("status", node=controller.name, status=status)
             streams = controller.send_request("GET", "/v1/streams", token=token, timeout=1).json()
             for stream in streams.get("streams", ()):

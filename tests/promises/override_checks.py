@@ -1,5 +1,6 @@
 """Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
 import math
+from collections import defaultdict
 
 from cut_links import CONTROLLERS
 from history import BLACK_HASHES, IDENTITY_LOSING_FAULTS, KILL_FAULTS
@@ -31,12 +32,18 @@ def get_release_time(history, undo_time):
     return undo_time + TRANSITION_SECONDS
 
 
-def exclude_forced_frames(history, frames):
-    """Removes the frames that may be forced to black, including those in flight when the command starts."""
-    forced_frames = {id(frame) for fault in history.faults["creator"]
-                     for frame in select_interval(frames, fault["time"] - 0.5,
-                                                  get_release_time(history, fault["end_time"]))
-                     if frame.stream.creator in fault["nodes"]}
+def list_forced_intervals(history):
+    """By creator, when frames may be forced to black, including those in flight when the command starts."""
+    intervals = defaultdict(list)
+    for fault in history.faults["creator"]:
+        for creator in fault["nodes"]:
+            intervals[creator].append((fault["time"] - 0.5, get_release_time(history, fault["end_time"])))
+    return intervals
+
+
+def exclude_forced_frames(frames, forced_intervals):
+    forced_frames = {id(frame) for creator, intervals in forced_intervals.items() for interval in intervals
+                     for frame in select_interval(frames, *interval) if frame.stream.creator == creator}
     return [frame for frame in frames if id(frame) not in forced_frames]
 
 
@@ -64,8 +71,8 @@ def check_forced_black(checker):
         if frame.is_black and any(record.reason == "forced" and
                                   record.time < frame.time + frame.delay + TRANSITION_SECONDS
                                   for record in frame.audit_records):
-            checker.report_violation("needless force-black", frame.time, f"frame {frame.sequence} of stream "
-                                     f"{frame.stream.index} is forced to black without an override")
+            checker.report_timing_violation("needless force-black", frame.time, f"frame {frame.sequence} of "
+                                            f"stream {frame.stream.index} is forced without an override")
 
 
 def list_direct_override_obstacles(history):
@@ -106,7 +113,8 @@ def check_force_black_time(checker):
             is_in_outage = has_overlap(history.list_fault_intervals("controller", 2), *[fault["time"]] * 2)
             checker.counts["force-black time: commands" + " without controllers" * is_in_outage] += 1
             if MAX_FORCE_BLACK_SECONDS < (duration := fault["applied_time"] - fault["time"]) < math.inf:
-                checker.report_violation("force-black time", fault["time"], f"it took {duration:.3f} s")
+                checker.report_timing_violation("force-black time", fault["time"],
+                                                f"it took {duration:.3f} s", duration)
 
 
 def check_node_overrides(checker):
@@ -123,8 +131,10 @@ def check_node_overrides(checker):
         records = [record for frame in frames for record in frame.audit_records
                    if record.time < fault["undo_time"] and getattr(record, fault["role"]) in fault["nodes"]]
         if records:
-            checker.report_violation(fault["fault"], records[0].time,
-                                     f"{fault['nodes']} handled {len(records)} frames, first {records[0]}")
+            is_immediate = fault["fault"] == "quarantine-worker"
+            report = checker.report_violation if is_immediate else checker.report_timing_violation
+            report(fault["fault"], records[0].time,
+                   f"{fault['nodes']} handled {len(records)} frames, first {records[0]}")
 
 
 def run_checks(checker):

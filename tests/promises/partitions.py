@@ -11,12 +11,13 @@ import subprocess
 import time
 from types import SimpleNamespace
 
-from record_format import ADMINISTRATOR_NAME
+from record_format import ADMINISTRATOR_NAME, CLIENT_NAME
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 50000
 ADMINISTRATOR_GROUP_ID = FIRST_GROUP_ID - 1
 ADMINISTRATOR = SimpleNamespace(name=ADMINISTRATOR_NAME, role="administrator")
+CLIENT = SimpleNamespace(name=CLIENT_NAME, role="client")
 UNUSED_CREATOR = 2000
 FAULT_TYPES = ["cut_controllers", "split", "one_way_links", "cut_administrator",
                *["cut_some_relays", "isolate_relays", "minority_side"] * 2]
@@ -34,6 +35,9 @@ def enter_network_namespace():
 
 
 def get_group_id(node):
+    """It is also the mark of the node's connections. Those of clients have none."""
+    if node is CLIENT:
+        return 0
     if node is ADMINISTRATOR:
         return ADMINISTRATOR_GROUP_ID
     return FIRST_GROUP_ID + node.cluster.nodes.index(node)
@@ -78,18 +82,23 @@ def wait_for_writes(cluster):
     cluster.run_command("face", "delete", "--creator", UNUSED_CREATOR)
 
 
-def format_ports(node):
-    """A node's ports are consecutive, and its HTTP port is the last."""
-    return "-".join(address.rpartition(":")[2] for address in (node.address, node.http_address))
+def get_port(address):
+    return int(address.rpartition(":")[2])
+
+
+def format_ports(client, server):
+    """A node's ports are consecutive. Its HTTP port is the last, and stays open for the recorder."""
+    return f"{get_port(server.address)}-{get_port(server.http_address) - (client is CLIENT)}"
 
 
 def drop_packets(links):
     """`links` has (sender, receiver) pairs. Either one may have opened a connection."""
     run_nft("".join(
-        f"add rule ip faults drops ct mark {get_group_id(client)} tcp {field} {format_ports(server)} drop\n"
+        f"add rule ip faults drops ct mark {get_group_id(client)} "
+        f"tcp {field} {format_ports(client, server)} drop\n"
         for sender, receiver in links
         for client, field, server in ((sender, "dport", receiver), (receiver, "sport", sender))
-        if server is not ADMINISTRATOR))
+        if server is not ADMINISTRATOR and server is not CLIENT))
 
 
 def drop_client_requests(nodes):

@@ -1,7 +1,10 @@
 """Check a record of `recorder.py --verifier regions`. Exits with 1 on a violation."""
+from collections import deque
+
 import override_checks
 import quarantine_checks
 import recovery_checks
+import visibility_checks
 from checker import Checker, run_command_line
 from history import BLACK_HASHES
 from intervals import exclude_intervals
@@ -10,6 +13,9 @@ from stream_exemptions import exclude_relay_faults
 
 # The model may miss the creator, but a cluster that never shows them would pass every other check.
 MIN_CREATOR_RATIO = 0.9
+# docs/video.md: a relay hides the creator for this many frames after one that it did not dispatch, and where
+# it has seen a stranger. A new registration turns the stranger into the creator.
+HELD_FRAME_COUNT = 10
 
 
 class PictureChecker(Checker):
@@ -26,23 +32,27 @@ class PictureChecker(Checker):
         override_checks.check_forced_black(self)
         quarantine_checks.check_constant_faults(self)
         recovery_checks.check_standby_probes(self)
+        visibility_checks.run_checks(self)
 
     def check_outputs(self, stream):
+        states = deque(maxlen=HELD_FRAME_COUNT + 1)  # The permitted people and the relays of recent frames.
         for sequence, (input_time, output) in enumerate(zip(stream.input_times, stream.outputs)):
             name = f"frame {sequence} of stream {stream.index} (creator {stream.creator})"
             if output.hash in BLACK_HASHES:
                 self.counts["black frames"] += 1
+                states.append(None)
                 continue
             self.counts["processed frames"] += 1
             permitted = {write and write["person"]
                          for write in self.list_permitted_writes(stream.creator, input_time, output.time)}
+            states.append((permitted, {record.relay for record in stream.audit_records.get(sequence, ())}))
             if output.hash != sequence:
                 self.report_violation("P2 order", output.time, f"{name} has the timestamp of {output.hash}")
             elif len(output.visible) > 1 or not set(output.visible) <= set(PEOPLE):
                 self.report_violation("P1", output.time, f"{name} shows {output.visible}")
             elif not set(output.visible) <= permitted:
                 self.report_violation("P4 frames", input_time, f"{name} shows {output.visible}, {permitted=}")
-            elif None not in permitted:
+            elif None not in permitted and all(state == states[-1] for state in states):
                 self.counts["frames with a registered face"] += 1
                 self.counts["frames that show the creator"] += len(output.visible)
 

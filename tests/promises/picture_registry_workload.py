@@ -11,8 +11,9 @@ def run_photograph_writer(run, generator, creator):
         person = generator.choice([*PEOPLE, *PEOPLE, None])
         arguments = ["register", IMAGE_DIRECTORY / f"{person}.jpg"] if person else ["delete"]
         run.write_event("write_start", creator=creator, index=index, person=person)
-        while run.cluster.run_command("face", *arguments, "--creator", creator, check=False,
-                                      timeout=180).returncode != 0:
+        while (result := run.cluster.run_command("face", *arguments, "--creator", creator, check=False,
+                                                 timeout=180)).returncode != 0:
+            run.write_event("face_command_failure", creator=creator, log=result.stderr)
             if run.is_finished.wait(0.2):
                 return
         run.write_event("write_end", creator=creator, status=200, body={})

@@ -79,8 +79,10 @@ def check_intermittent_faults(checker):
         for workers, canary_time in canary_times.items():
             checker.counts["P3 intermittent faults"] += 1
             if not any(has_traffic_gap(fault["samples"][worker], canary_time) for worker in workers):
-                checker.report_violation("P3 intermittent", canary_time, f"{sorted(workers)} with fault "
-                                         f"{fault['fault']} kept receiving frames after a wrong canary")
+                checker.report_timing_violation(
+                    "P3 intermittent", canary_time, f"{sorted(workers)} with fault {fault['fault']} kept "
+                    "receiving frames after a wrong canary",
+                    MAX_QUARANTINE_SECONDS + MIN_QUARANTINE_GAP_SECONDS)
 
 
 def list_evidence_delays(history, event):
@@ -120,8 +122,8 @@ def check_false_quarantines(checker):
     for event in checker.history.events["quarantine"]:
         checker.counts["false quarantine: quarantines examined"] += 1
         if not has_quarantine_evidence(checker.history, event):
-            checker.report_violation("false quarantine", event["time"],
-                                     f"{event['node']} quarantined {event['worker']}, but it had no fault")
+            checker.report_timing_violation("false quarantine", event["time"], f"{event['node']} quarantined "
+                                            f"{event['worker']}, but it had no fault")
 
 
 def run_checks(checker):

@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import random
 import re
+import statistics
 import sys
 import threading
 import time
@@ -30,6 +31,8 @@ FRAME_RATE = 25
 # Slightly higher than FRAME_RATE, so that `publish` does not accumulate a backlog of its own.
 DECLARED_FRAME_RATE = 26
 WORKER_SLOT_COUNT = 2
+# The p99 of the service time exceeds its median by this.
+SERVICE_TAIL_MS = 10
 # This creator requests a stream RECOVERY_SECONDS after the last fault.
 PROBE_CREATOR = 1000
 RECOVERY_SECONDS = 15
@@ -38,6 +41,15 @@ SHARED_CREATORS = (1, 2, 3)
 WRONG_ANSWER_MODES = ("echo", "stale", "garbage", "bit_flip", "skip_face", "wrong_reference")
 # The name of the host of `admin` commands in a partition's links.
 ADMINISTRATOR_NAME = "administrator"
+# The same for the host of publishers and subscribers.
+CLIENT_NAME = "client"
+# These leave an intact relay, a majority of controllers and most workers.
+PARTIAL_PARTITIONS = ("cut_workers", "cut_other_domains", "cut_leader", "cut_clients",
+                      "isolate_leader_domain")
+# A worker returns 1.6 s and three canaries after its last wrong one, and shed streams then resume.
+VISIBLE_AGAIN_SECONDS = 5
+# docs/admission.md: a relay sheds the streams that a leader has named for this long after its last message.
+CUTOFF_SECONDS = 4
 # The defaults of `registry.lease_ms` and `registry.max_outage_ms`.
 LEASE_SECONDS = 4
 MAX_GROUP_LEASE_SECONDS = 180
@@ -50,6 +62,13 @@ FAILOVER_TEST_SECONDS = 5
 def get_service_ms(stream_count):
     """The median service time at which 12 workers admit about 1.5 times 24 streams, or 1.1 times 12."""
     return 480 // stream_count
+
+
+def get_usable_fraction(service_ms):
+    """docs/admission.md: the factor of the admission limit for slow workers, without a network delay."""
+    three_deviations_ms = 3 * SERVICE_TAIL_MS / statistics.NormalDist().inv_cdf(0.99)
+    slack_ms = 140 - service_ms - min(three_deviations_ms, service_ms)
+    return min(max((1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1)) / 0.867, 0.3), 1)
 
 
 def read_admission_utilization():

@@ -18,17 +18,22 @@ from pathlib import Path
 import cpu_shortage
 import faults
 import full_disks
+import host_stalls
 import hosts
 import misbehaving_clients
 import observers
+import partial_partitions
 import partitions
 import picture_content
+import recovery_tests
 import resets
 import scaling
 import standby_tests
+import unequal_workers
 from picture_registry_workload import run_photograph_writer
-from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SHARED_CREATORS, WORKER_SLOT_COUNT, RecordWriter,
-                           get_service_ms, read_admission_utilization)
+from record_format import (PROBE_CREATOR, RECOVERY_SECONDS, SERVICE_TAIL_MS, SHARED_CREATORS,
+                           WORKER_SLOT_COUNT, RecordWriter, get_service_ms, get_usable_fraction,
+                           read_admission_utilization)
 from registry_workload import read_face, run_shared_writer, run_writer
 from stream_workload import run_creator, run_disrupted_creator, run_stream, run_surges
 from synthetic_content import SyntheticContent
@@ -36,7 +41,10 @@ from synthetic_content import SyntheticContent
 from cluster import BINARY, SOURCE_DIRECTORY, Cluster, start_child  # record_format extends sys.path.
 
 NODE_COMMANDS = ("up", "relay", "worker", "controller", "store")
-INFRASTRUCTURE_KINDS = ("partitions", "resets", "scaling", "disks")
+INFRASTRUCTURE_KINDS = ("partitions", "resets", "scaling", "disks", "unequal_workers", "unequal_domains",
+                        "partial_partitions", "recovery")
+# Pictures have too few workers to lose some, and each slot needs a core.
+SYNTHETIC_KINDS = ("scaling", "unequal_workers")
 TRANSFORMS = {"stand-in": "stand-in", "opaque": BINARY.parents[1] / "lib/privacy-relay/libopaque_v1.so"}
 
 
@@ -76,6 +84,7 @@ class Run:
         self.cluster = cluster
         self.hosts = cluster_hosts
         self.host_monitor = host_monitor
+        self.leader = cluster.find_leader()  # The controller monitors keep it current.
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
@@ -161,7 +170,8 @@ def list_fault_schedules(run, creators):
                       for index in range(count)}
     schedules["standby probes"] = (standby_tests.run_standby_probes,)
     functions = {"partitions": partitions.run_partitions, "resets": resets.run_client_resets,
-                 "disks": full_disks.run_full_disks}
+                 "disks": full_disks.run_full_disks,
+                 "partial_partitions": partial_partitions.run_partial_partitions}
     schedules |= {kind: (function,) for kind, function in functions.items() if kind in run.infrastructure}
     if "scaling" in run.infrastructure:
         schedules |= {f"{role} scaling": (scaling.run_scaling, role) for role in scaling.FAULT_TYPES
@@ -202,13 +212,15 @@ def record_clients_and_faults(run, seed, duration, stream_count):
         wait(futures)
         for thread in fault_threads:
             thread.join()
+        if "recovery" in run.infrastructure:
+            run.call_function(recovery_tests.run_recovery_tests, create_generator("recovery"))
         threads.append(record_recovery(run))
         run.is_finished.set()
         for thread in threads:
             thread.join()
         for creator in all_creators:
             read_face(run, create_generator("final read"), creator, is_final=True)
-        record_final_state(run, [*all_creators, PROBE_CREATOR])
+        record_final_state(run, {*creators, *all_creators, PROBE_CREATOR})
 
 
 def record_final_state(run, creators):
@@ -225,8 +237,13 @@ def record_final_state(run, creators):
     run.write_event("end", exited_nodes=exited_nodes, files_with_faces=files_with_faces)
 
 
+def get_dispatches_per_frame(options):
+    """docs/verifiers.md: `witness` needs two results, and without a checker a canary after each frame."""
+    return 1 + (options.verifier == "witness") + (options.transform == "opaque")
+
+
 def format_worker_settings(options):
-    """`witness` dispatches each frame twice, so it gets twice the slots for the same number of streams."""
+    """With every verifier, the slots suffice for the same number of streams."""
     if options.verifier == "regions":
         return f"""
             worker.slot_count = 2
@@ -234,9 +251,9 @@ def format_worker_settings(options):
     service_ms = get_service_ms(options.stream_count)
     return f"""
         transforms = ['{TRANSFORMS[options.transform]}']
-        worker.slot_count = {WORKER_SLOT_COUNT * (2 if options.verifier == "witness" else 1)}
+        worker.slot_count = {WORKER_SLOT_COUNT * get_dispatches_per_frame(options)}
         worker.service_median_ms = {service_ms}
-        worker.service_p99_ms = {service_ms + 10}"""
+        worker.service_p99_ms = {service_ms + SERVICE_TAIL_MS}"""
 
 
 def get_node_counts(options):
@@ -254,11 +271,13 @@ def create_cluster(options, node_cores):
     counts = {f"{role}s": 0 if options.infrastructure else count
               for role, count in get_node_counts(options).items()}
     return PinnedCluster(options.directory / "cluster", node_cores, **counts, settings=settings,
-                         failure_domains=hosts.FAILURE_DOMAIN_COUNT)
+                         failure_domains=unequal_workers.FAILURE_DOMAIN_COUNT)
 
 
-def start_hosts(cluster, options):
-    cluster_hosts = hosts.Hosts(cluster, options.relay_thread_count)
+def start_hosts(cluster, writer, options):
+    worker_settings = unequal_workers.draw_worker_settings(options.seed, options.infrastructure,
+                                                           get_node_counts(options)["worker"])
+    cluster_hosts = hosts.Hosts(cluster, options.relay_thread_count, worker_settings, writer.write_event)
     cluster_hosts.move_control_plane()
     for node in [cluster_hosts.start_node(role, cluster_hosts.create_name(role))
                  for role, count in get_node_counts(options).items() for _ in range(count)]:
@@ -268,8 +287,8 @@ def start_hosts(cluster, options):
     return cluster_hosts
 
 
-def start_host_monitor(cluster, directory, cores):
-    process = start_child([sys.executable, Path(__file__).with_name("host_monitor.py"), directory, *cores],
+def start_host_monitor(cluster, directory):
+    process = start_child([sys.executable, Path(__file__).with_name("host_monitor.py"), directory],
                           stdin=subprocess.PIPE, bufsize=0)
     cluster.processes.append(process)
     return process
@@ -289,14 +308,18 @@ def record_run(arguments):
     writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
-        cluster_hosts = start_hosts(cluster, options) if options.infrastructure else None
+        cluster_hosts = start_hosts(cluster, writer, options) if options.infrastructure else None
         cluster.issue_token("subscribe", "*")  # Cached for the processes that Run forks.
-        monitor = start_host_monitor(cluster, options.directory, cores) if options.client_core_count else None
+        monitor = start_host_monitor(cluster, options.directory) if options.client_core_count else None
         writer.write_event("start", seed=options.seed, worker_count=len(cluster.workers),
                            relay_count=len(cluster.relays), is_extended=options.is_extended,
-                           verifier=options.verifier, admission_utilization=read_admission_utilization())
-        record_clients_and_faults(Run(cluster, cluster_hosts, monitor, writer, options), options.seed,
-                                  options.duration, options.stream_count)
+                           verifier=options.verifier, admission_utilization=read_admission_utilization(),
+                           dispatches_per_frame=get_dispatches_per_frame(options),
+                           usable_fraction=get_usable_fraction(get_service_ms(options.stream_count)))
+        with host_stalls.record_stalls(writer, [core for core in cores if core != options.shortage_core],
+                                       None if options.infrastructure else options.directory):
+            record_clients_and_faults(Run(cluster, cluster_hosts, monitor, writer, options), options.seed,
+                                      options.duration, options.stream_count)
     finally:
         writer.close()
         cluster.stop()
@@ -326,11 +349,12 @@ def parse_arguments(arguments):
                         help="adds these kinds of fault, by default all; needs root, nft and ss")
     options = parser.parse_args(arguments)
     if options.infrastructure == []:
-        options.infrastructure = INFRASTRUCTURE_KINDS
+        options.infrastructure = [kind for kind in INFRASTRUCTURE_KINDS
+                                  if options.verifier != "regions" or kind not in SYNTHETIC_KINDS]
     options.audit_directory = options.directory.resolve() / "audit"
     options.relay_thread_count = 2 if options.is_extended and options.verifier != "regions" else 1
-    if options.verifier == "regions" and "scaling" in options.infrastructure:
-        parser.error("--verifier regions has too few workers for --infrastructure scaling")
+    if options.verifier == "regions" and (kinds := set(SYNTHETIC_KINDS) & set(options.infrastructure)):
+        parser.error(f"--verifier regions does not support --infrastructure {' '.join(sorted(kinds))}")
     return options
 
 

@@ -5,8 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from hosts import get_port
-from partitions import run_nft
+from partitions import get_port, run_nft
 
 SOCKET_PATTERN = re.compile(r":(\d+) +\S+:(\d+) +users:\(\(\".*?\",pid=(\d+)")
 # The Python client runs in the recorder, which has neither of these arguments.

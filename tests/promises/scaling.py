@@ -4,7 +4,7 @@ import time
 
 import partitions
 from faults import READINESS_TIMEOUT_SECONDS, record_fault
-from hosts import get_port
+from partitions import get_port
 from record_format import LEASE_SECONDS, get_time
 from registry_workload import REQUEST_ERRORS
 

@@ -21,7 +21,8 @@ def is_failover_needed(fault, placement):
     """A stream loses no frame if it can wait for a fence, and then move to a relay that is not impaired."""
     cut_links = fault["cut_links"]
     relays = placement & cut_links.impaired_nodes["relay"]
-    return relays == placement or any(cut_links.list_cut_peers(relay, "relay", "worker") for relay in relays)
+    return relays == placement or any(cut_links.list_cut_peers(relay, "relay", "worker", "client")
+                                      for relay in relays)
 
 
 def list_partition_exemptions(history, stream):

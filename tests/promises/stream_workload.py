@@ -2,6 +2,7 @@
 import asyncio
 import itertools
 import json
+import re
 import signal
 import subprocess
 import threading
@@ -19,6 +20,7 @@ EXIT_TIMEOUT_SECONDS = 150
 PYTHON_STREAM_PERIOD = 5
 # Longer than a relay keeps the stream of an absent publisher.
 ABANDONED_SECONDS = 15
+RETRY_PATTERN = re.compile(r"^retrying after |^cannot reach relay .*; retrying$")
 DISRUPTIONS = ("pause_publisher", "pause_subscriber", "kill_publisher", "replace")
 
 
@@ -42,9 +44,9 @@ def record_outputs(run, stream, subscriber):
             record_output(run, stream, frame)
 
 
-def read_subscription_line(subscriber):
-    """A subscriber that waits for a leading controller reports that every 10 s."""
-    return next((line for line in subscriber.stderr if not line.startswith(b"retrying after")), b"")
+def read_result_line(client):
+    """Return the line that reports the stream's ID or the failure. Those that announce a retry precede it."""
+    return next((line for line in map(bytes.decode, client.stderr) if not RETRY_PATTERN.search(line)), "")
 
 
 def replace_stream(run, creator):
@@ -90,7 +92,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
         publisher.stdin.raw.write(frame)
 
     send_frame(0)  # `publish` requests admission after it has read one frame.
-    line = publisher.stderr.readline().decode()
+    line = read_result_line(publisher)
     is_admitted = line.startswith("publishing stream")
     run.write_event("admission", stream=stream, is_admitted=is_admitted, log=line)
     if not is_admitted:
@@ -102,7 +104,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     reader = threading.Thread(target=record_outputs, args=(run, stream, subscriber))
     reader.start()
     subscribed_line = []
-    line_reader = threading.Thread(target=lambda: subscribed_line.append(read_subscription_line(subscriber)))
+    line_reader = threading.Thread(target=lambda: subscribed_line.append(read_result_line(subscriber)))
     line_reader.start()
     disruption_thread = None
     start_time = get_time()
@@ -110,7 +112,7 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
         for sequence in itertools.count(1):
             time.sleep(max(0, start_time + sequence / frame_rate - get_time()))
             if subscribed_line and line_reader:
-                run.write_event("subscription", stream=stream, log=subscribed_line[0].decode())
+                run.write_event("subscription", stream=stream, log=subscribed_line[0])
                 line_reader = None
             if disruption and not disruption_thread and not line_reader and sequence > frame_rate:
                 disruption_thread = run.start_thread(disrupt_stream, creator, disruption, duration / 2,

@@ -13,9 +13,14 @@ def create_event(kind, time, **fields):
     return {"kind": kind, "time": time, **fields}
 
 
-def create_start_event():
+def create_start_event(**fields):
     return create_event("start", 0, worker_count=12, relay_count=4, is_extended=False,
-                        admission_utilization=0.785)
+                        admission_utilization=0.785, **fields)
+
+
+def create_worker_settings(slot_factor=1, slowdown=1, domains=range(12)):
+    return [create_event("worker_settings", 0, node=f"worker-{index}", slot_factor=slot_factor,
+                         slowdown=slowdown, domain=domain) for index, domain in enumerate(domains)]
 
 
 def create_stream_events(stream, creator, time, reference_face=None, is_surge=False, face_version=0,
@@ -97,10 +102,10 @@ def select_events(events, kind, stream=None):
     return [event for event in events if event["kind"] == kind and event.get("stream") == stream]
 
 
-def list_failed_checks(events):
-    return set(Checker(sorted(events, key=lambda event: event["time"])).violations)
+def list_failed_checks(events, allows_stalls=False):
+    return set(Checker(sorted(events, key=lambda event: event["time"]), allows_stalls).violations)
 
 
-def has_failed(check, *event_lists):
-    events = [create_start_event(), create_event("faults_finished", 50), create_end_event(2000)]
-    return check in list_failed_checks(sum(event_lists, events))
+def has_failed(check, *event_lists, allows_stalls=False, **start_fields):
+    events = [create_start_event(**start_fields), create_event("faults_finished", 50), create_end_event(2000)]
+    return check in list_failed_checks(sum(event_lists, events), allows_stalls)

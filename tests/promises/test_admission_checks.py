@@ -41,6 +41,13 @@ def test_leader_counts_exactly_the_live_streams(time, stream_count, is_violation
     assert has_failed("P5 accounting", create_stream_events(1, 1, 10), [status]) == is_violation
 
 
+@pytest.mark.parametrize("kill_time, time, is_violation", [(15, 25, False), (15, 28, True), (22, 25, True)])
+def test_unopened_grant_is_counted_for_ten_seconds_after_its_relay_is_lost(kill_time, time, is_violation):
+    faults = create_fault_events("relay", "kill", ["relay-0"], kill_time, kill_time + 1)
+    assert has_failed("P5 accounting", faults, create_refusal_events(10, "UNAVAILABLE"),
+                      [create_status_event(time, stream_count=1)]) == is_violation
+
+
 @pytest.mark.parametrize("stream_id, time, is_violation",
                          [(6, 20, False), (5, 20, True), (4, 20, True), (4, 10.2, False)])
 def test_later_stream_has_a_larger_id(stream_id, time, is_violation):

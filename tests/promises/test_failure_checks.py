@@ -3,8 +3,8 @@ import pytest
 
 from synthetic_record import (CONTROLLERS, FRAME_COUNT, create_event, create_fault_events,
                               create_partition_events, create_status_event, create_stream,
-                              create_worker_samples, create_write_events, create_wrong_canary_event,
-                              has_failed, list_names, select_events)
+                              create_stream_events, create_worker_samples, create_write_events,
+                              create_wrong_canary_event, has_failed, list_names, select_events)
 
 ALL_FRAMES = range(FRAME_COUNT)
 
@@ -90,6 +90,12 @@ def test_capacity_loss_may_cost_only_shed_frames():
 def test_newest_stream_must_be_shed_first():
     assert not has_failed("shed order", create_stream(1), create_stream(2, ALL_FRAMES, "shed"))
     assert has_failed("shed order", create_stream(1, ALL_FRAMES, "shed"), create_stream(2))
+
+
+def test_stream_that_is_black_for_another_reason_is_not_shed():
+    reasons = {sequence: "forced" if sequence % 4 == 0 else "shed" for sequence in ALL_FRAMES}
+    assert not has_failed("shed order", create_stream_events(1, 1, 10, black_reasons=reasons),
+                          create_stream(2))
 
 
 @pytest.mark.parametrize("faults", [

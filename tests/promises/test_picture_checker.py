@@ -1,6 +1,7 @@
 """The picture check accepts only the registered person on an obscured scene."""
 import pytest
 
+from history import BLACK_HASHES
 from picture_checker import PictureChecker
 from picture_content import HEADER, PORTRAIT_SIZE, WIDTH, create_input, describe_output, get_portrait_position
 from synthetic_record import create_event, create_start_event
@@ -17,16 +18,30 @@ def create_output(sequence, people):
     return bytes(output)
 
 
+def create_stream_start():
+    return [create_start_event(), create_event("write_start", 1, creator=1, index=1, person="collins"),
+            create_event("write_end", 2, creator=1, status=200, body={}),
+            create_event("request", 3, stream=1, creator=1, is_surge=False),
+            create_event("admission", 3, stream=1, is_admitted=True, log="stream 1")]
+
+
 @pytest.mark.parametrize("output, expected_checks", [
     (create_output(1, ["collins"]), set()), (create_output(1, []), {"creator visible"}),
     (create_output(1, ["hopper"]), {"P4 frames"}), (create_output(1, ["collins", "hopper"]), {"P1"}),
     (create_input(1, 1, 1), {"P1"}), (create_output(0, ["collins"]), {"P2 order"})], ids=range(6))
 def test_output_may_show_only_the_registered_person(output, expected_checks):
-    events = [create_start_event(), create_event("write_start", 1, creator=1, index=1, person="collins"),
-              create_event("write_end", 2, creator=1, status=200, body={}),
-              create_event("request", 3, stream=1, creator=1, is_surge=False),
-              create_event("admission", 3, stream=1, is_admitted=True, log="stream 1")]
+    events = create_stream_start()
     for time, picture in ((4, create_output(0, ["collins"])), (5, output)):
         events += [create_event("input", time, stream=1),
                    create_event("output", time + 0.1, stream=1, **describe_output(picture))]
     assert set(PictureChecker(events).violations) == expected_checks
+
+
+@pytest.mark.parametrize("hidden_count, is_violation", [(10, False), (12, True)])
+def test_creator_may_be_hidden_for_ten_frames_after_a_black_one(hidden_count, is_violation):
+    outputs = [(0, ["collins"]), (min(BLACK_HASHES), []), *((2 + index, []) for index in range(hidden_count))]
+    events = create_stream_start()
+    for index, (output_hash, visible) in enumerate(outputs):
+        events += [create_event("input", 4 + index, stream=1),
+                   create_event("output", 4.1 + index, stream=1, hash=output_hash, visible=visible)]
+    assert ("creator visible" in PictureChecker(events).violations) == is_violation

@@ -1,22 +1,26 @@
 """A short extended recording on a real cluster, with faults seven times as frequent as in the long one."""
+import math
+
 from checker import Checker
 from record_format import read_events
 from recorder import record_run
 
-# These depend on the speed of the host, which other tests share. Only the command-line checker enforces them.
-SPEED_CHECKS = {"P2 delay", "P3 intermittent", "P5 existing streams", "tolerated faults", "relay kill",
-                "relay pause", "relay partition", "relay drain", "relay fault, other streams",
-                "capacity loss, kept streams", "shed order", "write delay", "audit time", "force-black time",
-                "drain-worker", "drain-relay", "P2 deadline", "P2 late visible", "P5 refusals",
-                "P5 accounting", "admission error", "false quarantine", "black reason", "futile moves",
-                "controller outage", "misbehaving clients", "write resumption", "needless force-black"}
+
+class ShortRunChecker(Checker):
+    def get_max_count(self, ratio, frame_count):
+        """`ratio` allows only a few frames here, so the count must exceed it by four standard deviations.
+
+        This pool is always at its admission limit, where about one frame in 3,000 waits too long for a slot.
+        """
+        mean_count = super().get_max_count(ratio, frame_count)
+        return mean_count + 4 * math.sqrt(mean_count)
 
 
 def test_promises_hold_under_random_faults(tmp_path):
     record_path = record_run([str(tmp_path), "--extended", "--seed=1", "--duration=15", "--stream-count=12",
                               "--time-scale=0.15"])
-    checker = Checker(read_events(record_path))
-    assert not {check: checker.violations[check] for check in checker.violations.keys() - SPEED_CHECKS}
+    checker = ShortRunChecker(read_events(record_path), allows_stalls=True)  # Other tests share the host.
+    assert not checker.violations
     assert checker.history.events["end"]
     assert all(checker.history.faults[role]
                for role in ("worker", "relay", "controller", "store", "creator", "client"))

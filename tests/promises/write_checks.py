@@ -98,8 +98,9 @@ def check_write_times(checker, writes, outages):
         if write["end_time"] - write["time"] <= MAX_WRITE_SECONDS:
             continue
         if (duration := get_longest_wait(write, outages, cluster_outages, elections)) > MAX_WRITE_SECONDS:
-            checker.report_violation("write delay", write["time"], f"a write of creator {write['creator']} "
-                                     f"waited {duration:.3f} s while writes were possible")
+            checker.report_timing_violation(
+                "write delay", write["time"], f"a write of creator {write['creator']} waited {duration:.3f} "
+                "s while writes were possible", write["end_time"] - write["time"])
 
 
 def check_write_resumption(checker, writes, outages):
@@ -110,9 +111,9 @@ def check_write_resumption(checker, writes, outages):
         if write["end_time"] - write["time"] > MAX_WRITE_SECONDS:
             checker.counts["write resumption: writes"] += 1
             if not has_overlap(intervals, write["end_time"], write["end_time"]):
-                checker.report_violation("write resumption", write["end_time"], "a write of creator "
-                                         f"{write['creator']} ended over {RESUMPTION_SECONDS} s after the "
-                                         "last outage")
+                checker.report_timing_violation("write resumption", write["end_time"], "a write of creator "
+                                                f"{write['creator']} ended over {RESUMPTION_SECONDS} s after "
+                                                "the last outage")
 
 
 def check_store_quorum(checker, writes):
