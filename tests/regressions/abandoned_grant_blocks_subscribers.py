@@ -1,6 +1,7 @@
 """An admission that is never opened delays new subscribers of the running stream for a bounded time.
 
-The script fails if a new subscriber waits over 3 s beyond the documented 10 s.
+The script fails if a new subscriber waits over 12 s: the documented 10 s, its backoff of up to 1 s, and 1 s
+to connect.
 --control: no second admission.
 """
 
@@ -31,7 +32,7 @@ def main():
             f"subscribed to stream {subscriber.stream_id} after {duration:.1f} s; "
             f"the live stream is {publisher.stream_id}"
         )
-        return duration > (3 if IS_CONTROL else 13) or subscriber.stream_id != publisher.stream_id
+        return duration > (3 if IS_CONTROL else 12) or subscriber.stream_id != publisher.stream_id
 
 
 if __name__ == "__main__":

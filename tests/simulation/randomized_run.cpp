@@ -21,6 +21,8 @@ constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kClientTimeout = 30s;
 // A subscriber waits 70 s for a crashed publisher, which may resume for 60 s.
 constexpr Duration kAbandonedSubscriberTimeout = 75s;
+// The leader counts the streams of a relay that it has lost for this long (docs/admission.md).
+constexpr Duration kLostReservationDuration = 180s;
 constexpr Duration kSettlingTime = 5s;
 // From the end of the faults until every admitted stream must be visible.
 constexpr Duration kMaxRecoveryTime = 5s;
@@ -289,6 +291,7 @@ void RandomizedRun::check_recovery() {
   wait_for_lost_relays(&MandatoryWaits::join_count, kControllerMinorityCount);
   context_.is_join_blocked = false;
   check_visibility("after the random faults");
+  wait_for_lost_reservations();
   if (!wait_until_ready() || !wait_until_live()) {
     return;
   }
@@ -318,6 +321,16 @@ void RandomizedRun::wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, s
     const TimePoint deadline = fault_end_time_ + cluster_.get_config().registry.max_outage + kSettlingTime;
     wait_until(has_ended, deadline - network_.now(), [] { return "controllers still wait for lost relays"; });
     network_.run_for(kSettlingTime);
+  }
+}
+
+void RandomizedRun::wait_for_lost_reservations() {
+  if (!cluster_.get_discarded_identities().empty() && cluster_.are_nodes_ready() && !cluster_.is_ready() &&
+      cluster_.find_leader()->get_status().binding_limit == "workers") {
+    spdlog::info("the streams of lost relays may fill the pool");
+    const TimePoint deadline = fault_end_time_ + kLostReservationDuration + kSettlingTime;
+    wait_until([this] { return cluster_.is_ready(); }, deadline - network_.now(),
+               [this] { return "the pool is still full: " + cluster_.format_state(); });
   }
 }
 
@@ -396,7 +409,11 @@ void RandomizedRun::check_scaling() {
 
 bool RandomizedRun::wait_until_ready() {
   return wait_until([this] { return cluster_.is_ready(); }, kRecoveryTimeout,
-                    [this] { return "the cluster is not ready: " + cluster_.format_state(); });
+                    [this] {
+                      return fmt::format("the cluster is not ready: {}; {} creators publish {:.0f} frames/s",
+                                         cluster_.format_state(), steady_creators_.size(),
+                                         get_steady_frames_per_second());
+                    });
 }
 
 void RandomizedRun::check_fault_masking() {
@@ -451,13 +468,17 @@ void RandomizedRun::check_pool_outage() {
   wait_until_settled();
 }
 
-void RandomizedRun::check_lasting_partition() {
+double RandomizedRun::get_steady_frames_per_second() {
   double frames_per_second = 0;
   for (SimulatedCreator& creator : steady_creators_) {
     frames_per_second += creator.get_environment().group.frames_per_second;
   }
+  return frames_per_second;
+}
+
+void RandomizedRun::check_lasting_partition() {
   const auto needed_relay_count = static_cast<std::uint32_t>(
-      std::ceil(frames_per_second / cluster_.get_config().relay.max_frames_per_second));
+      std::ceil(get_steady_frames_per_second() / cluster_.get_config().relay.max_frames_per_second));
   if (needed_relay_count >= scenario_.relay_count) {
     return;
   }

@@ -70,10 +70,13 @@ class RandomizedRun {
   // Records a liveness violation if a stream has stopped or `earlier_counts` has fewer blank frames.
   void expect_intact_streams(FrameCounts earlier_counts, const std::string& situation);
   [[nodiscard]] CreatorEnvironment& select_steady_creator();
+  [[nodiscard]] double get_steady_frames_per_second();
   // Afterwards a forced frame counts as blank.
   void remove_override();
   // Waits while more than `max_count` controllers are in the state that `count` counts.
   void wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count);
+  // Waits while the pool is full after the loss of a relay with its disk.
+  void wait_for_lost_reservations();
   void drain_relay(std::uint32_t index);
   bool wait_until_ready();
   void wait_until_settled();

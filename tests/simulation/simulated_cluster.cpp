@@ -75,12 +75,16 @@ bool SimulatedCluster::start_data_plane() {
 }
 
 bool SimulatedCluster::is_ready() const {
+  return are_nodes_ready() && find_leader()->get_status().is_admitting;
+}
+
+bool SimulatedCluster::are_nodes_ready() const {
   const controller::Controller* const leader = find_leader();
   if (leader == nullptr) {
     return false;
   }
   const controller::ControllerStatus status = leader->get_status();
-  return status.is_admitting && status.healthy_worker_count == scenario_.worker_count &&
+  return status.healthy_worker_count == scenario_.worker_count &&
          status.ready_relay_count == scenario_.relay_count && count_running_added_relays() == 0 &&
          std::ranges::all_of(get_nodes(NodeKind::kRelay),
                              [](const SimulatedNode& node) { return node.relay && node.relay->is_ready(); });

@@ -57,7 +57,9 @@ class SimulatedCluster {
 
   // Starts every relay and worker. Returns false unless all become ready.
   [[nodiscard]] bool start_data_plane();
-  // True if every relay is ready, and a leader admits and sees every worker as healthy.
+  // True if every relay is ready, and a leader sees every worker as healthy.
+  [[nodiscard]] bool are_nodes_ready() const;
+  // True if that leader also has room for a stream.
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] std::string format_state() const;
 

@@ -1,0 +1,36 @@
+// Hosts that lose power close no connection.
+#include "simulation/tests/client_fixture.h"
+
+namespace privacy_relay::simulation {
+namespace {
+
+class PowerLossTest : public ClientFixture {
+ protected:
+  // Returns the time until the leader lists every worker as healthy again.
+  Duration restart_controllers_and_relays(void (SimulatedCluster::*stop_node)(NodeId)) {
+    for (const auto action : {stop_node, &SimulatedCluster::restart_node}) {
+      for (const NodeKind kind : {NodeKind::kController, NodeKind::kRelay}) {
+        for (std::uint32_t index = 0; index < scenario.get_node_count(kind); ++index) {
+          (cluster.*action)({kind, index});
+        }
+      }
+    }
+    const TimePoint start_time = network.now();
+    EXPECT_TRUE(network.run_until([&] { return cluster.is_ready(); }, 25s));
+    return network.now() - start_time;
+  }
+};
+
+TEST_F(PowerLossTest, WorkersReturnPromptlyToKilledControllers) {
+  EXPECT_LT(restart_controllers_and_relays(&SimulatedCluster::kill_node), 5s);
+}
+
+// An expected failure: it is skipped while the bug shows, and fails once the bug is gone.
+TEST_F(PowerLossTest, WorkersReturnPromptlyToRebootedControllers) {
+  const Duration duration = restart_controllers_and_relays(&SimulatedCluster::lose_host);
+  ASSERT_GE(duration, 5s) << "make this an ordinary test, and remove its known issue";
+  GTEST_SKIP() << "known issue: the workers return after " << to_seconds(duration) << " s, not within 5";
+}
+
+}  // namespace
+}  // namespace privacy_relay::simulation
