@@ -46,7 +46,8 @@ class Controller::Implementation {
                             if (leader_) {
                               leader_->remove_replaced_streams(creator);
                             }
-                          }},
+                          },
+                      .is_store_verified = [this] { return registry_.get_status().is_store_verified(); }},
                      metrics),
         leader_context_{runtime,   store,        registry_options_, health_,
                         capacity_, stream_ends_, options.ticket_key},

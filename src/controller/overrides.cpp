@@ -35,11 +35,6 @@ bool append_value(google::protobuf::RepeatedField<std::uint64_t>& values, std::u
   return true;
 }
 
-bool is_store_verified(const registry::Registry& registry) {
-  const registry::RegistryStatus status = registry.get_status();
-  return status.is_ready && status.alarm.empty();
-}
-
 }  // namespace
 
 Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
@@ -71,7 +66,7 @@ void Overrides::apply_change(Change change, std::function<void(Result)> on_done)
     queue_change(std::move(pending));
     return;
   }
-  if (!is_store_verified(registry_)) {
+  if (!registry_.get_status().is_store_verified()) {
     pending.on_done({Outcome::kUnavailable});
     return;
   }
@@ -98,7 +93,8 @@ void Overrides::queue_change(PendingChange pending) {
 void Overrides::archive_old_hashes() {
   const auto& hashes = stored_list_.request_hashes();
   if (hashes.size() > kRecentHashCount &&
-      std::ranges::count(archive_.get_last_stored_hashes(), hashes[0]) == 0 && is_store_verified(registry_)) {
+      std::ranges::count(archive_.get_last_stored_hashes(), hashes[0]) == 0 &&
+      registry_.get_status().is_store_verified()) {
     archive_.store_hashes(
         std::span(hashes.data(), static_cast<std::size_t>(hashes.size() - kRecentHashCount)));
   }

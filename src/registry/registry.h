@@ -41,6 +41,8 @@ struct RegistryStatus {
   std::vector<std::string> waits;  // What delays writes or new relays on this controller, and why.
   // Since this time, no lease of this controller's earlier processes has counted.
   std::optional<TimePoint> earlier_leases_end_time;
+
+  [[nodiscard]] bool is_store_verified() const { return is_ready && alarm.empty(); }
 };
 
 // Every callback is invoked exactly once within a bounded time, never from inside the method that received

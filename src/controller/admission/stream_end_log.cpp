@@ -147,11 +147,17 @@ wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
 void StreamEndLog::send_request() {
   size_gauge_.Set(static_cast<double>(order_.size()));
   unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
+  // Reading continues, because a leader needs the ends at once. An unverified store's positions are
+  // discarded.
+  if (!is_request_pending_ && !std::exchange(was_store_verified_, callbacks_.is_store_verified()) &&
+      was_store_verified_) {
+    restart_reading();
+  }
   const bool is_poll_due = runtime_.now() - request_time_ >= kPollPeriod;
   // A follower may have the only copy of a replacement, or of an end on a relay that is cut off from the
   // leader.
   const bool is_append =
-      has_read_log_ &&
+      has_read_log_ && was_store_verified_ &&
       (callbacks_.is_leader() ? !(unstored_ends_.empty() && unstored_replacements_.empty())
                               : has_overdue_end() || (is_poll_due && !unstored_replacements_.empty()));
   if (is_request_pending_ || (has_read_log_ && !is_append && !is_poll_due)) {
@@ -168,6 +174,12 @@ void StreamEndLog::send_request() {
   request_time_ = runtime_.now();
   store_.execute(std::move(transaction),
                  [this, is_append](const store::StoreResult& result) { handle_result(result, is_append); });
+}
+
+void StreamEndLog::restart_reading() {
+  batches_.clear();
+  stored_end_count_ = 0;
+  has_read_log_ = false;
 }
 
 // An end counts as overdue only after a read has shown that the leader has not stored it.
@@ -206,9 +218,7 @@ void StreamEndLog::handle_result(const store::StoreResult& result, bool is_appen
   read_time_ = request_time_;
   if (is_append && entries.empty()) {
     // The last known batch is gone and none follows it, so the store was restored from a backup.
-    batches_.clear();
-    stored_end_count_ = 0;
-    has_read_log_ = false;
+    restart_reading();
   }
   for (const store::StoreEntry& entry : entries) {
     read_batch(entry);

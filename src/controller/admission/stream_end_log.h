@@ -36,6 +36,8 @@ class StreamEndLog {
     std::function<bool()> is_leader;
     std::function<void(StreamId)> on_new_end;
     std::function<void(CreatorId)> on_replacement_read = [](CreatorId) {};
+    // False while the store may be an empty or older one, which an operator will discard.
+    std::function<bool()> is_store_verified = [] { return true; };
   };
 
   struct Entry {
@@ -87,6 +89,7 @@ class StreamEndLog {
   bool insert_replacement(StreamId stream, CreatorId creator);
   [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
   void send_request();
+  void restart_reading();
   [[nodiscard]] bool has_overdue_end() const;
   void add_append(store::StoreTransaction& transaction) const;
   void handle_result(const store::StoreResult& result, bool is_append);
@@ -106,6 +109,7 @@ class StreamEndLog {
   std::deque<Batch> batches_;  // Those that the store should retain, oldest first.
   std::size_t stored_end_count_ = 0;
   bool has_read_log_ = false;
+  bool was_store_verified_ = false;
   bool is_request_pending_ = false;
   TimePoint request_time_;
   TimePoint read_time_;  // When the last successful request was sent.

@@ -1,0 +1,11 @@
+# A stream's end was confirmed from the wrong store
+
+**Found** by an independent model review of the store, and then reproduced in 2 of 2 runs. The store had started without its disks, so the controllers had raised the registry alarm. `publish` exited with 0, and after the disks had returned no restarted controller had the end.
+
+**Cause.** The log of ends had its own access to the store, and ignored the rule that nothing is written to an unverified one. It also kept that store's position afterwards.
+
+**Fix.** It appends only to a verified store, and reads the log from its start whenever a store becomes verified. My first version stopped reading too, but a new leader answers from what has been read so far.
+
+**Cost.** During an alarm on every controller, ending a stream waits and then fails, as in an outage of the store. An end can still reach the wrong store before a running controller has noticed the change.
+
+**Test.** `tests/regressions/stream_end_stored_during_alarm.py`.
