@@ -14,7 +14,8 @@ stream's viewers. Only the relay knows these, so it reports them: the face in `S
 2. **A voluntary move needs all four**, when it starts and again at the hand-over. A move that is dropped is tried again.
 3. **The publisher checks once more.** `Pong.is_ready` is false without the face or the workers, and a publisher leaves a relay that answers
    only for a ready one. This needs no controller.
-4. **A stream that had to fail over to a relay without its face leaves again** as soon as its other relay is ready.
+4. **A stream that had to fail over to a relay without its face leaves again** as soon as its other relay is ready. An earlier relay that
+   returns with the face becomes that relay.
 5. **A grant waits for the primary's face.** A shortage that all relays share moves nothing: it is `NO_CAPACITY` for workers, and
    `UNAVAILABLE` for controllers.
 
@@ -40,6 +41,13 @@ The cut of the leader's domain still cost one stream 16 frames in 2 of 10 cuts. 
 standby, which had the face and a lease. 13 ms later the next leader replaced that standby, and the subscriber dropped its watch before it had
 read the new epoch. It was black until the publisher came back. Subscribers now watch a relay for 1 s after it has left the placement.
 
+An independent model test of the first version found two more gaps, both in standbys that a stream already had:
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| A standby that was selected just after it lost a controller never got the face and was kept, so a drain timed out and blanked 25 frames | One that lacks the face in two checks, a second apart, is replaced | `Placement.StandbyThatDoesNotGetTheFaceIsReplaced` |
+| A drain moved two streams to a standby with egress for either's viewers, and 4 of 10 got nothing | The viewers are summed for each primary and standby | `drain_exceeds_standby_egress.py` |
+
 ## Rejected, without building them
 
 - **No placement change by a leader that may have been replaced.** It learns that after 1.4 s, and relays look silent after 1 s. It also does not cover a leader without followers.
@@ -50,5 +58,5 @@ read the new epoch. It was black until the publisher came back. Subscribers now 
 
 - One more `StreamStatus` for each new relay of a stream. A grant waits for the followers' read of the face, and a new standby for that and a round trip.
 - Without a majority of controllers, new streams wait, and a relay that is stopped keeps its streams for the whole 5 s if their standbys are lost.
-- A failover or drain still cuts off viewers if no relay has egress for them. The limit on a relay's connections is not part of the account.
+- A failover or drain still cuts off viewers if no relay has egress for them. The account leaves out the limit on a relay's connections, and the loss of several primaries at once.
 - A relay of an earlier release can still be given a stream that it cannot serve.

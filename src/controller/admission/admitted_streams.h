@@ -23,6 +23,7 @@ struct StreamRecord {
     std::uint64_t sent_generation = 0;
     std::uint64_t confirmed_generation = 0;
     bool has_face = false;
+    std::uint32_t faceless_check_count = 0;  // See PlacementReconciler::check_standbys().
   };
 
   wire::Assignment assignment;
@@ -31,6 +32,8 @@ struct StreamRecord {
   Installation on_standby;
   // A connected relay outside the placement, which replaces the standby once it has the face.
   RelayAllocation* candidate = nullptr;
+  // The key under which the primary's standby_viewer_loads include this stream.
+  std::optional<std::uint32_t> viewer_standby_index;
   std::uint32_t epoch = 0;              // The highest with which a publisher has opened it.
   std::uint32_t epoch_relay_index = 0;  // The RelayAllocation::index of the relay that reported it first.
   // The Rebalancer requests one hand-over per epoch. Each restarts the primary's absence timeout, so
@@ -97,6 +100,7 @@ class AdmittedStreams {
   [[nodiscard]] StreamRecord* find_stream(StreamId id);
   [[nodiscard]] CreatorStreams get_creator_streams(CreatorId creator) const;
   [[nodiscard]] const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
+  [[nodiscard]] std::map<StreamId, StreamRecord>& get_mutable_streams() { return streams_; }
 
   [[nodiscard]] const StreamLoad& get_total_load() const { return total_load_; }
   [[nodiscard]] const StreamLoad& get_shed_load() const { return shed_load_; }

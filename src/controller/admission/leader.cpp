@@ -243,7 +243,7 @@ void Leader::on_tick() {
 
 void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
-  reconciler_.check_viewer_room();
+  reconciler_.check_standbys();
   reconciler_.expire_removed_streams();
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();

@@ -3,8 +3,6 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/pool_parameters.h"
-
 namespace privacy_relay::controller {
 namespace {
 
@@ -38,25 +36,57 @@ bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacemen
   return replacement != nullptr && (replacement->is_stable() || !is_live(relay));
 }
 
-// Whether a standby is available, is usable for the publisher, has room for the viewers, and is in another
-// failure domain than the primary.
-using StandbyQuality = std::tuple<bool, bool, bool, bool>;
-constexpr StandbyQuality kBestQuality{true, true, true, true};
+bool is_face_overdue(const StreamRecord& stream, const RelayAllocation* standby) {
+  return standby != nullptr && standby == stream.relays.standby && !stream.on_standby.has_face &&
+         stream.on_standby.faceless_check_count > 1;
+}
+
+bool has_viewer_room(const StreamRecord& stream, const RelayAllocation& standby) {
+  return stream.viewer_standby_index == standby.index ||
+         standby.can_take_over_viewers(*stream.relays.primary, stream.get_viewer_load());
+}
+
+// Counts the stream's viewers toward the takeover by `standby`, if they fit.
+void reserve_viewer_room(StreamRecord& stream, const RelayAllocation& standby) {
+  if (stream.viewer_standby_index != standby.index && has_viewer_room(stream, standby)) {
+    stream.viewer_standby_index = standby.index;
+    ViewerLoad& total = stream.relays.primary->standby_viewer_loads[standby.index];
+    total = total + stream.get_viewer_load();
+  }
+}
+
+// Whether a standby is available, is usable for the publisher, gets the face, has room for the viewers, and
+// is in another failure domain than the primary.
+using StandbyQuality = std::tuple<bool, bool, bool, bool, bool>;
+constexpr StandbyQuality kBestQuality{true, true, true, true, true};
 
 StandbyQuality get_standby_quality(const StreamRecord& stream, const RelayAllocation* standby) {
   if (!is_available(standby)) {
     return {};
   }
-  return {true, stream.can_use_relay(*standby),
-          standby->has_viewer_room(stream.get_viewer_load(), kResumeHeadroom),
-          standby->domain_index != stream.relays.primary->domain_index};
+  return {true, stream.can_use_relay(*standby), !is_face_overdue(stream, standby),
+          has_viewer_room(stream, *standby), standby->domain_index != stream.relays.primary->domain_index};
 }
 
 // The publisher of an unavailable primary may be moving to the standby now.
 bool should_keep_standby(const StreamRecord& stream) {
   return get_standby_quality(stream, stream.relays.standby) == kBestQuality ||
          (is_available(stream.relays.standby) && stream.can_use_relay(*stream.relays.standby) &&
-          !is_available(stream.relays.primary));
+          !is_face_overdue(stream, stream.relays.standby) && !is_available(stream.relays.primary));
+}
+
+// True if `relay`, which is outside the placement, has a face that neither relay in it has or can get.
+bool is_only_face_holder(const RelayAllocation& relay, const StreamRecord& stream,
+                         const wire::StreamStatus& status) {
+  const RelayPair& pair = stream.relays;
+  const auto cannot_get_face = [](const RelayAllocation* other,
+                                  const StreamRecord::Installation& installation) {
+    return is_live(other) && installation.confirmed_generation != 0 && !installation.has_face &&
+           !other->can_load_faces();
+  };
+  return !status.lacks_face() && status.state() != wire::STREAM_ENDED &&
+         relay.node_index != pair.primary->node_index && cannot_get_face(pair.primary, stream.on_primary) &&
+         (!is_live(pair.standby) || cannot_get_face(pair.standby, stream.on_standby));
 }
 
 bool is_valid(const wire::Assignment& assignment) {
@@ -140,7 +170,7 @@ void PlacementReconciler::handle_disconnection(RelayAllocation& relay) {
   relay.node = nullptr;
   relay.has_inventory = false;
   withdraw_candidates(relay);
-  get_orphaned_load(relay).expiry = runtime_.now() + kOrphanReservationDuration;
+  orphaned_loads_[relay.endpoint.address()].expiry = runtime_.now() + kOrphanReservationDuration;
   repair_queue_.insert(relay.streams.begin(), relay.streams.end());
 }
 
@@ -156,17 +186,24 @@ void PlacementReconciler::withdraw_candidates(const RelayAllocation& relay) {
   }
 }
 
-void PlacementReconciler::check_viewer_room() {
-  for (const auto& [address, relay] : allocations_.get_all()) {
-    if (!relay.is_available()) {
+void PlacementReconciler::check_standbys() {
+  for (auto& [address, relay] : allocations_.get_all()) {
+    relay.standby_viewer_loads.clear();
+  }
+  for (auto& [id, stream] : table_.get_mutable_streams()) {
+    stream.viewer_standby_index.reset();
+    const RelayAllocation* standby = stream.relays.standby;
+    const RelayAllocation* next_standby = stream.candidate != nullptr ? stream.candidate : standby;
+    if (is_available(next_standby)) {
+      reserve_viewer_room(stream, *next_standby);
+    }
+    if (!is_available(standby) || stream.is_deferred) {
       continue;
     }
-    for (const wire::StreamEgress& egress : relay.node->load.stream_egress()) {
-      const StreamRecord* stream = table_.find_stream(StreamId{egress.stream_id()});
-      if (stream != nullptr && stream->candidate == nullptr && is_available(stream->relays.standby) &&
-          !stream->relays.standby->has_viewer_room(stream->get_viewer_load(), kResumeHeadroom)) {
-        repair_queue_.insert(stream->get_id());
-      }
+    stream.on_standby.faceless_check_count += stream.on_standby.has_face ? 0 : 1;
+    if (stream.candidate == nullptr &&
+        (is_face_overdue(stream, standby) || !has_viewer_room(stream, *standby))) {
+      repair_queue_.insert(id);
     }
   }
 }
@@ -196,17 +233,15 @@ void PlacementReconciler::expire_orphans() {
     }
     if (is_orphan) {
       orphan_counter_.Increment();
-      get_orphaned_load(*stream->relays.primary).frames_per_second += stream->assignment.frames_per_second();
+      // The wait for the lease counts toward the reservation.
+      const OrphanedLoad initial_load{.expiry = entry->second + kOrphanReservationDuration};
+      orphaned_loads_.try_emplace(stream->relays.primary->endpoint.address(), initial_load)
+          .first->second.frames_per_second += stream->assignment.frames_per_second();
       // A new leader has no epoch for a stream that only its standby has listed.
       remove_stream(*stream, get_timeout_cause(stream->is_disclosed));
     }
     entry = orphaned_since_.erase(entry);
   }
-}
-
-PlacementReconciler::OrphanedLoad& PlacementReconciler::get_orphaned_load(const RelayAllocation& relay) {
-  const OrphanedLoad initial_load{.expiry = runtime_.now() + kOrphanReservationDuration};
-  return orphaned_loads_.try_emplace(relay.endpoint.address(), initial_load).first->second;
 }
 
 double PlacementReconciler::get_orphaned_frames_per_second() const {
@@ -326,17 +361,22 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
   if (status.epoch() > 0) {
     remove_replaced_stream(stream);
   }
-  if (&relay == stream.candidate && status.state() != wire::STREAM_ENDED) {
-    if (!status.lacks_face() && relay.is_available()) {
+  if (&relay == stream.candidate) {
+    if (status.state() == wire::STREAM_ENDED) {
+      installer_.withdraw_candidate(stream);
+    } else if (!relay.is_available()) {
+      installer_.withdraw_candidate(stream);  // It would not repeat this status.
+      repair_queue_.insert(stream.get_id());
+    } else if (!status.lacks_face()) {
       replace_standby(stream, relay);
     }
     return;
   }
-  if (&relay == stream.candidate) {
-    installer_.withdraw_candidate(stream);
+  StreamRecord::Installation* installation = stream.find_installation(relay);
+  if (installation == nullptr && is_only_face_holder(relay, stream, status)) {
+    replace_standby(stream, relay);
     return;
   }
-  StreamRecord::Installation* installation = stream.find_installation(relay);
   if (installation == nullptr) {
     // Even if it is active: a resumed relay may not know yet that the publisher has left.
     installer_.send_release(relay, stream.assignment.placement(), wire::RELEASE_MOVED);
@@ -477,12 +517,17 @@ void PlacementReconciler::repair_standby(StreamRecord& stream) {
   }
   installer_.withdraw_candidate(stream);
   const RelayAllocation* standby = stream.relays.standby;
-  RelayAllocation* best = allocations_.select_standby(
-      *stream.relays.primary, stream.get_load(), stream.get_viewer_load(), stream.unusable_relay_indexes);
+  std::vector<std::uint32_t> unusable_indexes = stream.unusable_relay_indexes;
+  if (is_face_overdue(stream, standby)) {
+    unusable_indexes.push_back(standby->index);
+  }
+  RelayAllocation* best = allocations_.select_standby(*stream.relays.primary, stream.get_load(),
+                                                      stream.get_viewer_load(), unusable_indexes);
   if (!can_replace(standby, best) ||
       get_standby_quality(stream, best) <= get_standby_quality(stream, standby)) {
     return;
   }
+  reserve_viewer_room(stream, *best);
   if (standby == nullptr || !stream.is_disclosed) {
     replace_standby(stream, *best);  // No client can lose a standby by this.
   } else {

@@ -30,8 +30,9 @@ class PlacementReconciler {
   void handle_disconnection(RelayAllocation& relay);
   // Repairs a bounded number of the streams whose relays have failed or returned.
   void repair_streams();
-  // Schedules a repair of the streams whose standby would refuse some of their viewers.
-  void check_viewer_room();
+  // Call it every second. Schedules a repair of the streams whose standby has not got the face since the
+  // previous call, or would refuse some of their viewers.
+  void check_standbys();
   // Ends the streams whose primary is gone and has no lease, unless the publisher has moved or asked to
   // resume.
   void expire_orphans();
@@ -62,7 +63,6 @@ class PlacementReconciler {
     TimePoint expiry;
   };
 
-  OrphanedLoad& get_orphaned_load(const RelayAllocation& relay);
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
   [[nodiscard]] bool is_relay_reachable(const std::string& address) const;
   // Makes the end of the creator's older streams final, also of those that are not admitted at the moment.

@@ -120,11 +120,17 @@ void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_
         stream.candidate != nullptr || !source.is_available() || !zones.contains(zone)) {
       continue;
     }
-    Candidate& target = *std::ranges::min_element(zones[zone], {}, &Candidate::get_utilization);
-    const StreamLoad added_load = target.load + -target.relay->primary_load + stream.get_load();
-    if (target.move_count < kMaxMoveCountPerRelay && target.relay->has_idle_time() &&
-        can_serve(*target.relay, stream) && RelayAllocations::has_capacity({target.relay}, added_load)) {
-      start_move(*table_.find_stream(id), target);
+    Candidate* best = nullptr;
+    for (Candidate& target : zones[zone]) {
+      const StreamLoad added_load = target.load + -target.relay->primary_load + stream.get_load();
+      if ((best == nullptr || target.get_utilization() < best->get_utilization()) &&
+          target.relay->has_idle_time() && can_serve(*target.relay, stream) &&
+          RelayAllocations::has_capacity({target.relay}, added_load)) {
+        best = &target;
+      }
+    }
+    if (best != nullptr && best->move_count < kMaxMoveCountPerRelay) {
+      start_move(*table_.find_stream(id), *best);
     }
   }
   if (entry == streams.end()) {

@@ -102,6 +102,12 @@ bool RelayAllocation::has_viewer_room(const ViewerLoad& viewers, double capacity
               capacity_factor * capacity.messages_per_second());
 }
 
+bool RelayAllocation::can_take_over_viewers(const RelayAllocation& primary, const ViewerLoad& viewers) const {
+  const auto others = primary.standby_viewer_loads.find(index);
+  const bool has_others = viewers.bytes_per_second > 0 && others != primary.standby_viewer_loads.end();
+  return has_viewer_room(has_others ? viewers + others->second : viewers, kResumeHeadroom);
+}
+
 RelayAllocation& RelayAllocations::get_allocation(const wire::RelayEndpoint& endpoint) {
   const auto [entry, is_new] = allocations_.try_emplace(endpoint.address());
   RelayAllocation& allocation = entry->second;
@@ -169,7 +175,7 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
     const auto count = primary.standby_counts.find(relay.index);
     return Rank(std::ranges::count(unusable_indexes, relay.index) > 0, !relay.can_load_faces(),
                 !has_standby_capacity(primary, relay, load), relay.ejection.is_gray(),
-                !relay.has_viewer_room(viewers, kResumeHeadroom), relay.domain_index == primary.domain_index,
+                !relay.can_take_over_viewers(primary, viewers), relay.domain_index == primary.domain_index,
                 count == primary.standby_counts.end() ? 0 : count->second,
                 relay.get_utilization(relay.primary_load + relay.standby_load));
   });

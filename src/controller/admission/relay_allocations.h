@@ -60,6 +60,8 @@ struct RelayAllocation {
   absl::btree_map<std::uint32_t, StreamLoad> takeover_loads;
   // How many of this relay's primary streams each other relay, by index, is the standby of.
   absl::btree_map<std::uint32_t, std::int64_t> standby_counts;
+  // The viewers of those streams that each has room for. It is rebuilt every second.
+  absl::btree_map<std::uint32_t, ViewerLoad> standby_viewer_loads;
 
   [[nodiscard]] bool is_synchronized() const { return node != nullptr && has_inventory; }
   [[nodiscard]] bool is_available() const {
@@ -78,6 +80,8 @@ struct RelayAllocation {
   }
   // True if `viewers` fit in `capacity_factor` times the egress capacity, or the relay does not report that.
   [[nodiscard]] bool has_viewer_room(const ViewerLoad& viewers, double capacity_factor) const;
+  // True if it would accept `viewers` together with those that it already has to take over from `primary`.
+  [[nodiscard]] bool can_take_over_viewers(const RelayAllocation& primary, const ViewerLoad& viewers) const;
   [[nodiscard]] bool has_idle_time() const {
     return node->load.utilization() < kBusyUtilization && !ejection.is_gray();
   }

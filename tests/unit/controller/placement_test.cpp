@@ -484,6 +484,39 @@ TEST(Placement, StandbyWithoutEgressForTheViewersIsReplacedOnlyByOneWithIt) {
   EXPECT_NE(get_standby().failure_domain(), placement.primary().failure_domain());
 }
 
+TEST(Placement, StandbyThatDoesNotGetTheFaceIsReplaced) {
+  ControlPlane plane;
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  plane.get_relay(grant.placement().standby()).lacks_faces = true;
+  std::ignore = plane.send_resume_request(grant);
+  plane.network.run_for(2500ms);
+  EXPECT_NE(plane.list_streams().at(0).assignment.placement().standby().address(),
+            grant.placement().standby().address());
+}
+
+TEST(Placement, RelayThatReturnsWithTheOnlyCopyOfTheFaceBecomesTheStandby) {
+  ControlPlane plane;
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  const wire::Placement& placement = grant.placement();
+  for (const auto& relay : plane.relays) {
+    relay->lacks_faces = true;
+    relay->initial_load.set_lacks_controller_majority(true);
+  }
+  const auto standby = std::ranges::find_if(
+      plane.relays, [&](const auto& relay) { return relay.get() == &plane.get_relay(placement.standby()); });
+  const auto streams = (*standby)->streams;
+  (*standby)->runtime.kill();
+  plane.get_relay(placement.primary()).runtime.kill();
+  plane.network.run_for(300ms);
+  ASSERT_GT(plane.send_resume_request(grant).placement().generation(), placement.generation());
+
+  plane.start_relay(standby - plane.relays.begin());
+  (*standby)->streams = streams;
+  plane.network.run_for(1s);
+  EXPECT_EQ(plane.list_streams().at(0).assignment.placement().standby().address(),
+            placement.standby().address());
+}
+
 // Relays report outdated assignments with arbitrary states and epochs while relays and leaders restart.
 TEST(Placement, AccountsStayExactUnderArbitraryStatuses) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {

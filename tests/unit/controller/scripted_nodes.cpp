@@ -81,6 +81,7 @@ void ScriptedRelay::on_link_message(std::size_t controller_index, const Message&
     const std::uint64_t stream_id = request.assignment().placement().stream_id();
     if (accept_term(controller_index, request.term())) {
       *streams[stream_id].mutable_assignment() = request.assignment();
+      streams[stream_id].set_lacks_face(lacks_faces);
       links_.send(controller_index, MessageType::kStreamStatus, streams[stream_id]);
       if (request.hand_over()) {
         handed_over_streams.insert(stream_id);

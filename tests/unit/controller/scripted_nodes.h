@@ -57,6 +57,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   bool is_readiness_unstable = false;
   double frames_per_second_limit = 0;
   bool is_saturated = false;
+  bool lacks_faces = false;  // Of the streams that are assigned from now on.
   double loop_utilization = 0;
   wire::CanaryDelay canary_delay;
   wire::RelayLoad initial_load;  // Has the fields of each report that no other member sets.
