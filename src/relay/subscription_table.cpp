@@ -87,7 +87,8 @@ bool SubscriptionTable::subscribe(const wire::Subscribe& request) {
                                       ? get_quota_key(request.stream_token(), request.stream_id())
                                       : get_quota_key(request.token(), request.creator_id());
   const TimePoint now = context_.runtime.now();
-  RateLimiter& quota = context_.subscribe_quotas.get_limiter(quota_key, now);
+  // Viewers repeat their watches until a restarted standby has the stream, and need their quota afterwards.
+  RateLimiter& quota = context_.subscribe_quotas.get_limiter(stream == nullptr ? ~quota_key : quota_key, now);
   if (!quota.has_tokens(now)) {
     refuse(make_capacity_error("the token has sent too many Subscribe requests for this creator"));
     return false;
