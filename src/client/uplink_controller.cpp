@@ -14,6 +14,9 @@ constexpr Duration kMinDelayDecrease = 50ms;
 
 // The window holds twice the target, so that a saturated uplink keeps a measurable queue.
 bool UplinkController::can_send_payload() const {
+  if (bytes_per_second_ && !has_path_sample_) {
+    return sent_offset_ == acknowledged_offset_;  // Its acknowledgment will be one.
+  }
   return !bytes_per_second_ || static_cast<double>(sent_offset_ - acknowledged_offset_) <=
                                    *bytes_per_second_ * to_seconds(base_latency_ + 2 * kTargetDelay);
 }
@@ -29,9 +32,11 @@ void UplinkController::record_acknowledgment(const Transmission& newest, TimePoi
   // Without earlier bytes in flight, a higher latency is that of the path.
   const bool is_path_sample =
       (newest.start_offset == newest.acknowledged_offset && newest.start_offset != connection_offset_) ||
-      base_latency_ == Duration{};
+      path_latency_ == Duration{};
+  has_path_sample_ = has_path_sample_ || is_path_sample;
+  base_latency_ = is_path_sample || !latency_ ? latency : std::min(base_latency_, latency);
+  path_latency_ = is_path_sample ? latency : std::min(path_latency_, latency);
   latency_ = latency;
-  base_latency_ = is_path_sample ? latency : std::min(base_latency_, latency);
   acknowledged_offset_ = newest.end_offset;
   const Duration queue_delay = latency - base_latency_;
   // A delay that stays within the window may be a longer path, so it starts no limit.
@@ -51,11 +56,11 @@ void UplinkController::record_acknowledgment(const Transmission& newest, TimePoi
     queue_start_delay_ = queue_delay;
   }
   // TCP needs some round trips to clear the backlog of a stall.
-  const bool is_standing = now - *queue_start_time_ >= kInterval + 2 * base_latency_;
+  const bool is_standing = now - *queue_start_time_ >= kInterval + 2 * path_latency_;
   if (bytes_per_second_ || is_standing) {
     bytes_per_second_ =
         static_cast<double>(newest.end_offset - newest.acknowledged_offset) / to_seconds(latency);
-    has_excessive_queue_ = is_standing && queue_delay > kMaxDelay;
+    has_excessive_queue_ = is_standing && latency - path_latency_ > kMaxDelay;
   }
 }
 
@@ -63,6 +68,7 @@ void UplinkController::reset_connection() {
   acknowledged_offset_ = sent_offset_;
   connection_offset_ = sent_offset_;
   latency_.reset();
+  has_path_sample_ = false;
   queue_start_time_.reset();
   has_excessive_queue_ = false;
 }

@@ -35,7 +35,7 @@ class UplinkController {
   void record_acknowledgment(const Transmission& newest, TimePoint now);
   // Stops counting the payloads up to `newest` as in flight, without a latency sample.
   void forget_payload(const Transmission& newest) { acknowledged_offset_ = newest.end_offset; }
-  // Forgets the bytes in flight. The network may still hold them, so the next latency is not the path's.
+  // Forgets the bytes in flight. The network may still hold them, so the next latency may exceed the path's.
   void reset_connection();
 
   // The measured rate of the uplink, while that is the bottleneck.
@@ -53,6 +53,10 @@ class UplinkController {
   std::uint64_t connection_offset_ = 0;  // Of this connection's first payload.
   std::optional<Duration> latency_;
   Duration base_latency_{};  // Of an acknowledgment without a queue of this stream.
+  // Until a connection has a sample of its path, base_latency_ may include the previous connection's queue,
+  // and path_latency_ may be that of a shorter path. Afterwards they are equal.
+  Duration path_latency_{};
+  bool has_path_sample_ = false;
   std::optional<TimePoint> queue_start_time_;
   Duration queue_start_delay_{};
   std::optional<double> bytes_per_second_;

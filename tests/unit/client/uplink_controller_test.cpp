@@ -86,5 +86,13 @@ TEST_F(UplinkControllerTest, QueueOfThePreviousConnectionIsNotTakenForThePathsLa
   EXPECT_TRUE(uplink.has_excessive_queue());
 }
 
+TEST_F(UplinkControllerTest, LongerPathOfTheNextConnectionDropsNothing) {
+  run_stream(1e7, 2);
+  in_flight.clear();
+  uplink.reset_connection();
+  round_trip = 800ms;
+  EXPECT_EQ(run_stream(1e7, 20).dropped_count, 0);
+}
+
 }  // namespace
 }  // namespace privacy_relay
