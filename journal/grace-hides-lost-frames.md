@@ -7,4 +7,6 @@
   gone before it could be resumed gives exit code 1. Fillers count against the missed frames, so an H.264 output does not get the outage twice.
 - **Cost.** It exits with 1 if the controllers are down when the grace period ends, although nothing may be missing.
 - **An expired token.** The resuming subscription lacked the stream token of the first, so it got `UNAUTHORIZED`: 157 of 390 frames. `SubscriptionOptions` now carries that token.
-- **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume`.
+- **A skipped stream.** One that was replaced before the subscriber asked has no stored end, so the leader named its successor and the exit code was 0. The answer now names the replaced stream too.
+  The leader knows it for 60 s, or after an election for the 5 s that its relays keep it. Storing an end for it would have made its subscribers report a normal end.
+- **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume` and `--case=skip`.

@@ -7,7 +7,7 @@
   and a relay sends a stream that has started in it from frame 0. The value is renewed for each attempt.
 - **Rejected, on paper.** Starting at 0 after any slow answer: an old stream would begin with hours of black. A stream ID in the `UNKNOWN_STREAM` answer: there is none during an election.
 - **Cost.** Three optional fields, which earlier releases ignore. Frames beyond the relay's retention of 500 ms are black, not missing.
-- **What remains.** A stream that is replaced before the subscriber has located it has no stored end, and is skipped.
+- **What remains.** A stream that is replaced before the subscriber has located it has no stored end, and is skipped; [`--grace` reports that](grace-hides-lost-frames.md).
 - **Tests.** `tests/regressions/waiting_subscriber_misses_first_frames.py` and `waiting_subscriber_misses_short_stream.py`.
 
 A later model test found the same loss after an abandoned grant, and that `--grace` ran out on such a grant before `--wait` did. Until the first frame,

@@ -76,6 +76,14 @@ class SubscribeJob : private SubscriptionHandler {
     print_progress("retrying after {}\n", format_error(cause));
   }
 
+  void on_stream_skipped(StreamId stream) override {
+    // A stream that was replaced before its first frame does not become previous_stream.
+    if (stream > newest_stream_ && frame_count_ > 0) {
+      loss_ = fmt::format("the output lacks stream {}, which was replaced before it was located",
+                          to_integer(stream));
+    }
+  }
+
   // The file is opened only now, so that a refused subscription does not truncate an earlier recording.
   void on_subscribed(StreamId stream, SequenceNumber first_sequence) override {
     if (!is_subscribed_) {
@@ -84,6 +92,7 @@ class SubscribeJob : private SubscriptionHandler {
       restart_grace_period();
     }
     next_sequence_ = first_sequence;
+    newest_stream_ = stream;
     is_resuming_ = false;
     print_progress("receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
@@ -254,6 +263,7 @@ class SubscribeJob : private SubscriptionHandler {
   std::string request_failure_;  // Of the last attempt since then, unless the creator had no stream.
   TimePoint answer_time_;        // When that attempt finished.
   std::optional<SequenceNumber> next_sequence_;  // Of the stream that is being received.
+  StreamId newest_stream_{};                     // The last one that a relay has accepted a subscription to.
   bool is_resuming_ = false;        // Until a relay accepts the subscription to that stream again.
   std::string loss_;                // Fails the command even if later streams are complete.
   std::uint64_t filler_count_ = 0;  // Since the last frame.

@@ -205,6 +205,9 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     }
   } else if (is_first) {
     adopt_first_placement(response.placement());
+    if (response.replaced_stream_id() != 0 && response.replaced_stream_id() < placement_.stream_id()) {
+      handler_.on_stream_skipped(StreamId{response.replaced_stream_id()});
+    }
   } else {
     is_replaced_ = is_replaced_ || (response.placement().stream_id() > placement_.stream_id() &&
                                     stall_time_ && !end_sequence_);

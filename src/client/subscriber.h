@@ -49,6 +49,8 @@ class SubscriptionHandler {
   // No leading controller has located the stream for 10 s. The subscription retries, and fails with
   // UNAVAILABLE after 60 s in total.
   virtual void on_locate_retry(const wire::Error& /*cause*/) {}
+  // `stream` came between previous_stream and the located stream. It was replaced, so its frames are gone.
+  virtual void on_stream_skipped(StreamId /*stream*/) {}
   // A relay has accepted the subscription. The first frame will have `first_sequence`. It is repeated, before
   // any frame, if that stream is never opened and another stream of the creator is live.
   virtual void on_subscribed(StreamId /*stream*/, SequenceNumber /*first_sequence*/) {}

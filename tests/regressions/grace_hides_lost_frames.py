@@ -6,6 +6,7 @@ exits with 0. Case 2: it is suspended for 9 s, and the relay ends the subscripti
 command joins the same stream again at its next frame, so sequence numbers are missing in the middle, and
 exits with 0.
 With --case=resume, the token of case 2 expires meanwhile, and the script fails unless every frame arrives.
+With --case=skip it is suspended between two streams, and the second is replaced meanwhile.
 --control uses a long-lived token and no suspension.
 """
 
@@ -22,7 +23,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50), Variant("--case=resume", seconds=30)]
+VARIANTS = [Variant(seconds=50), Variant("--case=resume", seconds=30), Variant("--case=skip", seconds=20)]
 IS_RESUME_CASE = get_option("case", "") == "resume"
 
 
@@ -76,9 +77,33 @@ def check_suspended_subscriber(cluster):
     return exit_code == 0 and bool(gaps)
 
 
+def check_skipped_stream(cluster):
+    output_path = cluster.directory / "skipped.json"
+    subscriber = start_command(
+        cluster, "subscribe", "--creator", 3, "--grace", 10, "--format", "json", "--output", output_path
+    )
+    wait_for_exit(start_publisher(cluster, 3, "--frames", 60), 30)
+    require_condition(any(b"next stream" in line for line in subscriber.stderr), "subscribe did not wait")
+    if not IS_CONTROL:
+        subscriber.send_signal(signal.SIGSTOP)
+    replaced_publisher = start_publisher(cluster, 3)
+    time.sleep(0.5)
+    publisher = start_publisher(cluster, 3, "--frames", 60)
+    wait_for_exit(replaced_publisher, 30)
+    subscriber.send_signal(signal.SIGCONT)
+    wait_for_exit(publisher, 30)
+    exit_code, messages = wait_for_exit(subscriber, 25)
+    stream_count = len({frame["stream_id"] for frame in read_json_lines(output_path)})
+    print(f"skipped stream: exit code {exit_code}, {stream_count} of 3 streams: {json.dumps(messages)}")
+    require_condition(stream_count >= 2, "the subscriber did not continue")
+    return exit_code != (0 if stream_count == 3 else 1)
+
+
 def main():
     with create_cluster() as cluster:
         wait_for_admission(cluster)
+        if get_option("case", "") == "skip":
+            return check_skipped_stream(cluster)
         if IS_RESUME_CASE:
             return check_suspended_subscriber(cluster)
         return any([check_expired_token(cluster), check_suspended_subscriber(cluster)])

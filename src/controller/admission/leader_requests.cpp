@@ -313,6 +313,14 @@ StreamId Leader::find_missed_stream(const wire::LocateRequest& request) const {
   return missed_stream;
 }
 
+StreamId Leader::find_replaced_stream(const wire::LocateRequest& request) const {
+  const CreatorId creator{request.creator_id()};
+  const StreamId previous_stream{request.previous_stream_id()};
+  const StreamId id = reconciler_.get_ended_streams().find_next_opened_stream(creator, previous_stream);
+  return previous_stream != StreamId{} && ends_.is_replaced(id, creator) && !ends_.contains(id) ? id
+                                                                                                : StreamId{};
+}
+
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credential credential,
                            const Reply& reply) {
   if (!rebuilt_at_) {

@@ -268,7 +268,7 @@ void PlacementReconciler::expire_removed_streams() {
 
 void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
   const wire::Placement& placement = stream.assignment.placement();
-  ended_streams_.add_stream(runtime_.now(), placement);
+  ended_streams_.add_stream(runtime_.now(), placement, stream.epoch > 0);
   std::vector<std::string> unreachable_relays;
   for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
     if (relay != nullptr && !is_relay_reachable(relay->endpoint.address())) {
@@ -426,7 +426,7 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   const StreamId id{placement.stream_id()};
   const CreatorId creator{placement.creator_id()};
   if (status.state() == wire::STREAM_ENDED) {
-    ended_streams_.add_stream(runtime_.now(), placement);
+    ended_streams_.add_stream(runtime_.now(), placement, status.epoch() > 0);
     if (status.is_abandoned()) {
       ledger_.record_timeout(placement, {});
     }

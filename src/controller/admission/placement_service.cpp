@@ -142,7 +142,13 @@ bool PlacementService::handle_request(const wire::ResumeRequest& request, Respon
 }
 
 bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
-  const Leader::Reply reply = create_reply("locate", request.request_id(), false, std::move(respond));
+  const StreamId replaced_stream = leader_ ? leader_->find_replaced_stream(request) : StreamId{};
+  const Leader::Reply reply =
+      create_reply("locate", request.request_id(), false,
+                   [replaced_stream, respond = std::move(respond)](wire::PlacementResponse response) {
+                     response.set_replaced_stream_id(response.has_error() ? 0 : to_integer(replaced_stream));
+                     respond(response);
+                   });
   const CreatorId creator{request.creator_id()};
   const StreamId stream{request.stream_id()};
   const auto credential = authorize_request(
