@@ -16,7 +16,10 @@ from harness.phone_link import PhoneLink
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25, core_count=3)]
+VARIANTS = [
+    Variant(seconds=25, core_count=3),
+    Variant("--round-trip=0.4", seconds=25, core_count=2, xfail="intermittent"),
+]
 
 
 def main():
