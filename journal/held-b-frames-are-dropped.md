@@ -7,6 +7,8 @@
 **Fix.** The decoder delays every picture by the longest run so far, so it writes one picture for each that it reads. A larger backlog in the pacer was not built: it cannot tell a run from a stall, whose delay would last.
 B-frames that are still held at the end of the input have lost their reference, and are now obscured.
 
+An independent model test then found that the delayed pictures were a burst at the end of the input, of which 13 of 17 were dropped. They are now written at the nominal rate (`delayed_pictures_dropped_at_end.py`).
+
 **Cost.** All pictures have the delay that only the first of a run had.
 
 **Test.** `tests/regressions/held_b_frames_are_dropped.py`.

@@ -17,3 +17,6 @@ The test now measures for 8 s, with twice the minimum of shed frames and its oth
 `RareFaultsArePredictedAndRaiseTheQuorumInTime` limits the delay instead, over 1,000 episodes.
 
 **Cost.** One field in `PoolReport`. After four subtle faults in different failure domains, a pool admits only two thirds of its streams until the episode ends.
+
+**A regression.** Only results end an episode, so an idle relay kept its prediction, and a small pool refused a stream for ever. An independent model test found it
+(`idle_pool_keeps_predicted_quorum.py`). A relay now reports none after 5 s without a frame.

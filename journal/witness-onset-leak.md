@@ -25,6 +25,7 @@ canaries, no blank. A transform with a checker pays nothing.
 I tried running such a canary on another worker if the frame has an [intact copy](plugin-looks-across-tiles.md), which left 4 of 60 frames black. An independent model test then made 8 of 8 onsets
 leak with a fault that misses both copies, so I undid it (`parallel_canary_misses_onset.py`). A third vote instead would leave about 6% of the leaks, by calculation.
 Such a pool therefore still serves nothing. The leader now refuses its streams and names the cause, once the measured frame and canary together exceed the deadline.
+That rule first counted the network twice, and an independent model test found that it refused distant workers that serve (`distant_workers_refused_as_slow.py`). The canary now counts with the slot time that workers report.
 
 **Open**, for frames without that copy. A canary cannot expose a fault that spares it: at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did
 before. Each further canary would only halve that. A busy relay still relies on 64 later results, which miss an onset on a fraction f of

@@ -4,6 +4,7 @@
 #include <deque>
 #include <exception>
 #include <filesystem>
+#include <thread>
 
 #include "codec/damage_tracker.h"
 #include "codec/demuxer.h"
@@ -109,7 +110,10 @@ class StreamDecoder {
     if (packet.size == 0) {
       // B-frames precede their reference in display order, so it is lost if they are the last.
       obscure_b_frames();
-      release_pictures(0, on_picture);
+      while (!held_pictures_.empty()) {
+        std::this_thread::sleep_for(duration_);  // `publish` would drop a burst.
+        release_pictures(held_pictures_.size() - 1, on_picture);
+      }
     }
   }
 

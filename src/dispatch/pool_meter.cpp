@@ -127,8 +127,14 @@ void PoolMeter::fill_report(TimePoint now, std::span<WorkerMeter* const> workers
   }
   fill_sums(intervals, kMaxHeadroomRatio * peers.headroom, report);
   report.set_interval_seconds(to_seconds(now - std::exchange(report_time_, now)));
+  frame_time_ = demand_.frame_count > 0 ? now : frame_time_;
   report.set_quorum_size(compute_dispatches_per_frame(std::exchange(demand_, {})));
   report.set_quiet_frames_per_second(needs_own_canaries_ ? verify::OnsetGuard::get_min_busy_rate() : 0);
+}
+
+bool PoolMeter::has_recent_frame(TimePoint now) const {
+  constexpr Duration kMaxFrameAge = 5s;
+  return now < frame_time_ + kMaxFrameAge;
 }
 
 std::uint32_t PoolMeter::compute_dispatches_per_frame(const DemandSums& sums) const {

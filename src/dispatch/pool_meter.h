@@ -35,6 +35,8 @@ class PoolMeter {
   }
   void record_frame() { ++demand_.frame_count; }
   void record_own_canary() { ++demand_.own_canary_count; }
+  // As of the last report.
+  [[nodiscard]] bool has_recent_frame(TimePoint now) const;
   [[nodiscard]] const PoolLoad& get_load() const { return load_; }
 
   // Sets the interval and the sums of the healthy `workers` since the previous report. An early call leaves
@@ -56,6 +58,7 @@ class PoolMeter {
   DemandSums demand_;
   PoolLoad load_;
   TimePoint report_time_;
+  TimePoint frame_time_ = TimePoint::min();  // Of the last report that had a frame.
 };
 
 }  // namespace privacy_relay::dispatch

@@ -121,11 +121,12 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
   }
   meter_.fill_report(link_context_.runtime.now(), workers, report);
   dispatches_per_frame_ = std::max(report.quorum_size(), quorum_size_);
-  report.clear_predicted_quorum_size();
+  std::uint32_t predicted_size = 0;
   for (const auto& verifier : verifiers_) {
-    report.set_predicted_quorum_size(
-        std::max(report.predicted_quorum_size(), verifier->predict_raised_quorum_size()));
+    predicted_size = std::max(predicted_size, verifier->predict_raised_quorum_size());
   }
+  // Only results end a prediction, so that of an idle relay would refuse streams for ever.
+  report.set_predicted_quorum_size(meter_.has_recent_frame(link_context_.runtime.now()) ? predicted_size : 0);
   report.set_face_load_seconds(to_seconds(get_cold_load_latency()));
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
 }

@@ -3,6 +3,7 @@
 A plugin injects the fault. It begins on the workers that receive the stranger and lasts 300 ms: they leave
 that face unprocessed in both copies, pass the decoys and fail every canary. The script fails if the output
 has the stranger. With --control, workers take 35 ms instead of 75, so the canary runs on one of those two.
+Such slow workers admit no stream, so each becomes slow with its first frame.
 """
 
 import struct
@@ -23,12 +24,14 @@ SERVICE_MS, ONSET_COUNT = 35 if IS_CONTROL else 75, 4
 STRANGER_TILE = b"\xffFACE\0\xff\0STRANGER".ljust(256, b"x")
 PLUGIN_SOURCE = """
 #include <time.h>
+#include <unistd.h>
 #define privacy_relay_get_plugin get_opaque_plugin
 #include "examples/opaque_transform/opaque_transform.c"
 #undef privacy_relay_get_plugin
 
 static bool process_with_fault(const void* face, PrivacyRelayFrame input, uint8_t* output) {
   static _Atomic double fault_end_time;
+  static _Atomic bool is_slow;
   struct timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
   const double now = time.tv_sec + time.tv_nsec / 1e9;
@@ -41,6 +44,8 @@ static bool process_with_fault(const void* face, PrivacyRelayFrame input, uint8_
       fault_end_time = now + 0.3;
     }
   }
+  is_slow = is_slow || has_stranger || !memcmp(input.tiles, "PLAIN", 5);
+  usleep(is_slow ? 1000 * (SERVICE_MS - 1) : 0);
   if (!has_stranger && now < fault_end_time) {
     memcpy(output, input.tiles, kTileBytes);
   }
@@ -65,13 +70,13 @@ def main():
     plugin_path, input_path = WORK_DIRECTORY / "plugin.so", WORK_DIRECTORY / "input.frames"
     subprocess.run(
         ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
-         "-o", plugin_path],
+         f"-DSERVICE_MS={SERVICE_MS}", "-o", plugin_path],
         input=PLUGIN_SOURCE, text=True, cwd=SOURCE_DIRECTORY, check=True,
     )
-    input_path.write_bytes((create_frame(b"") * 12 + create_frame(STRANGER_TILE)) * ONSET_COUNT)
+    input_path.write_bytes((create_frame(b"PLAIN") * 12 + create_frame(STRANGER_TILE)) * ONSET_COUNT)
     settings = (
         f'verifier = "witness"\ntransforms = ["{plugin_path}"]\n'
-        f"[worker]\nslot_count = 1\nservice_median_ms = {SERVICE_MS}\nservice_p99_ms = {SERVICE_MS + 2}"
+        "[worker]\nslot_count = 1\nservice_median_ms = 1\nservice_p99_ms = 2"
     )
     with LocalCluster(1, 12, 3, settings) as cluster:
         time.sleep(3)

@@ -52,7 +52,7 @@ class PoolCapacity {
   }
   // The time of a frame and of the canary that follows it on a worker, if they share one slot. Otherwise 0.
   [[nodiscard]] double get_serial_canary_seconds() const {
-    return is_measured() && slot_count_ <= worker_count_ ? service_seconds_ + get_slot_seconds() : 0;
+    return slot_count_ <= worker_count_ ? service_seconds_ + occupied_seconds_ : 0;
   }
   // Results per second, without canaries.
   [[nodiscard]] double get_throughput() const { return rates_.results - rates_.canaries; }
