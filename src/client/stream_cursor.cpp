@@ -115,6 +115,9 @@ void StreamCursor::handle_output(Source& source, const OutputFrameHeader& header
     return;
   }
   progress_time_ = runtime_.now();
+  if (frame.black_reason == BlackReason::kNotRetained && switch_to_skipped_epoch()) {
+    return;
+  }
   next_sequence_ = header.sequence + header.frame_count;
   // While the timer waits for a handover or the end, this frame may be the one that it waits for.
   if (end_sequence_ || awaits_handover_) {
@@ -354,11 +357,30 @@ void StreamCursor::follow_highest_epoch(TimePoint now) {
     }
   }
   Source& previous = *std::exchange(current_, newest);
+  last_read_epoch_ = std::max(last_read_epoch_, previous.status.epoch());
   progress_time_ = now;
   subscribe_source(*current_);
   // The next update watches the previous relay, if it is still in the placement.
   previous.unsubscribe();
   wake_at(now);
+}
+
+bool StreamCursor::switch_to_skipped_epoch() {
+  const wire::SubscriptionUpdate& status = current_->status;
+  const std::uint64_t cursor = to_integer(next_sequence_.value_or(SequenceNumber{}));
+  for (const auto& [address, source] : sources_) {
+    const std::uint32_t epoch = source->status.epoch();
+    if (source->is_usable() && epoch > last_read_epoch_ && epoch + 1 == status.epoch() &&
+        source->status.epoch_first_sequence() <= cursor && cursor < status.epoch_first_sequence()) {
+      last_read_epoch_ = epoch;
+      // The next update subscribes to both again, in their new roles.
+      std::exchange(current_, source.get())->unsubscribe();
+      current_->unsubscribe();
+      schedule_update();
+      return true;
+    }
+  }
+  return false;
 }
 
 void StreamCursor::check_progress(TimePoint now) {

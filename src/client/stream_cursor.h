@@ -40,6 +40,9 @@ class StreamCursor : public Subscription {
   void update_state();
   void update_sources(TimePoint now);
   void follow_highest_epoch(TimePoint now);
+  // The publisher may have left the current relay and returned while this subscriber still read from it. The
+  // frames in between are then on the other relay. Returns true if that has become the current one.
+  [[nodiscard]] bool switch_to_skipped_epoch();
   void check_progress(TimePoint now);
   void subscribe_source(Source& source);
   void request_location();
@@ -63,6 +66,7 @@ class StreamCursor : public Subscription {
   std::map<std::string, std::unique_ptr<Source>> sources_;  // By address.
   Source* current_ = nullptr;                               // The source that sends frames.
   bool awaits_handover_ = false;                            // Another source has a higher epoch.
+  std::uint32_t last_read_epoch_ = 0;  // The highest that switch_to_skipped_epoch() need not try.
 
   // The located stream may be a grant that no publisher opens, while another stream of the creator is live.
   bool may_switch_stream_ = false;

@@ -43,6 +43,7 @@ class Subscriber:
         self._first_sequence = self._cursor = first_sequence
         self._end_sequence: int | None = None
         self._placement = messages.Placement()
+        self._last_read_epoch = 0  # The highest that _read_skipped_epoch() need not try.
         self._links: dict[str, SubscriberLink] = {}
         self._current: SubscriberLink
         self._epoch = 0  # The highest that a current relay has reported.
@@ -206,7 +207,22 @@ class Subscriber:
             delay = _FINAL_SWITCH_DELAY if is_final else _SWITCH_DELAY
             if is_behind and now - max(self._frame_time, previous.subscribe_time) < delay:
                 return
-        self._current, self._epoch = link, update.epoch
+        self._switch_link(link, update.epoch)
+
+    def _read_skipped_epoch(self) -> bool:
+        """Switch to the relay that had the frame at the cursor, between two epochs of the current one."""
+        current = self._current.update
+        for link in self._links.values():
+            if (current and link.update and self._cursor is not None and link.is_answering()
+                    and self._last_read_epoch < link.update.epoch == current.epoch - 1
+                    and link.update.epoch_first_sequence <= self._cursor < current.epoch_first_sequence):
+                self._switch_link(link, link.update.epoch)
+                return True
+        return False
+
+    def _switch_link(self, link: SubscriberLink, epoch: int) -> None:
+        self._last_read_epoch = max(self._last_read_epoch, min(self._epoch, epoch))
+        previous, self._current, self._epoch = self._current, link, epoch
         self._subscribe(link)
         self._subscribe(previous)
 
@@ -234,7 +250,8 @@ class Subscriber:
             if link is not self._current or message.first_frame.sequence != self._cursor:
                 raise RelayError(ErrorCode.MALFORMED, f"relay {link.address} sent sequence number "
                                  f"{message.first_frame.sequence}, expected {self._cursor}")
-            self._enqueue_output(message)
+            if message.first_frame.black_reason != BlackReason.NOT_RETAINED or not self._read_skipped_epoch():
+                self._enqueue_output(message)
             return
         self._adopt_placement(message.placement)
         self._is_replaced |= message.is_replaced

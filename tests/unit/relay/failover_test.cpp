@@ -119,6 +119,19 @@ TEST_P(FailoverTest, TwoDrainsWithinOneServiceTimeBlankNothing) {
   EXPECT_EQ(finish_stream(), 0);
 }
 
+TEST_P(FailoverTest, MoveAndReturnWithinOneServiceTimeBlankNothing) {
+  for (const std::size_t index : {0, 1}) {
+    relays[index].backend.get_service_time = [](SequenceNumber) { return 120ms; };
+  }
+  network.run_for(500ms);
+  for (const std::size_t index : {0, 1}) {
+    cluster.leader.request_hand_over(relays[index].address);
+    network.run_for(40ms);
+  }
+  EXPECT_EQ(finish_stream(), 0);
+  EXPECT_EQ(publisher.moves.size(), 2);
+}
+
 TEST_P(FailoverTest, SubscriberFollowsAMoveToAStandbyThatTheLeaderHasJustReplaced) {
   // The subscriber learns the new placement from the primary, and the publisher does not.
   network.set_send_interceptor([&](const auto& sender, const auto& receiver, Message& message) {

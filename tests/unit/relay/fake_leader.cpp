@@ -133,6 +133,16 @@ wire::Placement FakeLeader::admit_stream(const wire::AdmitRequest& request) {
 }
 
 // Streams whose primary is unusable too are left for their publisher's ResumeRequest.
+void FakeLeader::request_hand_over(const std::string& address) {
+  for (const auto& [id, stream] : streams_) {
+    wire::AssignStream request;
+    request.set_term(kTerm);
+    *request.mutable_assignment() = stream.assignment;
+    request.set_hand_over(true);
+    send_to_relay(address, MessageType::kAssignStream, request);
+  }
+}
+
 void FakeLeader::replace_standbys() {
   for (auto& [id, stream] : streams_) {
     const wire::Placement placement = stream.assignment.placement();

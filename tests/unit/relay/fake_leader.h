@@ -16,6 +16,8 @@ class FakeLeader {
 
   // These two also tell the relays.
   wire::Placement admit_stream(const wire::AdmitRequest& request);
+  // Asks the relay at `address` to hand every stream over.
+  void request_hand_over(const std::string& address);
 
   [[nodiscard]] RecordingConnection& get_relay_connection(const std::string& address) {
     return *relays_.at(address).connection;
