@@ -98,11 +98,13 @@ TEST_F(StandbyTest, DrainingRelayKeepsAStreamThatNoOtherCanServe) {
 
 TEST_F(StandbyTest, StreamLeavesARelayWithoutItsFaceOnceAnEarlierRelayRecovers) {
   kill_followers();
-  cluster.get_node(second_relay).runtime->pause();
+  // It still reaches the other relays, whose leases may depend on it.
+  partition_from(*cluster.get_node(second_relay).runtime, NodeKind::kController);
+  network.partition(*cluster.get_node(second_relay).runtime, publisher_host);
   cluster.kill_node(first_relay);
   publish_frames(120);
   EXPECT_GT(count_black_frames(), 60);
-  cluster.get_node(second_relay).runtime->resume();
+  network.heal_all();
   publish_frames(150);
   const std::size_t verified_count = subscriber_events.verified_count;
   publish_frames(30);
