@@ -11,6 +11,9 @@ of two kinds. No relay had accepted any of them.
 **Tried.** Letting the leader resume an expired grant keeps the stream ID. But a resume is accepted above the admission limit, so unused tickets could be hoarded, and
 `Placement.StreamThatTimedOutOnANewPairCanResumeAndAnUnusedTicketCannot` failed. Subscribers would also have had to wait 60 s for every abandoned grant.
 
+An independent model test then had such a publisher replace a newer stream that had timed out and could resume. The leader now answers `STREAM_REPLACED` while its ledger has a newer stream
+(`UnopenedGrantTest.IsNotReplacedWhileANewerStreamCanResume`).
+
 **Cost.** A cancelled publisher waits for the controllers for up to 8 s. The new grant can be refused, and has a new stream ID: a subscription to the first placement still ends with `UNKNOWN_STREAM`,
 so the C++ library calls `on_readmitted`.
 

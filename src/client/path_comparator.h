@@ -8,7 +8,7 @@
 
 namespace privacy_relay {
 
-// Decides when a publisher leaves a relay whose path is much slower than its standby's. No canary crosses
+// Decides when a publisher reports a relay whose path is much slower than its standby's. No canary crosses
 // that path. While acknowledgments are late, both relays are pinged at the same time. See
 // journal/unusable-client-path.md.
 class PathComparator {
@@ -34,9 +34,12 @@ class PathComparator {
     }
   }
   [[nodiscard]] bool is_standby_faster() const { return slower_count_ >= required_count_; }
-  // Each move for this reason doubles the evidence that the next one needs.
+  // Each report doubles the evidence that the next one needs.
+  void record_report() {
+    required_count_ = std::min(2 * required_count_, kMaxRequiredCount);
+    slower_count_ = 0;
+  }
   void record_move() {
-    required_count_ *= is_standby_faster() ? 2 : 1;
     slower_count_ = 0;
     is_late_ = false;
     start_time_.reset();
@@ -47,6 +50,7 @@ class PathComparator {
   static constexpr Duration kMinLag = 75ms;
   // A longer lag is the backlog of a stall, and a move would overtake it by more than a relay retains.
   static constexpr Duration kMaxLag = 500ms;
+  static constexpr int kMaxRequiredCount = 40;
   static constexpr Duration kMaxRetryDelay = 4s;
 
   std::optional<TimePoint> start_time_;  // Until the current relay's Pong.

@@ -250,8 +250,8 @@ class Publisher::Session : private ConnectionHandler {
       move_.reset();
       standby_.set_address(get_standby_address());
       timer_->arm_at(silence_.get_deadline(idle_period));
-      if (paths_.is_standby_faster() && !is_ending_ && standby_.is_confirmed(get_standby_address())) {
-        leave_slow_relay();
+      if (paths_.is_standby_faster() && !is_ending_) {
+        report_slow_relay();
       }
     } else {
       timer_->arm_at(now + kMovePollPeriod);
@@ -268,16 +268,14 @@ class Publisher::Session : private ConnectionHandler {
     }
   }
 
-  void leave_slow_relay() {
-    // Otherwise it becomes the standby, to which the leader may return the stream.
+  // The leader redirects the stream if the standby has room for its viewers.
+  void report_slow_relay() {
+    paths_.record_report();
     wire::ResumeRequest report = grant_.create_resume_request();
     report.add_unusable_relays(relay_.address());
     slow_relay_request_ =
         controllers_.send_request(MessageType::kResumeRequest, report, kSlowRelayReportTimeout,
                                   [this](const auto& /*response*/) { slow_relay_request_.reset(); });
-    redirect_ = wire::REDIRECT_GRACEFUL;
-    const wire::RelayEndpoint standby = get_other_relays().front();
-    open_stream(standby, standby_.take_connection(standby.address()));
   }
 
   [[nodiscard]] bool is_relay_responsive() const {

@@ -6,8 +6,6 @@ to 25 s after its start. --control: no fault. With --cli the publisher is `publi
 unless the stream leaves the slow relay within 20 s.
 """
 
-import asyncio
-import socket
 import sys
 import time
 
@@ -16,50 +14,15 @@ from harness.client_processes import start_publisher
 from harness.clock import get_time
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL, get_option
-from harness.processes import FORK, run_tool, start_process
+from harness.processes import run_tool
+from harness.relay_proxies import start_proxies
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=40, core_count=2), Variant("--cli", seconds=20)]
 
 
-FAULT, DELAY, PROXY_PORT, PROXY_MARK = (
-    get_option("fault", "delay"), get_option("delay_ms", 80) / 1000, 20000, 7,
-)
-
-
-async def run_proxies(cluster, delays):
-    async def copy_bytes(reader, writer, index):
-        queue = asyncio.Queue()
-
-        async def write_chunks():
-            while (entry := await queue.get())[1]:
-                await asyncio.sleep(entry[0] - get_time())
-                writer.write(entry[1])
-            writer.close()
-
-        task = asyncio.create_task(write_chunks())
-        try:
-            while data := await reader.read(1 << 20):
-                queue.put_nowait((get_time() + delays[index], data))
-        except OSError:
-            pass
-        queue.put_nowait((0, b""))
-        await task
-
-    for index, name in enumerate(cluster.list_nodes("relay")):
-
-        async def serve_connection(reader, writer, index=index, name=name):
-            connection = socket.socket(proto=socket.IPPROTO_TCP)
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, PROXY_MARK)
-            connection.connect((cluster.hosts[name], cluster.ports[name]))
-            relay_reader, relay_writer = await asyncio.open_connection(sock=connection)
-            await asyncio.gather(
-                copy_bytes(reader, relay_writer, index), copy_bytes(relay_reader, writer, index)
-            )
-
-        await asyncio.start_server(serve_connection, "127.0.0.1", PROXY_PORT + index)
-    await asyncio.sleep(120)
+FAULT, DELAY = get_option("fault", "delay"), get_option("delay_ms", 80) / 1000
 
 
 def keeps_slow_relay(cluster, relays, delays):
@@ -75,22 +38,7 @@ def keeps_slow_relay(cluster, relays, delays):
 
 def main():
     with LocalCluster(3, 6, is_routed=True) as cluster:
-        relays, delays = cluster.list_nodes("relay"), FORK.Array("d", 3, lock=False)
-        if FAULT == "delay":
-            start_process(lambda: asyncio.run(run_proxies(cluster, delays)))
-            rules = "".join(
-                f"meta mark != {PROXY_MARK} ip daddr {cluster.hosts[name]} tcp dport {cluster.ports[name]} "
-                f"dnat to 127.0.0.1:{PROXY_PORT + index};"
-                for index, name in enumerate(relays)
-            )
-            run_tool(
-                "nft",
-                "-f",
-                "-",
-                input_text=(
-                    f"table ip proxy {{\nchain output {{ type nat hook output priority -100; {rules} }}\n}}\n"
-                ),
-            )
+        relays, delays = cluster.list_nodes("relay"), start_proxies(cluster) if FAULT == "delay" else None
         time.sleep(3)
         if "--cli" in sys.argv:
             return keeps_slow_relay(cluster, relays, delays)

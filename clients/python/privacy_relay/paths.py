@@ -5,6 +5,7 @@ _MAX_LATENCY_EXCESS = 0.15
 _MIN_LAG = 0.075
 _MAX_LAG = 0.5
 _MAX_RETRY_DELAY = 4
+_MAX_REQUIRED_COUNT = 40
 
 
 class PathComparator:
@@ -41,7 +42,9 @@ class PathComparator:
     def is_standby_faster(self) -> bool:
         return self._slower_count >= self._required_count
 
+    def record_report(self) -> None:
+        """Each report doubles the evidence that the next one needs."""
+        self._slower_count, self._required_count = 0, min(2 * self._required_count, _MAX_REQUIRED_COUNT)
+
     def record_move(self) -> None:
-        """Each move for this reason doubles the evidence that the next one needs."""
-        self._required_count *= 2 if self.is_standby_faster() else 1
         self._slower_count, self._is_late, self._start_time = 0, False, None

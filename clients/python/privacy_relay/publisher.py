@@ -306,8 +306,10 @@ class Publisher:
         if link.is_answering() and not is_redirected:
             self._stop_probing()
             self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
-            if self._paths.is_standby_faster() and not self._is_ending and self._is_standby_confirmed():
-                self._leave_slow_relay()
+            if self._paths.is_standby_faster() and not self._is_ending:
+                self._paths.record_report()
+                if not self._slow_relay_task or self._slow_relay_task.done():
+                    self._slow_relay_task = asyncio.create_task(self._report_slow_relay(self.relay_address))
             return
 
         if error and candidates and self._standby.is_confirmed(candidates[0]):
@@ -341,16 +343,8 @@ class Publisher:
             self._link.send_message(messages.Ping())
             self._standby.measure_round_trip(self.stream_id, self._clock.now)
 
-    def _leave_slow_relay(self) -> None:
-        if connection := self._standby.take_connection():
-            if self._slow_relay_task:
-                self._slow_relay_task.cancel()
-            self._slow_relay_task = asyncio.create_task(self._report_slow_relay(self.relay_address))
-            self._unacknowledged.clear()
-            self._move_stream(connection)
-
     async def _report_slow_relay(self, address: str) -> None:
-        """Otherwise it stays the standby, to which the leader may return the stream."""
+        """The leader redirects the stream if the standby has room for its viewers."""
         with contextlib.suppress(RelayError):
             request = self._create_resume_request(unusable_relays=(address,))
             await self._cluster.request_placement(request, _RESUME_TIMEOUT)

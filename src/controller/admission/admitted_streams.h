@@ -42,9 +42,10 @@ struct StreamRecord {
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
   bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
-  // The RelayAllocation::index of each relay in the publisher's last ResumeRequest.unusable_relays.
+  // The RelayAllocation::index of each relay in a recent ResumeRequest.unusable_relays.
   std::vector<std::uint32_t> unusable_relay_indexes;
-  StreamLoad pool_load;  // Its share of AdmittedStreams::get_total_load().
+  Duration unusable_list_duration = 60s;  // It doubles with each expiry.
+  StreamLoad pool_load;                   // Its share of AdmittedStreams::get_total_load().
 
   [[nodiscard]] StreamId get_id() const { return StreamId{assignment.placement().stream_id()}; }
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }

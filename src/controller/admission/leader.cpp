@@ -245,6 +245,7 @@ void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
   reconciler_.check_standbys();
   reconciler_.expire_removed_streams();
+  expire_unusable_lists();
   if (rebuilt_at_ && is_capacity_known()) {
     reconciler_.expire_orphans();
   }

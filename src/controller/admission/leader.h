@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "controller/admission/capacity_policy.h"
 #include "controller/admission/grant_pacer.h"
@@ -52,7 +53,7 @@ class Leader {
   // The requests must be valid and authorized.
   void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply);
-  // Call it before resume_stream(), which then replaces a listed standby.
+  // Call it before resume_stream(), which then replaces a listed standby. A listed primary hands over.
   void record_unusable_relays(StreamId id, const wire::ResumeRequest& request);
   // Releases a stream whose frame count has become known, if it is still admitted.
   void end_stream(StreamId id);
@@ -78,6 +79,7 @@ class Leader {
   void register_relay(const RelayMember& node);
   void on_tick();
   void on_slow_tick();
+  void expire_unusable_lists();
   void announce_election();
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
@@ -127,6 +129,8 @@ class Leader {
   Duration announced_peer_delay_{};
   double recent_frame_limit_ = 0;         // What get_frame_limit() may soon return to.
   double settled_frames_per_second_ = 0;  // The admitted load, without most of the recent grants.
+
+  std::set<std::pair<TimePoint, StreamId>> unusable_list_expiries_;
 
   registry::LeaseHolders lease_holders_;
   StreamLedger ledger_;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;
 constexpr std::uint32_t kNoCapacityRetryMilliseconds = 5000;
 constexpr std::size_t kMaxUnusableRelayCount = 32;
+constexpr Duration kMaxUnusableListDuration = 1h;
 
 wire::Error make_retry_error(wire::ErrorCode code, const std::string& description) {
   wire::Error error = make_error(code, description);
@@ -188,21 +189,41 @@ void Leader::record_unusable_relays(StreamId id, const wire::ResumeRequest& requ
   if (stream == nullptr) {
     return;
   }
-  std::vector<std::uint32_t> indexes;
+  std::vector<std::uint32_t> indexes = stream->unusable_relay_indexes;
+  bool is_primary_listed = false;
   for (const std::string& address : request.unusable_relays()) {
     const auto relay = allocations_.get_all().find(address);
-    if (relay != allocations_.get_all().end() && indexes.size() < kMaxUnusableRelayCount) {
+    if (relay == allocations_.get_all().end()) {
+      continue;
+    }
+    is_primary_listed = is_primary_listed || &relay->second == stream->relays.primary;
+    if (std::ranges::count(indexes, relay->second.index) == 0 && indexes.size() < kMaxUnusableRelayCount) {
       indexes.push_back(relay->second.index);
     }
   }
-  if (indexes == stream->unusable_relay_indexes) {
+  // Like a grant, a new standby or a move costs face loads.
+  RateLimiter& quota = grant_quotas_.get_limiter(to_integer(stream->get_creator()), runtime_.now());
+  if ((indexes == stream->unusable_relay_indexes && !is_primary_listed) ||
+      !quota.has_tokens(runtime_.now())) {
     return;
   }
-  // Like a grant, a new standby costs face loads.
-  RateLimiter& quota = grant_quotas_.get_limiter(to_integer(stream->get_creator()), runtime_.now());
-  if (quota.has_tokens(runtime_.now())) {
-    quota.consume_tokens(1, 0);
-    stream->unusable_relay_indexes = std::move(indexes);
+  quota.consume_tokens(1, 0);
+  if (stream->unusable_relay_indexes.empty()) {
+    unusable_list_expiries_.emplace(runtime_.now() + stream->unusable_list_duration, id);
+  }
+  stream->unusable_relay_indexes = std::move(indexes);
+  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_available()) {
+    std::ignore = rebalancer_.try_hand_over(*stream);  // Otherwise the publisher repeats its request.
+  }
+}
+
+void Leader::expire_unusable_lists() {
+  while (!unusable_list_expiries_.empty() && unusable_list_expiries_.begin()->first <= runtime_.now()) {
+    const StreamId id = unusable_list_expiries_.extract(unusable_list_expiries_.begin()).value().second;
+    if (StreamRecord* stream = table_.find_stream(id)) {
+      stream->unusable_relay_indexes.clear();
+      stream->unusable_list_duration = std::min(2 * stream->unusable_list_duration, kMaxUnusableListDuration);
+    }
   }
 }
 
@@ -238,6 +259,13 @@ void Leader::resume_stream(const wire::TicketContent& ticket, Credential credent
   const StreamLedger::State state = ledger_.get_state(creator, id);
   const bool may_resume = state == StreamLedger::State::kResumable ||
                           (state == StreamLedger::State::kUnrecorded && credential == Credential::kToken);
+  if (!has_duplicate && !may_resume && !may_continue(creator, id) &&
+      ledger_.may_have_newer_stream(creator, id)) {
+    // After UNKNOWN_STREAM, the publisher of an unopened grant would start a stream that replaces the newer
+    // one.
+    send_refusal(reply, make_replaced_error());
+    return;
+  }
   if (!has_duplicate && !may_resume) {
     send_refusal(reply, may_continue(creator, id)
                             ? make_retry_error(wire::UNAVAILABLE,

@@ -19,6 +19,8 @@ class Rebalancer {
   // Call it on every tick of the leader. Each round finishes the moves that are due and starts new ones.
   // Unless `may_spread_load`, those are only for streams that their relay sheds.
   void run_round(bool may_spread_load);
+  // Returns false, and does nothing, unless the standby can serve the stream and has its face.
+  [[nodiscard]] bool try_hand_over(StreamRecord& stream);
 
  private:
   struct Move {
@@ -51,8 +53,6 @@ class Rebalancer {
   void finish_moves();
   // True if `target` has said that it has workers, and room for the viewers of `stream`.
   [[nodiscard]] bool can_serve(const RelayAllocation& target, const StreamRecord& stream) const;
-  // Returns false, and does nothing, unless the standby can serve the stream and has its face.
-  [[nodiscard]] bool try_hand_over(StreamRecord& stream);
   // Returns null if the stream has ended or moved, or the target is no longer its candidate or standby.
   [[nodiscard]] StreamRecord* find_moving_stream(const Move& move);
   // Returns an active stream of `source` that `target` can become the standby of, or null.

@@ -118,9 +118,19 @@ StreamLedger::State StreamLedger::get_state(CreatorId creator, StreamId stream) 
 }
 
 bool StreamLedger::may_have_stream(CreatorId creator, StreamId end_id) const {
-  return std::any_of(
-      records_.lower_bound({creator, StreamId{}}), records_.lower_bound({creator, end_id}),
-      [&](const auto& entry) { return get_state(creator, entry.first.second) != State::kEnded; });
+  return may_have_stream_between({creator, StreamId{}}, {creator, end_id});
+}
+
+bool StreamLedger::may_have_newer_stream(CreatorId creator, StreamId stream) const {
+  return may_have_stream_between({creator, StreamId{to_integer(stream) + 1}},
+                                 {creator, StreamId{UINT64_MAX}});
+}
+
+bool StreamLedger::may_have_stream_between(Key begin_key, Key end_key) const {
+  return std::any_of(records_.lower_bound(begin_key), records_.lower_bound(end_key),
+                     [this](const auto& entry) {
+                       return get_state(entry.first.first, entry.first.second) != State::kEnded;
+                     });
 }
 
 Duration StreamLedger::get_elapsed_duration(TimePoint time) const {

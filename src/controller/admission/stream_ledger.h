@@ -47,6 +47,8 @@ class StreamLedger {
   [[nodiscard]] State get_state(CreatorId creator, StreamId stream) const;
   // True if a recorded stream of `creator` with an ID below `end_id` is not in State::kEnded.
   [[nodiscard]] bool may_have_stream(CreatorId creator, StreamId end_id) const;
+  // The same for an ID above `stream`.
+  [[nodiscard]] bool may_have_newer_stream(CreatorId creator, StreamId stream) const;
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] bool may_lack_records() const { return !is_loaded_ || !header_.unrecorded_ranges().empty(); }
 
@@ -64,6 +66,7 @@ class StreamLedger {
   [[nodiscard]] static Key get_key(const wire::Placement& placement) {
     return {CreatorId{placement.creator_id()}, StreamId{placement.stream_id()}};
   }
+  [[nodiscard]] bool may_have_stream_between(Key begin_key, Key end_key) const;
   [[nodiscard]] Duration get_elapsed_duration(TimePoint time) const;
   [[nodiscard]] bool is_end_logged(Key key) const;
   void queue_change(Key key, Record& record);

@@ -64,6 +64,22 @@ TEST_F(UnopenedGrantTest, IsNotReplacedIfTheCreatorHasANewerStream) {
   EXPECT_FALSE(newer_events.result);
 }
 
+TEST_F(UnopenedGrantTest, IsNotReplacedWhileANewerStreamCanResume) {
+  partition_from(publisher_host, NodeKind::kController);
+  network.run_for(12s);
+  {
+    PublisherEvents newer_events;
+    const Publisher newer_publisher(
+        subscriber_host, subscriber_session,
+        {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token}, newer_events);
+    ASSERT_TRUE(network.run_until([&] { return newer_events.is_open; }));
+  }
+  network.run_for(15s);
+  network.heal_all();
+  ASSERT_TRUE(network.run_until([&] { return publisher_events.result.has_value(); }, 20s));
+  EXPECT_FALSE(publisher_events.is_open);
+}
+
 TEST_F(UnopenedGrantTest, SubscriberGetsTheFirstFramesOfTheStreamAfterItsExpiry) {
   publisher.reset();
   network.heal_all();

@@ -26,9 +26,9 @@ class PathComparatorTest : public testing::Test {
   int comparison_count = 0;
 };
 
-TEST_F(PathComparatorTest, EachMoveNeedsTwiceAsManyComparisons) {
+TEST_F(PathComparatorTest, EachReportNeedsTwiceAsManyComparisons) {
   EXPECT_LT(run_until_move(180ms, 20ms), 3s);
-  paths.record_move();
+  paths.record_report();
   EXPECT_LT(run_until_move(180ms, 20ms), 7s);
   EXPECT_EQ(comparison_count, 10 + 20);
 }
