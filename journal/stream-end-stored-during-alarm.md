@@ -6,6 +6,8 @@
 
 **Fix.** It appends only to a verified store, and reads the log from its start whenever a store becomes verified. My first version stopped reading too, but a new leader answers from what has been read so far.
 
-**Cost.** During an alarm on every controller, ending a stream waits and then fails, as in an outage of the store. An end can still reach the wrong store before a running controller has noticed the change.
+An independent model test of that fix ended the stream before the empty store started. The retried append then came before the alarm, in 4 of 4 runs. Waiting after a failed request did not help, because one request can outlast the restart. The log now discards an answer with a lower store revision than it has seen, and waits until the registry has verified the store again.
 
-**Test.** `tests/regressions/stream_end_stored_during_alarm.py`.
+**Cost.** During an alarm on every controller, ending a stream waits and then fails, as in an outage of the store.
+
+**Test.** `tests/regressions/stream_end_stored_during_alarm.py`, also with `--end=pending`.

@@ -47,7 +47,11 @@ class Controller::Implementation {
                               leader_->remove_replaced_streams(creator);
                             }
                           },
-                      .is_store_verified = [this] { return registry_.get_status().is_store_verified(); }},
+                      .is_store_verified =
+                          [this](TimePoint time) {
+                            const registry::RegistryStatus status = registry_.get_status();
+                            return status.is_store_verified() && status.verification_time > time;
+                          }},
                      metrics),
         leader_context_{runtime,   store,        registry_options_, health_,
                         capacity_, stream_ends_, options.ticket_key},

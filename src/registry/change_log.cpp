@@ -141,7 +141,8 @@ void ChangeLog::start_read() {
       !(needs_barrier || is_catching_up_ || cache_.has_load_requests())) {
     return;
   }
-  Read read{.position = position_,
+  Read read{.send_time = runtime_.now(),
+            .position = position_,
             .required_positions = list_unverified_positions(),
             .barrier_id = needs_barrier ? requested_barrier_id_ : 0,
             .creators = cache_.take_load_batch(kMaxRecordsPerRead)};
@@ -181,6 +182,7 @@ void ChangeLog::on_read_result(const Read& read, const store::StoreResult& resul
     const std::string inconsistency = apply_snapshot(read, result);
     if (read.barrier_id != 0) {
       set_alarm(inconsistency);
+      barrier_time_ = read.send_time;
       is_backing_off_ = is_backing_off_ || (!inconsistency.empty() && !is_catching_up_);
     } else if (!inconsistency.empty()) {
       ++requested_barrier_id_;  // Only a read through consensus can tell a stale reply from a rollback.

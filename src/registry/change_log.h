@@ -61,6 +61,8 @@ class ChangeLog {
 
   // False until the head has been read through consensus.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // When the last read that went through consensus was sent.
+  [[nodiscard]] TimePoint get_barrier_time() const { return barrier_time_; }
   [[nodiscard]] bool is_store_verified() const { return is_ready_ && alarm_.empty(); }
   [[nodiscard]] bool is_behind() const { return observed_revision_ > get_revision(); }
   [[nodiscard]] std::uint64_t get_revision() const { return position_.revision(); }
@@ -74,6 +76,7 @@ class ChangeLog {
  private:
   // The state when a read was sent.
   struct Read {
+    TimePoint send_time;
     wire::LogPosition position;
     std::vector<wire::LogPosition> required_positions;
     std::uint64_t barrier_id = 0;  // 0 if the read bypasses consensus and may be stale.
@@ -135,6 +138,7 @@ class ChangeLog {
   std::uint64_t requested_barrier_id_ = 1;
   std::uint64_t completed_barrier_id_ = 0;
   TimePoint next_poll_time_;
+  TimePoint barrier_time_ = TimePoint::min();
 
   std::uint64_t trimmed_revision_ = 0;
   std::uint64_t next_trim_revision_ = 0;

@@ -126,7 +126,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
             .revision = log_.get_revision(),
             .leased_relay_count = leases_.count_leases(),
             .waits = describe_waits(),
-            .earlier_leases_end_time = earlier_leases_end_time_};
+            .earlier_leases_end_time = earlier_leases_end_time_,
+            .verification_time = log_.get_barrier_time()};
   }
 
  private:

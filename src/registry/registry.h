@@ -41,6 +41,7 @@ struct RegistryStatus {
   std::vector<std::string> waits;  // What delays writes or new relays on this controller, and why.
   // Since this time, no lease of this controller's earlier processes has counted.
   std::optional<TimePoint> earlier_leases_end_time;
+  TimePoint verification_time;  // `alarm` describes the store as it was at this time, or later.
 
   [[nodiscard]] bool is_store_verified() const { return is_ready && alarm.empty(); }
 };

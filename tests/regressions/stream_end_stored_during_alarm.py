@@ -2,7 +2,7 @@
 
 The store members start without their disks while a stream ends, and the operator puts the disks back. The
 case fails if `publish` exits with 0 and restarted controllers do not have the end. --control: the members
-keep their disks.
+keep their disks. --end=pending: the stream ends before the empty store starts.
 """
 
 import time
@@ -11,13 +11,14 @@ from harness.case import run_main
 from harness.client_processes import start_publisher
 from harness.clock import wait_until
 from harness.cluster import LocalCluster
-from harness.environment import IS_CONTROL
+from harness.environment import IS_CONTROL, get_option
 from harness.faces import register_face
 from harness.operations import erase_state, kill_nodes, start_nodes, sum_metric
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=25)]
+VARIANTS = [Variant(seconds=25), Variant("--end=pending", seconds=25)]
+IS_END_PENDING = get_option("end", "") == "pending"
 
 
 def main():
@@ -34,11 +35,14 @@ def main():
         register_face(cluster, 1)
         publisher = start_publisher(cluster, 1)
         kill_nodes(cluster, stores)
+        if IS_END_PENDING:
+            publisher.terminate()
         for name in [] if IS_CONTROL else stores:
             cluster.get_state_path(name).rename(cluster.directory / f"disk-{name}")
         start_nodes(cluster, stores)
         wait_for_alarms(0 if IS_CONTROL else 1)
-        publisher.terminate()
+        if not IS_END_PENDING:
+            publisher.terminate()
         time.sleep(4)
         kill_nodes(cluster, stores)
         for name in [] if IS_CONTROL else stores:

@@ -147,9 +147,10 @@ wire::StreamEnd StreamEndLog::get_end(StreamId stream) const {
 void StreamEndLog::send_request() {
   size_gauge_.Set(static_cast<double>(order_.size()));
   unstored_gauge_.Set(static_cast<double>(unstored_ends_.size()));
-  // Reading continues, because a leader needs the ends at once. An unverified store's positions are
-  // discarded.
-  if (!is_request_pending_ && !std::exchange(was_store_verified_, callbacks_.is_store_verified()) &&
+  // The first reading needs no verification, because a leader needs the ends at once. An unverified store's
+  // positions are discarded.
+  if (!is_request_pending_ &&
+      !std::exchange(was_store_verified_, callbacks_.is_store_verified(TimePoint::min())) &&
       was_store_verified_) {
     restart_reading();
   }
@@ -157,10 +158,11 @@ void StreamEndLog::send_request() {
   // A follower may have the only copy of a replacement, or of an end on a relay that is cut off from the
   // leader.
   const bool is_append =
-      has_read_log_ && was_store_verified_ &&
+      has_read_log_ &&
       (callbacks_.is_leader() ? !(unstored_ends_.empty() && unstored_replacements_.empty())
                               : has_overdue_end() || (is_poll_due && !unstored_replacements_.empty()));
-  if (is_request_pending_ || (has_read_log_ && !is_append && !is_poll_due)) {
+  if (is_request_pending_ ||
+      (has_read_log_ && !((is_append || is_poll_due) && callbacks_.is_store_verified(rollback_time_)))) {
     return;
   }
   store::StoreTransaction transaction{
@@ -214,6 +216,13 @@ void StreamEndLog::handle_result(const store::StoreResult& result, bool is_appen
     return;
   }
   const std::vector<store::StoreEntry>& entries = result.ranges.at(0);
+  // A stale read has a lower revision too, but no new batch.
+  if (has_read_log_ && (is_append || !entries.empty()) && result.revision < highest_revision_) {
+    rollback_time_ = runtime_.now();
+    highest_revision_ = result.revision;
+    return;
+  }
+  highest_revision_ = std::max(highest_revision_, result.revision);
   has_read_log_ = std::ssize(entries) < kMaxBatchesPerRead;
   read_time_ = request_time_;
   if (is_append && entries.empty()) {

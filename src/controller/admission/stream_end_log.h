@@ -36,8 +36,9 @@ class StreamEndLog {
     std::function<bool()> is_leader;
     std::function<void(StreamId)> on_new_end;
     std::function<void(CreatorId)> on_replacement_read = [](CreatorId) {};
-    // False while the store may be an empty or older one, which an operator will discard.
-    std::function<bool()> is_store_verified = [] { return true; };
+    // True if the store has been verified after the given time. Otherwise it may be an empty or older one,
+    // which an operator will discard.
+    std::function<bool(TimePoint)> is_store_verified = [](TimePoint) { return true; };
   };
 
   struct Entry {
@@ -110,6 +111,8 @@ class StreamEndLog {
   std::size_t stored_end_count_ = 0;
   bool has_read_log_ = false;
   bool was_store_verified_ = false;
+  std::int64_t highest_revision_ = 0;
+  TimePoint rollback_time_ = TimePoint::min();  // When the store last answered with a lower one.
   bool is_request_pending_ = false;
   TimePoint request_time_;
   TimePoint read_time_;  // When the last successful request was sent.
