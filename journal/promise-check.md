@@ -28,11 +28,16 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 | `786185a` | 1838548777 | Stopped at 120, pictures | Void: our copy of the check lacked the photographs |
 | `786185a` | 1267677407 | 120, pictures | `tolerated faults`: 5 of 668 frames, at a median delay of 58 ms, which leaves little time for a retry. `creator visible`, where the check was wrong |
 | `c7dc7ce` | 11 | 0, so only `recovery` | `visible again` for all 22 streams, and both black ratios: they stayed shed without a leader |
+| `0038d6a` | 3843210877 | 290 | `relay partition`: 45 black frames on 4 moved streams. `visible again`, for one stream whose clients were cut off from both relays for 8 s, where the check was wrong |
+| `0038d6a` | 867711208 | 150, `witness`, opaque | Three black ratios, from 6 frames during stalls of the host of up to 145 ms. `P5 refusals` twice, at 546 frames/s instead of 547, also during stalls. `liveness`, where the check was wrong |
+| `6555a35` | 22 | 0, so only `recovery` | None |
+| `6555a35` | 210276879 | 15, pictures, only `unequal_domains` and `disks` | `tolerated faults`: 22 of 224 frames. `P2 delay`: 156 ms. Not diagnosed |
 
 | Finding | Cause |
 | --- | --- |
 | The 11 false quarantines of seed 3843210877. We had taken them for a defect of the check. | A relay that starts while every worker is wrong defers its verdicts, and published them with an age of 0. The recovered pool was black for 3.3 s instead of 1.6 s. |
 | Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so `recovery` no longer pauses every relay. |
+| A partitioned relay costs each of its streams 11 frames, where release 0.2.0 cost 2.4 | Its streams are black for 0.43 to 0.63 s, also on `c7dc7ce`, and for 0.17 s on release 0.3.0. The relay waits until its canaries make it gray. The limit was not changed. |
 
 ### Defects of the check
 
@@ -45,6 +50,8 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 | `P5 refusals` and `P5 accounting` freed an unopened grant after 11 s, although its relay had been killed meanwhile | The 11 s count from that loss, as documented |
 | `shed order` took a stream for shed while it was `forced` | Every frame of the 0.75 s must be shed |
 | `creator visible` counted the 10 frames after a move, a black frame or a new registration, which take 3.3 s at this frame rate | They are exempt, as documented. The ratio rose from 83% to 95%; the limit is still 90%. |
+| `visible again` allowed 5 s for a publisher that is cut off from both relays. It reports each only after a connect timeout of 4 s; two streams needed 5.1 s, and one over 8 s. | 13 s for that partition. No run has yet cut off both relays for that long. |
+| `liveness` required a new stream, although the streams that continued exceeded the limit of a pool whose largest domain had 71% of its capacity | Where the domains limit the pool, `P5 refusals` decides |
 
 ### The short run
 

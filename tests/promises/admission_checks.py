@@ -65,8 +65,13 @@ def is_probe_refused_by_live_load(history):
                      if stream.request_time < probe.admission["time"]
                      and probe.request_time < get_release_time(stream)}
     end_time = history.events["faults_finished"][0]["time"]
+    interval = (probe.request_time, probe.admission["time"])
+    workers = history.list_nodes("worker", *interval)
+    # After a removal outside the largest domain, the streams that continue can leave no room for any other.
+    lacks_domains = (history.pool.get_unusable_capacity(workers) > 0 and
+                     int(match[1]) + DECLARED_FRAME_RATE >= get_refusal_limit(history, workers, *interval))
     return (int(match[1]) <= DECLARED_FRAME_RATE * len(live_creators) and
-            any(stream.request_time > end_time for stream in history.admitted_streams))
+            (lacks_domains or any(stream.request_time > end_time for stream in history.admitted_streams)))
 
 
 def get_refusal_limit(history, workers, start_time, end_time):

@@ -3,7 +3,7 @@ import time
 
 from faults import inject_process_fault, inject_worker_mode, record_fault
 from partial_partitions import inject_partial_partition
-from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, VISIBLE_AGAIN_SECONDS
+from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
 
 # By then the leader has reacted to the fault, by shedding, ejecting or moving.
 REACTION_SECONDS = 1.5
@@ -22,7 +22,7 @@ def inject_fault(run, generator, fault, duration):
 def observe_with_controllers(run, generator, fault):
     """Streams must also be visible during a partial partition."""
     duration = OBSERVATION_SECONDS if fault in PARTIAL_PARTITIONS else SHORT_FAULT_SECONDS
-    inject_fault(run, generator, fault, duration)
+    inject_fault(run, generator, fault, duration + UNREACHABLE_PAIR_SECONDS * (fault == "cut_clients"))
     time.sleep(OBSERVATION_SECONDS)
 
 

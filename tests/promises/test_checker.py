@@ -6,8 +6,8 @@ import pytest
 from record_format import (PROBE_CREATOR, create_black_frame, create_input_frame, create_reference_face,
                            stand_in)
 from synthetic_record import (BLACK_HASH, create_end_event, create_event, create_fault_events,
-                              create_start_event, create_stream_events, create_write_events, describe_output,
-                              list_failed_checks, select_events)
+                              create_start_event, create_stream_events, create_worker_settings,
+                              create_write_events, describe_output, list_failed_checks, select_events)
 
 
 @pytest.fixture
@@ -76,6 +76,16 @@ def test_probe_may_be_refused_only_for_the_load_of_live_streams(events, admitted
     select_events(events, "request", 2)[0]["time"] = request_time
     select_events(events, "admission", 3)[0].update(
         is_admitted=False, log=f"NO_CAPACITY: the worker pool is full: {admitted_load} frames/s are admitted")
+    assert ("liveness" in list_failed_checks(events)) == is_violation
+
+
+@pytest.mark.parametrize("slot_factor, is_violation", [(1, False), (3, True)])
+def test_probe_may_be_the_only_request_if_the_other_domains_are_full(events, slot_factor, is_violation):
+    select_events(events, "start")[0]["dispatches_per_frame"] = 2
+    select_events(events, "request", 2)[0]["time"] = 19
+    select_events(events, "admission", 3)[0].update(
+        is_admitted=False, log="NO_CAPACITY: the worker pool is full: 26 frames/s are admitted")
+    events += create_worker_settings(slot_factor, domains=[0] * 7 + [1] * 5)
     assert ("liveness" in list_failed_checks(events)) == is_violation
 
 

@@ -58,7 +58,7 @@ def test_only_a_stream_that_fits_must_be_visible():
 
 @pytest.mark.parametrize("fault, start_time, has_controllers, is_violation", [
     ("cut_workers", 20, True, True), ("cut_workers", 27, True, False), ("cut_workers", 20, False, False),
-    ("split", 20, True, False)])
+    ("cut_clients", 16, True, True), ("cut_clients", 20, True, False), ("split", 20, True, False)])
 def test_stream_must_be_visible_during_a_partial_partition(fault, start_time, has_controllers, is_violation):
     faults = create_partition_events(["relay-0"], WORKERS, start_time, 40, fault)
     faults += [] if has_controllers else create_fault_events("controller", "kill", CONTROLLERS, 21, 40)

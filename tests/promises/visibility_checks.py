@@ -6,7 +6,7 @@ import itertools
 
 from history import STATE_LOSING_FAULTS
 from intervals import has_overlap, list_gaps, widen_intervals
-from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, VISIBLE_AGAIN_SECONDS
+from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
 from stream_exemptions import list_assignment_outages, list_placement_losses
 
 MAX_INVISIBLE_SECONDS = 1
@@ -20,7 +20,8 @@ def list_partition_periods(history, fault):
              for role in ("relay", "controller", "store") for other in history.faults[role]],
             start_time, end_time):
         return [(start_time, end_time)]
-    return [(start_time, start_time), (end_time, end_time)]
+    detection_time = start_time + UNREACHABLE_PAIR_SECONDS * (fault["fault"] == "cut_clients")
+    return [(start_time, min(detection_time, end_time)), (end_time, end_time)]
 
 
 def list_fault_periods(history):
