@@ -124,7 +124,9 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
   } else {
     passed_counter_.Increment();
     link.record_service(arrival_time, pool_.get_meter().record_result(
-                                          link.get_meter(), {header, latency, true, probe.is_cold}));
+                                          link.get_meter(),
+                                          {header, latency, true, probe.is_cold,
+                                           link.get_source().failure_domain_hash, link.get_pending_count()}));
     link.get_health().record_pass(probe.due_time, probe.send_time,
                                   static_cast<double>(runtime_.generate_random() % 256) / 256);
   }

@@ -48,7 +48,9 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 
-  [[nodiscard]] PoolLoad get_pool_load() override { return pool_.get_meter().get_load(); }
+  [[nodiscard]] PoolLoad take_pool_load() override {
+    return pool_.get_meter().take_load(pool_.get_quorum_size() > 1);
+  }
 
   void fill_pool_report(wire::PoolReport& report) override { pool_.fill_report(report); }
 

@@ -54,7 +54,8 @@ class Dispatcher {
   virtual void set_excluded_workers(std::set<std::string> worker_names) = 0;
   // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
-  [[nodiscard]] virtual PoolLoad get_pool_load() = 0;
+  // Returns the sums since the previous call.
+  [[nodiscard]] virtual PoolLoad take_pool_load() = 0;
   // Sets the sums since the previous call.
   virtual void fill_pool_report(wire::PoolReport& report) = 0;
 };

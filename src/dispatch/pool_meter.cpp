@@ -1,5 +1,6 @@
 #include "dispatch/pool_meter.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 #include <vector>
@@ -104,10 +105,29 @@ void fill_sums(const std::vector<WorkerInterval>& workers, double max_headroom, 
 Duration PoolMeter::record_result(WorkerMeter& worker, const ResultSample& sample) {
   const double attempt_count =
       sample.header.busy_slot_count + static_cast<double>(sample.header.queued_count);
-  ++load_.result_count;
-  load_.queue_wait += sample.get_queue_wait();
-  load_.utilization += std::min(attempt_count / worker.get_slot_count(), 1.0);
+  const double utilization = std::min(attempt_count / worker.get_slot_count(), 1.0);
+  PoolLoad& load = domain_loads_[sample.failure_domain_hash];
+  ++load.result_count;
+  load.queue_wait += sample.get_queue_wait();
+  load.utilization += utilization;
+  load.own_utilization += std::min(sample.own_attempt_count / worker.get_slot_count(), utilization);
   return worker.record_result(sample);
+}
+
+PoolLoad PoolMeter::take_load(bool needs_two_domains) {
+  if (needs_two_domains && domain_loads_.size() > 1) {
+    domain_loads_.erase(std::ranges::min_element(domain_loads_, {}, [](const auto& entry) {
+      return entry.second.utilization / entry.second.result_count;
+    }));
+  }
+  PoolLoad total;
+  for (const auto& [domain, load] : std::exchange(domain_loads_, {})) {
+    total.result_count += load.result_count;
+    total.utilization += load.utilization;
+    total.own_utilization += load.own_utilization;
+    total.queue_wait += load.queue_wait;
+  }
+  return total;
 }
 
 void PoolMeter::fill_report(TimePoint now, std::span<WorkerMeter* const> workers, wire::PoolReport& report) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "dispatch/worker_meter.h"
@@ -13,10 +14,11 @@ struct PoolSize {
   std::uint32_t slot_count = 0;
 };
 
-// Sums over the results since the start.
+// Sums over results.
 struct PoolLoad {
   double result_count = 0;
-  double utilization = 0;  // The share of its worker's slots that each result left busy.
+  double utilization = 0;      // The share of its worker's slots that each result left busy.
+  double own_utilization = 0;  // The part of `utilization` that this relay's attempts caused.
   Duration queue_wait{};
 };
 
@@ -37,7 +39,9 @@ class PoolMeter {
   void record_own_canary() { ++demand_.own_canary_count; }
   // As of the last report.
   [[nodiscard]] bool has_recent_frame(TimePoint now) const;
-  [[nodiscard]] const PoolLoad& get_load() const { return load_; }
+  // Returns the sums since the previous call. If a frame `needs_two_domains`, the least busy one is left out:
+  // it cannot take load off the others.
+  [[nodiscard]] PoolLoad take_load(bool needs_two_domains);
 
   // Sets the interval and the sums of the healthy `workers` since the previous report. An early call leaves
   // `report` unchanged: the leader applies a report's rates until the next one, so a burst in 1 ms would
@@ -56,7 +60,7 @@ class PoolMeter {
 
   bool needs_own_canaries_;
   DemandSums demand_;
-  PoolLoad load_;
+  std::map<std::uint64_t, PoolLoad> domain_loads_;
   TimePoint report_time_;
   TimePoint frame_time_ = TimePoint::min();  // Of the last report that had a frame.
 };

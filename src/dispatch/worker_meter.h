@@ -13,6 +13,8 @@ struct ResultSample {
   Duration latency;
   bool is_canary = false;
   bool is_cold = false;  // Sent before its face was loaded.
+  std::uint64_t failure_domain_hash = 0;
+  std::uint32_t own_attempt_count = 0;  // This relay's other attempts on the worker.
 
   [[nodiscard]] Duration get_wait() const {
     return std::min<Duration>(header.wait_microseconds * 1us, latency);

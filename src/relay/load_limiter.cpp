@@ -1,6 +1,7 @@
 #include "relay/load_limiter.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/pool_parameters.h"
 
@@ -27,6 +28,7 @@ void LoadLimiter::apply_limit(double frames_per_second) {
 
 void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
   utilization_ += (sample.utilization - utilization_) * kUtilizationGain;
+  foreign_utilization_ += (sample.foreign_utilization - foreign_utilization_) * kUtilizationGain;
   const bool is_busy = sample.utilization > kBusyUtilization;
   const Duration sample_duration = std::min(sample.elapsed, kMaxSampleDuration);
   idle_duration_ = is_busy ? Duration{} : idle_duration_ + sample_duration;
@@ -59,7 +61,8 @@ void LoadLimiter::record_sample(Sample sample, StreamRates rates) {
     // With few streams, the limit is far above the kept rate before the next stream fits.
     const double growth =
         rates.shed_count > 0 && rates.kept_frames_per_second > 0 ? *limit_ / rates.kept_frames_per_second : 1;
-    *limit_ *= 1 + std::max(kBusyUtilization - utilization_ * growth, kMinIncrease);
+    const double utilization_at_limit = std::lerp(foreign_utilization_, utilization_, growth);
+    *limit_ *= 1 + std::max(kBusyUtilization - utilization_at_limit, kMinIncrease);
     if (kDecreaseFactor * *limit_ > rates.offered_frames_per_second) {
       limit_.reset();
       applied_limit_ = 0;

@@ -21,6 +21,7 @@ class LoadLimiter {
     Duration queue_wait{};               // The mean wait for a worker's slot.
     std::uint64_t frame_count = 0;       // Emitted frames that the relay meant to process.
     std::uint64_t late_frame_count = 0;  // Those that used most of their deadline, counted from arrival.
+    double foreign_utilization = 0;      // The part of `utilization` that other relays cause.
   };
 
   // Declared rates of the streams that are published to this relay.
@@ -49,6 +50,7 @@ class LoadLimiter {
   Duration idle_duration_{};  // Since the last busy sample.
   bool has_backlog_ = false;
   double utilization_ = 0;
+  double foreign_utilization_ = 0;
   std::optional<double> limit_;
   double applied_limit_ = 0;  // Of apply_limit(), until a backlog or the end of the limit.
 };

@@ -29,7 +29,7 @@ OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
 OverloadGuard::Totals OverloadGuard::read_totals(TimePoint now) const {
   const OutputStatistics& output = context_.metrics.output;
   return {now, context_.runtime.get_idle_time(), output.get_attempted_frame_count(),
-          output.get_late_frame_count(), context_.dispatcher.get_pool_load()};
+          output.get_late_frame_count()};
 }
 
 void OverloadGuard::sweep(TimePoint now) {
@@ -44,15 +44,18 @@ void OverloadGuard::sweep(TimePoint now) {
   const Totals previous = std::exchange(totals_, read_totals(now));
   const Duration elapsed = now - previous.time;
   const double loop_utilization = 1 - to_seconds(totals_.idle - previous.idle) / to_seconds(elapsed);
-  const double result_count = std::max(totals_.pool.result_count - previous.pool.result_count, 1.0);
-  const double pool_utilization = (totals_.pool.utilization - previous.pool.utilization) / result_count;
-  limiter_.record_sample({.elapsed = elapsed,
-                          .utilization = std::max(loop_utilization, pool_utilization),
-                          .queue_wait = from_seconds(
-                              to_seconds(totals_.pool.queue_wait - previous.pool.queue_wait) / result_count),
-                          .frame_count = totals_.frame_count - previous.frame_count,
-                          .late_frame_count = totals_.late_frame_count - previous.late_frame_count},
-                         rates_);
+  const dispatch::PoolLoad pool = context_.dispatcher.take_pool_load();
+  const double result_count = std::max(pool.result_count, 1.0);
+  const double pool_utilization = pool.utilization / result_count;
+  limiter_.record_sample(
+      {.elapsed = elapsed,
+       .utilization = std::max(loop_utilization, pool_utilization),
+       .queue_wait = from_seconds(to_seconds(pool.queue_wait) / result_count),
+       .frame_count = totals_.frame_count - previous.frame_count,
+       .late_frame_count = totals_.late_frame_count - previous.late_frame_count,
+       .foreign_utilization = std::max(loop_utilization, pool_utilization) -
+                              std::max(loop_utilization, pool.own_utilization / result_count)},
+      rates_);
   shed_streams();
   utilization_gauge_.Set(
       std::lerp(utilization_gauge_.Value(), loop_utilization, LoadLimiter::kUtilizationGain));

@@ -22,7 +22,6 @@ class OverloadGuard {
     Duration idle{};
     std::uint64_t frame_count = 0;
     std::uint64_t late_frame_count = 0;
-    dispatch::PoolLoad pool;
   };
 
   [[nodiscard]] Totals read_totals(TimePoint now) const;

@@ -7,6 +7,8 @@ not judged. The script fails if running streams lose frames, `force-black` or a 
 by a visible face, more is admitted than fits, a client gets a false final refusal, or the cluster does not
 recover. --control: 50 clients. Requires about 12 cores.
 --shared_loop=1 publishes from the busy event loops of the waiting clients, so that frames arrive in bursts.
+--timing_checks=0 keeps only the checks that a stall of the host cannot fail: no visible face after a
+successful command, no admission beyond the limit of the configured pool, and recovery.
 """
 
 import asyncio
@@ -35,7 +37,7 @@ from harness.summaries import count_blanks, format_intervals, format_summary, li
 from harness.variant import Variant
 
 VARIANTS = [
-    Variant(seconds=90, core_count=12, min_core_count=12, xfail="intermittent"),
+    Variant("--timing_checks=0", seconds=60, core_count=12, min_core_count=12),
     Variant("--seconds=45", seconds=100, core_count=12, min_core_count=12, xfail="intermittent"),
 ]
 
@@ -46,6 +48,8 @@ RAMP_SECONDS, FRAME_RATE, STORM_SECONDS = (
     get_option("frame_rate", 30.0),
     get_option("seconds", 35),
 )
+# 96 slots of 10.15 ms, the admission limit of 78.5%, and an error of 5%.
+MAX_ADMITTED_RATE = 96 / 0.01015 * 0.785 * 1.05
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -197,7 +201,7 @@ def assign_cores(cluster):
 def main():
     settings = "worker.slot_count = 16\nworker.service_median_ms = 10\nworker.service_p99_ms = 15"
     with LocalCluster(3, 6, settings=settings, prepare_directory=assign_cores) as cluster:
-        controllers, pipes, failures = cluster.list_nodes("controller"), [], []
+        controllers, pipes, failures, violations = cluster.list_nodes("controller"), [], [], []
         for index, core in enumerate(STORM_CORES):
             pipes.append(FORK.Pipe())
             start_process(
@@ -274,7 +278,7 @@ def main():
                 f"{last_time - end_time + duration:.2f} s {text if exit_code else ''}"
             )
             if exit_code or last_time > end_time:
-                failures.append(arguments[1])
+                (failures if exit_code else violations).append(arguments[1])
 
         def check_subscriptions():
             viewers = []
@@ -333,7 +337,7 @@ def main():
             register_face(cluster, 200)
             require_condition(sample_stream(cluster, 200, 1)[1]["face"], "no visible frame after the storm")
         except (TimeoutError, RuntimeError) as error:
-            failures.append(f"recovery: {error}")
+            violations.append(f"recovery: {error}")
         records = load.stop_streams()
         outcomes = collections.Counter(result[0] for result in results)
         grant_times = sorted(t for outcome, t, _ in results if outcome == "admitted")
@@ -398,8 +402,11 @@ def main():
         failures += (
             ["no recovery while clients retry"] if late_answer_count < outcomes["timeout"] / 10 else []
         )
-        print("failures:", failures)
-        return bool(failures)
+        require_condition(outcomes["admitted"], "no stream of the storm was admitted")
+        if outcomes["admitted"] * FRAME_RATE + 30 * (len(records) + len(streams)) > MAX_ADMITTED_RATE:
+            violations.append("admission into the reserve")
+        print("failures:", violations, failures)
+        return bool(violations or (failures and get_option("timing_checks", 1)))
 
 
 if __name__ == "__main__":

@@ -70,7 +70,7 @@ class FakeDispatcher : public dispatch::Dispatcher {
     delay.set_has_usable_worker(!state_.is_isolated);
     return delay;
   }
-  [[nodiscard]] dispatch::PoolLoad get_pool_load() override { return {}; }
+  [[nodiscard]] dispatch::PoolLoad take_pool_load() override { return {}; }
   void set_relay_health(RelayHealth /*health*/) override {}
   void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
   [[nodiscard]] dispatch::PoolSize get_pool_size() const override { return {}; }

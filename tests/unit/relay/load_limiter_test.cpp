@@ -98,6 +98,14 @@ TEST_F(LoadLimiterTest, StreamThatWouldNotFitIsNotRestoredAtOnce) {
   }
 }
 
+TEST_F(LoadLimiterTest, LoadOfOtherRelaysDoesNotDelayAStreamThatFits) {
+  limiter.apply_limit(10);
+  for (int index = 0; index < 20; ++index) {
+    limiter.record_sample({100ms, 0.5, 0ms, 1, 0, 0.47}, {50, 10, 1});
+  }
+  EXPECT_GE(limiter.get_limit().value_or(50), 50);
+}
+
 TEST_F(LoadLimiterTest, LimitIsRemovedSoonAfterTheShortage) {
   run_loop(0.2 * kOfferedRate, 5s);
   run_loop(3 * kOfferedRate, 1500ms);
