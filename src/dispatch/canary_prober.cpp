@@ -39,6 +39,10 @@ void CanaryProber::run_maintenance() {
       if (is_silence_evidence(probe)) {
         // The canary's result is later than its age, by an unknown time.
         delays_.add_sample(now, {now - probe.due_time, kFrameDeadline, incarnation, kFrameDeadline});
+        // In a partition, the periodic canaries would keep idle workers usable for up to 600 ms more.
+        if (last_result_time_ < probe.send_time) {
+          request_all_canaries(probe.send_time);
+        }
       }
       handle_timeout(*member.link, probe);
     }
@@ -48,6 +52,12 @@ void CanaryProber::run_maintenance() {
     send_canary_if_due(*member.link, probe, maintenance_time_);
   }
   maintenance_time_ = now;
+}
+
+void CanaryProber::request_all_canaries(TimePoint failure_time) {
+  for (const auto& [incarnation, member] : pool_.get_members()) {
+    member.link->get_health().request_canary(failure_time);
+  }
 }
 
 // A worker that has stopped answering gets more canaries, so only the first tells anything about this relay.
@@ -107,6 +117,7 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
   const Duration latency = std::max(arrival_time - probe.send_time, Duration::zero());
   const Duration wait = std::min<Duration>(header.wait_microseconds * 1us, latency);
   const TimePoint now = runtime_.now();
+  last_result_time_ = now;
   bool is_sample = !probe.is_cold;
   if (header.status != ResultStatus::kOk && header.status != ResultStatus::kInvalidInput) {
     refused_counter_.Increment();

@@ -40,6 +40,7 @@ class CanaryProber {
   };
 
   Probe& get_probe(WorkerLink& link);
+  void request_all_canaries(TimePoint failure_time);
   void send_canary_if_due(WorkerLink& link, Probe& probe, TimePoint last_check_time);
   [[nodiscard]] static bool is_silence_evidence(const Probe& probe);
   void handle_timeout(WorkerLink& link, Probe& probe);
@@ -52,6 +53,7 @@ class CanaryProber {
   std::map<std::uint64_t, Probe> probes_;  // By worker incarnation.
   std::uint64_t canary_count_ = 0;
   TimePoint maintenance_time_ = runtime_.now();
+  TimePoint last_result_time_ = TimePoint::min();  // Of any canary.
   CanaryDelays delays_{runtime_.now()};
   RelayHealth relay_health_ = RelayHealth::kHealthy;
   prometheus::Counter& passed_counter_;
