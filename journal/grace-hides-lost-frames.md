@@ -9,4 +9,5 @@
 - **An expired token.** The resuming subscription lacked the stream token of the first, so it got `UNAUTHORIZED`: 157 of 390 frames. `SubscriptionOptions` now carries that token.
 - **A skipped stream.** One that was replaced before the subscriber asked has no stored end, so the leader named its successor and the exit code was 0. The answer now names the replaced stream too.
   The leader knows it for 60 s, or after an election for the 5 s that its relays keep it. Storing an end for it would have made its subscribers report a normal end.
+- **Open.** A missed last stream whose publisher vanished is still not reported, because the answer is an error (`grace_misses_abandoned_stream.py`).
 - **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume` and `--case=skip`.
