@@ -110,8 +110,11 @@ void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>&
   for (RelayAllocation* relay : relays) {
     // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
     // twice. So its streams leave the zone only if they get no frame there.
+    const wire::CanaryDelay& delay = get_delay(relay);
+    const bool is_always_late = get_lower_delay(delay) > kFrameDeadline &&
+                                delay.p25_microseconds() * 1us > get_gray_threshold(peer_delay_);
     const bool is_slow =
-        is_gray(get_delay(relay), peer_delay_) && healthy_zones.contains(relay->endpoint.zone());
+        is_gray(delay, peer_delay_) && (is_always_late || healthy_zones.contains(relay->endpoint.zone()));
     relay->ejection.record_judgment(
         now, (is_slow || is_cut_off(relay)) && (!is_reconnecting || relay->ejection.is_ejected()));
   }
