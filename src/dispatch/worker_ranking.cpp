@@ -1,7 +1,6 @@
 #include "dispatch/worker_ranking.h"
 
 #include <algorithm>
-#include <cmath>
 #include <vector>
 
 #include "base/mix_bits.h"
@@ -11,6 +10,8 @@ namespace {
 
 // The spread over failure domains is chosen from this many times as many of the best workers by hash.
 constexpr std::size_t kShortlistFactor = 3;
+// A worker with this multiple of every ranked worker's slots is added to a ranking.
+constexpr double kLargeWorkerRatio = 2;
 
 std::size_t count_in_domain(const WorkerRanking& ranking, std::uint64_t failure_domain_hash) {
   return std::count_if(ranking.begin(), ranking.end(), [&](const WorkerLink* link) {
@@ -36,6 +37,26 @@ void include_pair(WorkerRanking& ranking, const std::array<WorkerLink*, 2>& pair
   }
 }
 
+// Admission counts the slots of large workers, so every stream must be able to use one. It displaces no small
+// worker, which may be the faster one.
+void add_large_worker(WorkerRanking& ranking, std::span<const AffinityCandidate> candidates,
+                      const auto& is_better) {
+  double max_slot_count = 0;
+  for (const WorkerLink* link : ranking) {
+    max_slot_count = std::max(max_slot_count, link->get_slot_count());
+  }
+  const AffinityCandidate* best = nullptr;
+  for (const AffinityCandidate& candidate : candidates) {
+    if (candidate.slot_count >= kLargeWorkerRatio * max_slot_count &&
+        (best == nullptr || is_better(candidate, *best))) {
+      best = &candidate;
+    }
+  }
+  if (best != nullptr) {
+    ranking.insert(ranking.begin(), best->link);
+  }
+}
+
 }  // namespace
 
 void WitnessPairFinder::add_worker(WorkerLink& link) {
@@ -58,13 +79,8 @@ WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate>
   const auto get_score = [&](const AffinityCandidate& candidate) {
     return mix_bits(creator_hash ^ candidate.name_hash);
   };
-  // A worker ranks first in proportion to its slots. For equal slot counts, this is the order of the scores.
-  const auto get_weighted_score = [&](const AffinityCandidate& candidate) {
-    return std::log(std::ldexp(static_cast<double>(get_score(candidate)), -64)) / candidate.slot_count;
-  };
   const auto is_better = [&](const AffinityCandidate& left, const AffinityCandidate& right) {
-    return left.slot_count == right.slot_count ? get_score(left) > get_score(right)
-                                               : get_weighted_score(left) > get_weighted_score(right);
+    return get_score(left) > get_score(right);
   };
   absl::InlinedVector<AffinityCandidate, kShortlistFactor * kAffinitySetSize> shortlist(kShortlistFactor *
                                                                                         count);
@@ -93,6 +109,7 @@ WorkerRanking rank_workers(CreatorId creator, std::span<const AffinityCandidate>
       include_pair(ranking, finder.get_pair());
     }
   }
+  add_large_worker(ranking, candidates, is_better);
   return ranking;
 }
 
