@@ -16,3 +16,9 @@ Test: `tests/regressions/slow_zone_relay_stays_black.py`.
 A fix needs that share for each relay. None was tried.
 
 Test: `tests/regressions/slow_zone_relay_blocks_admission.py` is an expected failure.
+
+## Still open: the other zones are shed
+
+An independent model test also found that with 95 ms of delay the leader sheds streams of the healthy zones at half load. While such a relay was ejected, its round trips did not count
+for the pool's capacity. Since the ejection for a path that makes every canary late, it showed in 1 of 2 runs. Leaving a gray relay's report out was not built: its results also
+occupy slots, so the estimate from busy slots would fall. `slow_zone_relay_sheds_other_zones` is an expected failure.
