@@ -150,3 +150,32 @@ and limits, but lasts 20 s and registers 100,000 creators. With 600-byte frames 
 | Face loads in the 2 s after the relay crash | no more than before it, about 650/s | |
 
 The model has no CPU or bandwidth limit. `ten-times.md` has what grows with the cluster.
+
+## Unequal pools, partial partitions and the time to recover
+
+The runs had equal workers and domains, and waited up to 90 s for a recovery. They now draw both unequal, cut relays off from parts of the pool, and
+require every admitted stream to be visible 5 s after the faults, also without controllers. With the expiry of the leader's cutoff disabled, that check fails in 26 of
+200 seeds. Before stream readiness, the lasting partition failed in 34 of 500, all with `witness`.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| Stream readiness (3d5a95d) | 1 to 800 | 3 |
+| 1cdf1a9 | 1,376 from 1001 | 13 |
+| 226b904 | 1,578 from 3001 | 24 |
+| 0038d6a | 1,764 from 5001 | 19 |
+| 50a5239 | 714 from 8001 | 6 |
+| 3b34db7 | 1,089 from 10001 | 9 |
+
+No seed broke P1 to P5. Later commits have no sweep of this size. Seeds that failed were assigned to a class by their symptom, and only the examples were traced.
+
+| Class | Example | Cause | State |
+| --- | --- | --- | --- |
+| Without a leader, a shed stream returns after 6 to 24 s | 440 | A relay scaled the shared pool's utilization as if it were its own, so its limit rose by only 2% a second. | The limiter changed after the last sweep; not confirmed |
+| Black for 5 to 14 s after the controllers' hosts reboot | 1663 | `workers-miss-rebooted-controllers.md` | Open |
+| One `not_retained` frame after two moves within 40 ms | 4153 | The subscriber skipped the relay in between. | Fixed |
+| A lost relay's load stayed reserved for 360 s | 4085 | The 180 s began again after the wait for its lease. | Fixed |
+| It stayed reserved for over 90 s | 3051 | The checker was wrong: 180 s are documented. | It now checks that bound |
+| No room for one more stream | 1912, 5899 | In pools of 1 or 2 slots, canaries and the usable fraction leave less than the drawn load assumes. In 104 the estimate was also a third too low. | Open; the load is unchanged |
+| About 1 frame in 1,000 is black without a fault | 3519, 5006 | Slow workers of one slot, mostly with `witness`. Probably a frame and its canary miss the deadline. | Open |
+| An idle pool sheds for 10 s | 1323 | Probably the leader counted streams whose publishers had gone. | Open |
+| One `deadline` frame while relays are replaced; a standby without its stream; a recovery after 6.5 s | 10069, 10411; 10823; 8076 | Not traced | Open |
