@@ -36,7 +36,7 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 | Finding | Cause |
 | --- | --- |
 | The 11 false quarantines of seed 3843210877. We had taken them for a defect of the check. | A relay that starts while every worker is wrong defers its verdicts, and published them with an age of 0. The recovered pool was black for 3.3 s instead of 1.6 s. |
-| Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so `recovery` no longer pauses every relay. |
+| Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so the bug is [open](fence-before-outage.md). |
 | A partitioned relay costs each of its streams 11 frames, where release 0.2.0 cost 2.4 | Its streams are black for 0.43 to 0.63 s, also on `c7dc7ce`, and for 0.17 s on release 0.3.0. The relay waits until its canaries make it gray. The limit was not changed. |
 
 ### Defects of the check
@@ -77,6 +77,25 @@ We removed each one from the checker, and checked the two longest records again.
 | The probe stream's refusal by a full pool | The short run's pool is full |
 | 0.1% of black or late frames | Still needed: 14 of 88,605 frames with `witness`. The long run exempts no stall. |
 | Pictures at a `detection_height` of 270 | Already undone |
+
+### An independent model review
+
+A model that wrote neither `0038d6a` nor `3b34db7` compared what they loosened with the code, and with the documents of `c7dc7ce` and of today.
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| `P5 refusals` for slow workers | The check was wrong. `c7dc7ce` documents the usable fraction. | Kept |
+| An unopened grant after the loss of a relay | The check was wrong. `c7dc7ce` counts a lost relay's streams for up to 180 s. Any relay's loss qualifies, because the record lacks that grant's placement. | Kept |
+| `shed order` | The check was wrong: a `forced` stream is not shed. Every other black reason now exempts too, but a stream that is shed for 0.75 s still fails. | Kept |
+| `creator visible` | The check demanded more than today's documents, but `c7dc7ce` had no such hold. It is the cost of hiding held strangers, and black is preferred to a leak. The documents name neither a new registration nor a dispatched black frame. | Kept; a known issue |
+| `liveness` in a pool that its domains limit | The check was wrong. P5 requires that refusal, and live streams must still explain the load. | Kept |
+| 13 s in `visible again` | Too wide. It also applied if the clients lost one relay, where a move is promised in about 250 ms. For both relays no time is promised, but no known limit named the gap, nor any document the 4 s timeout. `P2 delay` still counts it. | Only if two relays are cut off; a known issue |
+| One lost worker with `witness` | Too wide. It began at the admission limit of 78.5%, where nothing may be shed. Beyond that, the reserve for a tenth of the workers does not hold: by calculation, domains of 7, 3, 1 and 1 go from 78.5% to 98%. The exemption still covers the oldest streams too. | Only above the 84% that shedding keeps; a known issue |
+| Stalls and four standard deviations in the short run | Stricter than ignoring 28 checks, but no evidence for those limits: it allows about 0.3% of black frames, and the cluster's own load can cause the stalls. Narrowing it would fail at random. | Kept; a known issue |
+| No pause of every relay in `recovery` | It hid a [bug](fence-before-outage.md): `c7dc7ce` promises that streams continue without controllers. That bug has a known issue and an expected failure. | Restored as the last case, so seeds keep their sequences |
+
+The two narrowed exemptions were tested on synthetic records only. The restored case ran once, alone, with seed 11 and 12 streams, and did not
+trigger the bug. That run failed `P2 delay` with a p99 of 1.9 s, as the pause of 2.5 s was over 1% of its 87 s. `make test` reaches none of the three on a real cluster.
 
 ## After 0.3.0: the faults that the check had never drawn
 

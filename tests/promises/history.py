@@ -30,6 +30,8 @@ IDENTITY_LOSING_FAULTS = tuple(fault for fault in STATE_LOSING_FAULTS if fault n
 PLACEMENT_LAG_SECONDS = 1.5
 # The capacity of a publisher that has disappeared is free after this time.
 ABANDONED_STREAM_SECONDS = 10
+# docs/admission.md: the leader sheds down to this utilization, so a lower load must stay intact.
+SHED_TARGET_UTILIZATION = 0.84
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
 AuditRecord = namedtuple("AuditRecord",
@@ -279,6 +281,11 @@ class History:
         capacity = self.pool.get_capacity(workers, len(self.list_nodes("relay", start_time, end_time)))
         return self.admission_utilization * self.usable_fraction * capacity
 
+    def get_shed_target(self, workers, start_time, end_time):
+        """The load that shedding keeps, in frames per second."""
+        capacity = self.pool.get_capacity(workers, len(self.list_nodes("relay", start_time, end_time)))
+        return SHED_TARGET_UTILIZATION * math.sqrt(self.usable_fraction) * capacity
+
     def list_domain_shortages(self):
         """The periods in which the streams do not fit, because workers outside the largest domain are lost.
 
@@ -298,7 +305,7 @@ class History:
             end_time = min(max([fault["end_time"], *end_times]), self.last_time)
             shortages += [(second, second + 1) for second in range(int(time), math.ceil(end_time))
                           if self.get_peak_load(second, second + 1) >
-                          self.get_admission_limit(remaining_workers, second, second + 1)]
+                          self.get_shed_target(remaining_workers, second, second + 1)]
         return widen_intervals(merge_intervals(shortages), 0.5, OUTAGES["worker"][1])
 
     def list_control_plane_outages(self):

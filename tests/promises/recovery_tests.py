@@ -14,6 +14,9 @@ OBSERVATION_SECONDS = VISIBLE_AGAIN_SECONDS + 3
 def inject_fault(run, generator, fault, duration):
     if fault in PARTIAL_PARTITIONS:
         inject_partial_partition(run, generator, fault, duration)
+    elif fault == "pause":
+        with record_fault(run, run.cluster.relays, fault):
+            inject_process_fault(run, run.cluster.relays, fault, duration)
     else:
         with record_fault(run, run.cluster.workers, fault):
             inject_worker_mode(run, run.cluster.workers, fault, duration, 1)
@@ -37,7 +40,7 @@ def observe_without_controllers(run, generator, fault):
 
 
 def run_recovery_tests(run, generator):
-    """Every worker is faulty, or a partition is partial."""
+    """Every worker is faulty, a partition is partial, or every relay is paused."""
     worker_mode = generator.choice(["echo", "slow", "stall"])
     tests = [(observe_with_controllers, worker_mode), (observe_without_controllers, worker_mode),
              *((generator.choice([observe_with_controllers, observe_without_controllers]), fault)
@@ -45,3 +48,5 @@ def run_recovery_tests(run, generator):
     time.sleep(OBSERVATION_SECONDS)
     for observe_recovery, fault in generator.sample(tests, len(tests)):
         observe_recovery(run, generator, fault)
+    # This fails if a write starts a fence during the pause: see journal/fence-before-outage.md.
+    observe_without_controllers(run, generator, "pause")

@@ -35,6 +35,7 @@ def test_admission_limit_follows_speeds_and_domains(dispatch_count, domains, slo
 
 @pytest.mark.parametrize("worker, domains, slot_factor, is_violation", [
     ("worker-11", UNEQUAL_DOMAINS, 1.7, False), ("worker-11", UNEQUAL_DOMAINS, 3, True),
+    ("worker-11", UNEQUAL_DOMAINS, 1.8, True),  # 79% load: above the admission limit, but not shed.
     ("worker-0", UNEQUAL_DOMAINS, 1.7, True), ("worker-11", EQUAL_DOMAINS, 1, True)])
 def test_one_worker_may_cost_frames_only_if_the_other_domains_are_then_too_small(worker, domains, slot_factor,
                                                                                  is_violation):

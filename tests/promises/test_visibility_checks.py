@@ -58,10 +58,16 @@ def test_only_a_stream_that_fits_must_be_visible():
 
 @pytest.mark.parametrize("fault, start_time, has_controllers, is_violation", [
     ("cut_workers", 20, True, True), ("cut_workers", 27, True, False), ("cut_workers", 20, False, False),
-    ("cut_clients", 16, True, True), ("cut_clients", 20, True, False), ("split", 20, True, False)])
+    ("cut_clients", 16, True, True), ("cut_clients", 20, True, True), ("split", 20, True, False)])
 def test_stream_must_be_visible_during_a_partial_partition(fault, start_time, has_controllers, is_violation):
     faults = create_partition_events(["relay-0"], WORKERS, start_time, 40, fault)
     faults += [] if has_controllers else create_fault_events("controller", "kill", CONTROLLERS, 21, 40)
+    assert has_failed_with_settings(faults, create_black_stream()) == is_violation
+
+
+@pytest.mark.parametrize("start_time, is_violation", [(16, True), (20, False)])
+def test_clients_that_lose_two_relays_may_wait_for_two_connect_timeouts(start_time, is_violation):
+    faults = create_partition_events(list_names("relay", 0, 1), WORKERS, start_time, 40, "cut_clients")
     assert has_failed_with_settings(faults, create_black_stream()) == is_violation
 
 

@@ -20,7 +20,8 @@ def list_partition_periods(history, fault):
              for role in ("relay", "controller", "store") for other in history.faults[role]],
             start_time, end_time):
         return [(start_time, end_time)]
-    detection_time = start_time + UNREACHABLE_PAIR_SECONDS * (fault["fault"] == "cut_clients")
+    can_cut_both_relays = fault["fault"] == "cut_clients" and len(fault["nodes"]) > 1
+    detection_time = start_time + UNREACHABLE_PAIR_SECONDS * can_cut_both_relays
     return [(start_time, min(detection_time, end_time)), (end_time, end_time)]
 
 
