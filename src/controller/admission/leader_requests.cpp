@@ -332,14 +332,8 @@ StreamId Leader::find_missed_stream(const wire::LocateRequest& request) const {
   StreamId missed_stream{};
   for (const StreamId id : ends_.list_newest_ends(CreatorId{request.creator_id()})) {
     const EndedStreams::Record* record = reconciler_.get_ended_streams().find_record(id);
-    const auto is_within_wait = [&](TimePoint time) {
-      return std::cmp_less((runtime_.now() - time) / 1ms, request.wait_ms());
-    };
-    // An earlier leader may have released the stream, but its relay has told every controller.
-    const StreamEndLog::Entry* end = ends_.find_end(id, CreatorId{request.creator_id()});
-    const bool is_recent = record != nullptr
-                               ? is_within_wait(record->end_time)
-                               : end != nullptr && end->is_reported && is_within_wait(end->record_time);
+    const bool is_recent =
+        record != nullptr && std::cmp_less((runtime_.now() - record->end_time) / 1ms, request.wait_ms());
     if (previous_stream == StreamId{} ? is_recent : id > previous_stream) {
       missed_stream = id;
     }

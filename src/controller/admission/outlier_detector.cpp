@@ -11,6 +11,8 @@ namespace {
 
 // After an outage of all workers, the relays reconnect within this time of each other.
 constexpr Duration kReconnectionDuration = 2s;
+// With this delay on most canaries, frames have no time for a retry or a slow result.
+constexpr Duration kMaxZoneDelay = kFrameDeadline * 3 / 4;
 
 const wire::CanaryDelay& get_delay(const RelayAllocation* relay) {
   return relay->node->load.canary_delay();
@@ -109,10 +111,10 @@ void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>&
   }
   for (RelayAllocation* relay : relays) {
     // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
-    // twice. So its streams leave the zone only if they get no frame there.
+    // twice. So its streams leave the zone only if their frames miss the deadline there.
     const wire::CanaryDelay& delay = get_delay(relay);
-    const bool is_always_late = get_lower_delay(delay) > kFrameDeadline &&
-                                delay.p25_microseconds() * 1us > get_gray_threshold(peer_delay_);
+    const bool is_always_late =
+        delay.p25_microseconds() * 1us > std::max(kMaxZoneDelay, get_gray_threshold(peer_delay_));
     const bool is_slow =
         is_gray(delay, peer_delay_) && (is_always_late || healthy_zones.contains(relay->endpoint.zone()));
     relay->ejection.record_judgment(

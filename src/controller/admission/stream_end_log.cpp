@@ -40,9 +40,7 @@ StreamEndLog::StreamEndLog(Runtime& runtime, store::Store& store, Callbacks call
 
 void StreamEndLog::add_end(const wire::StreamEnd& end, EndCallback on_stored) {
   const StreamId stream{end.stream_id()};
-  if (insert_entry(end)) {
-    entries_.at(stream).is_reported = true;
-  } else if (!unstored_ends_.contains(stream)) {
+  if (!insert_entry(end) && !unstored_ends_.contains(stream)) {
     on_stored(get_end(stream));
     return;
   }

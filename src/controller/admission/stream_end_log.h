@@ -45,7 +45,6 @@ class StreamEndLog {
     CreatorId creator{};
     SequenceNumber end_sequence{};
     TimePoint record_time;
-    bool is_reported = false;  // It came from a relay or publisher, so record_time is about that of the end.
 
     void fill_placement(StreamId stream, wire::Placement& placement) const {
       placement.set_stream_id(to_integer(stream));
