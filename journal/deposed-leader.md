@@ -15,3 +15,6 @@ Independent model tests of partitions, of the operator's tools and of the status
 - **Cost.** While renewals fail or take over about 0.6 s, admission pauses, also for creators whose face is cached, and a creator without a stream is
   `UNAVAILABLE`. `binding_limit` has the new value `store`.
 - **Unit test.** `Election.LeaderWithoutARecentRenewalAdmitsAndDeniesNothingButStillLocates`.
+
+A leader whose relays reach no majority of the controllers [no longer admits](stream-readiness.md), which the set-up of `deposed_leader_admits_older_stream_id` had relied on. The new leader's relays now still reach the deposed one's follower.
+The assertions are unchanged, and the case still fails on c7dc7ce, in 2 of 2 runs.

@@ -2,9 +2,9 @@
 the later one.
 
 A partition separates the leader, one follower and half of the relays from the store's majority and the third
-controller. The creator goes live through the new leader, and 10 s later from a second device through the
-deposed one. The script fails if the second stream gets a smaller ID, or if the first one is visible after the
-partition.
+controller. The other relays still reach that follower. The creator goes live through the new leader, and 10 s
+later from a second device through the deposed one. The script fails if the second stream gets a smaller ID,
+or if the first one is visible after the partition.
 --control: the follower is on the new leader's side, so the deposed leader refuses, and the second device asks
 the others.
 """
@@ -21,7 +21,7 @@ from harness.store import find_store_leader
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=55)]
+VARIANTS = [Variant(seconds=70)]
 
 
 def main():
@@ -35,7 +35,10 @@ def main():
         site = [old_leader, store, "relay-0", "relay-1", "worker-0", "worker-1"] + (
             [] if IS_CONTROL else followers[:1]
         )
-        cluster.set_blocked_pairs(create_pairs(site, [name for name in cluster.commands if name not in site]))
+        pairs = create_pairs(site, [name for name in cluster.commands if name not in site])
+        # The new leader admits a stream only to relays that reach a majority of the controllers.
+        intact_pairs = create_pairs(followers[:1], ["relay-2", "relay-3"])
+        cluster.set_blocked_pairs([pair for pair in pairs if pair not in intact_pairs])
         new_leader = wait_until(
             lambda: next((name for name in followers if cluster.get_metrics(name).get("is_leader")), None),
             20,
