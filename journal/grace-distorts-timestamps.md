@@ -8,3 +8,5 @@
 | After a slower stream, 8 s with a black run spanned 17 s | Black frames kept the first stream's duration | Each has its own stream's. |
 
 **Test.** `tests/regressions/grace_distorts_timestamps.py` and `BlackFrameHasTheDurationOfItsOwnStream`.
+
+`grace_distorts_timestamps` then failed once in the whole suite. One interrupted frame was `unverified` instead of `deadline`, which ended the count of fillers. Any black frame of the same stream now keeps it.

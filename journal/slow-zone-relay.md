@@ -15,7 +15,7 @@ Test: `tests/regressions/slow_zone_relay_stays_black.py`.
 **Open;** c7dc7ce has it too. With 70 ms more, no frame is black, but the limit falls from 566 to about 235 frames/s. The relay's round trips enter the pool's mean and deviation, which reduce the usable share of all workers.
 A fix needs that share for each relay. None was tried.
 
-Test: `tests/regressions/slow_zone_relay_blocks_admission.py` is an expected failure.
+Test: `tests/regressions/slow_zone_relay_blocks_admission.py` is an intermittent expected failure: its relay's delay is near the limit for ejection.
 
 ## The other zones were shed
 

@@ -151,4 +151,4 @@ An independent model review found that CI had no earlier executable, so the upgr
 ## Two more preconditions that were races
 
 Two tests of `test_failover.py` also assumed that 14 MiB do not fit into the sockets, and one failed in 1 of 2 runs on a busy machine. They now publish until the relay has queued output.
-`interrupted_repair_omits_lost_creators` polled the store, and had 0.1 s to interrupt `restore`. It missed that once with eight cases on three cores. The proxy now sends the signal before it passes the response on. No assertion changed.
+`interrupted_repair_omits_lost_creators` polled the store, and had 0.1 s to interrupt `restore`. It missed that once with eight cases on three cores. The proxy now sends the signal before it passes the response on. No assertion changed. An independent model review found that my first version never sent it, because the proxies are other processes; the case now requires that `restore` ends by that signal.

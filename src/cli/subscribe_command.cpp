@@ -123,8 +123,8 @@ class SubscribeJob : private SubscriptionHandler {
       --filler_count_;
       return;
     }
-    // The frames that the outage has interrupted come first, as `deadline`.
-    filler_count_ = frame.black_reason == BlackReason::kDeadline && is_same_stream ? filler_count_ : 0;
+    // The frames that the outage has interrupted come first, as black for any reason.
+    filler_count_ = frame.black_reason && is_same_stream ? filler_count_ : 0;
     if (frame.frames_per_second == 0) {  // The stream ended before a relay described it.
       frame.format = sink_.get_expected_format(get_frame_format(client_.config.verifier));
       frame.frames_per_second = frame.format == FrameFormat::kPicture ? flags_.client.frames_per_second : 0;

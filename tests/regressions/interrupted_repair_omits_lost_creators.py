@@ -7,7 +7,9 @@ gets SIGINT while the reply to its last write is in transit. The repetition must
 
 import base64
 import http.client
+import contextlib
 import json
+import os
 import signal
 import ssl
 import subprocess
@@ -18,7 +20,7 @@ from harness.cluster import LocalCluster
 from harness.environment import BINARY, IS_CONTROL
 from harness.faces import register_face
 from harness.operations import erase_state, run_checked, start_nodes
-from harness.processes import run_tool
+from harness.processes import FORK, run_tool
 from harness.recovery import copy_change_records, finish_restore
 from harness.tcp_proxy import route_store_through_proxies
 from harness.variant import Variant
@@ -61,10 +63,12 @@ def main():
         context.load_cert_chain(keys / "controller.crt", keys / "controller.key")
         key = f"registry/0/face/{1:016x}" if IS_CONTROL else "controller/leader"
         revision, record_options = read_key_revision(cluster, context, key), copy_change_records(cluster)
+        process_id = FORK.Value("i", 0)  # The proxies run in other processes.
 
         def interrupt_before_response(is_request, _):
-            if not is_request and read_key_revision(cluster, context, key) != revision:
-                process.send_signal(signal.SIGINT)
+            if not is_request and process_id.value and read_key_revision(cluster, context, key) != revision:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id.value, signal.SIGINT)
             return 0 if is_request else 0.1
 
         route_store_through_proxies(cluster, [], interrupt_before_response)
@@ -72,8 +76,9 @@ def main():
             [BINARY, "restore", "--config", cluster.directory / "proxied.toml", *record_options], text=True,
             stdout=subprocess.PIPE, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
         )
-        if process.communicate(timeout=60)[0]:
-            raise RuntimeError("the first restore finished before the signal")
+        process_id.value = process.pid
+        if process.communicate(timeout=60)[0] or process.returncode != -signal.SIGINT:
+            raise RuntimeError(f"the first restore ended with {process.returncode}, and not by SIGINT")
         exit_code, _, output = cluster.time_command("restore", *record_options)
         print(f"repeated restore: exit code {exit_code}, {output}")
         if exit_code != 0:

@@ -43,11 +43,12 @@ def main():
         cluster.kill_node(leader)
         wait_for_admission(cluster)
         run_checked(cluster, "publish", "--creator", 1, "--synthetic", "--frames", 45)
-        print("subscriber:", wait_for_exit(subscriber, 10))
+        exit_code, messages = wait_for_exit(subscriber, 10)
+        print("subscriber:", exit_code, messages)
         frames = read_json_lines(output_path)
         outcomes = collections.Counter(frame.get("reason", "verified") for frame in frames)
         print("frames:", dict(outcomes), "paused:", paused_followers, "leader:", cluster.find_leader())
-        return outcomes.total() != 45
+        return exit_code != 0 or outcomes.total() != 45 or not outcomes["verified"]
 
 
 if __name__ == "__main__":

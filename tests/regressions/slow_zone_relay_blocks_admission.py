@@ -20,7 +20,7 @@ from harness.processes import FORK, start_process
 from harness.summaries import format_summary, require_admission_or_refusal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, core_count=2, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=2, xfail="intermittent")]
 DELAY_SECONDS = get_option("delay-ms", 70) / 1000
 SETTINGS = "[worker]\nslot_count = 4\nservice_median_ms = 30\nservice_p99_ms = 39"
 

@@ -111,7 +111,7 @@ void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>&
   }
   for (RelayAllocation* relay : relays) {
     // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
-    // twice. So its streams leave the zone only if their frames miss the deadline there.
+    // twice. So its streams leave the zone only if it has no worker, or exceeds kMaxZoneDelay.
     const wire::CanaryDelay& delay = get_delay(relay);
     const bool is_always_late =
         delay.p25_microseconds() * 1us > std::max(kMaxZoneDelay, get_gray_threshold(peer_delay_));
