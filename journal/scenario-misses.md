@@ -1,6 +1,6 @@
 # The scenarios that missed their limits
 
-Real processes on 32 cores of an AMD EPYC, with under 1.5% steal unless the table says otherwise. Every run of this investigation is listed; those of `stalling_hosts` are in
+Real processes on 32 cores of an AMD EPYC, with under 1.5% steal unless the table says otherwise. Every run of this investigation is listed, and [those of c780784](#commit-c780784) follow; those of `stalling_hosts` are in
 [gray-relays.md](gray-relays.md#a-zone-keeps-its-last-relay). Version A is b328a12 without the earlier redirect, the expired frames, the slot time and the weighted hashing; B is b328a12's changes in full; C adds
 [relay-limit-ignores-domains.md](relay-limit-ignores-domains.md).
 
@@ -41,3 +41,65 @@ under 13% steal did not recur.
 - `crowd_bursts_large` loses frames in each of its five bursts and at no other time. With subsets of 30, a worker serves one to three relays; with 45, missed deadlines fell from 543 to 62. The
   rest finish within the relay's deadline, and are late with the generator's lag of 13 to 18 ms. Output is in order, so one such frame makes a long run. Larger subsets cost every cluster
   connections and canaries, and do not meet the limits, so they were not merged.
+
+## Commit c780784
+
+One series on 32 cores, one scenario at a time. No run was discarded.
+
+| Scenario | Passed | Blank per million | Longest blank run, ms | p99 delay, ms | Steal, % |
+| --- | --- | --- | --- | --- | --- |
+| `gray_relays` | 3 of 3 | 1,032 / 1,162 / 1,325 | 233 / 267 / 167 | 36 / 36 / 44 | 3.3 / 1.4 / 15.1 |
+| `stalling_relays` | 1 of 1 | 1,847 | 467 | 37 | 0.6 |
+| `throttled_relay` | **2 of 3** | 1,236 / **1,719** / 676 | 533 / **733** / 400 | 38 / 42 / 39 | 0.2 / 1.8 / 3.6 |
+| `noisy_hosts` | 1 of 1 | 39 | 33 | 94 | 0.2 |
+| `controller_outage` | 1 of 1 | 0 | 0 | 39 | 5.3 |
+| `controller_slow` | 1 of 1 | 0 | 0 | 37 | 1.3 |
+| `subset_loss` | 1 of 1 | 102 | 233 | 40 | 4.8 |
+| `crowd_bursts` | 1 of 1 | 2 | 67 | 81 | 0.7 |
+| `registry` | 1 of 1 | 0 | 0 | 36 | 0.3 |
+| `relay_silent` | 1 of 1 | 738 | 200 | 38 | 2.8 |
+| `relay_crash` | 1 of 1 | 1 | 33 | 40 | 5.5 |
+| `capacity_loss` | 1 of 1 | 140,567 | 10,333 | 41 | 0.8 |
+| `bursts` | 1 of 1 | 0 | 0 | 41 | 0.9 |
+| `amplification` | 3 of 3 | 0 / 0 / 0 | 0 / 0 / 0 | 40 / 45 / 38 | 4.8 / 7.8 / 0.4 |
+| `admission` | 1 of 1 | 0 | 0 | 39 | 0.0 |
+| `peak` | **2 of 3** | 0 / **407** / 0 | 0 / **233** / 0 | 37 / **52** / 40 | 0.1 / 7.1 / 4.5 |
+| `smoke` | 1 of 1 | 0 | 0 | 28 | 0.0 |
+| `corruption` | 1 of 1 | 0 | 0 | 40 | 4.7 |
+| `store_outage` | 1 of 1 | 0 | 0 | 39 | 2.8 |
+| `witness` | 3 of 3 | 0 / 0 / 0 | 0 / 0 / 0 | 41 / 40 / 40 | 0.1 / 0.1 / 0.0 |
+| `witness_correlated` | 1 of 1 | 199,097 | 3,367 | 84 | 0.3 |
+| `extra/gray_relay_recovers` | 1 of 1 | 482 | 133 | 35 | 0.1 |
+| `extra/gray_relay_flaps` | 1 of 1 | 280 | 200 | 34 | 0.0 |
+| `extra/gray_relay_pair` | 1 of 1 | 1,895 | 100 | 38 | 0.0 |
+| `extra/gray_relays_beyond_reserve` | **0 of 1** | **90,756** | **4,333** | 179 | 8.1 |
+| `extra/gray_relay_without_controllers` | **2 of 3** | 3,304 / **3,844** / 3,368 | 133 / 133 / 133 | 42 / 51 / 42 | 0.7 / 0.2 / 1.7 |
+| `extra/uneven_relays` | **0 of 1** | 26 | 33 | **58** | 28.8 |
+| `extra/two_subsets` | 1 of 1 | 557 | 640 | 58 | 18.0 |
+| `extra/crowd_bursts_small` | 1 of 1 | 0 | 0 | 40 | 3.8 |
+| `extra/crowd_bursts_large` | **0 of 3** | **300** / **732** / **1,096** | **400** / **533** / **667** | 104 / 104 / 103 | 0.1 / 0.1 / 0.1 |
+| `extra/batched_surge` | 1 of 1 | 0 | 0 | 41 | 0.2 |
+| `extra/popular_stream` | **0 of 1** | **3,191** | 567 | 40 | 0.2 |
+
+| Miss | Blanks by cause | Trace |
+| --- | --- | --- |
+| `peak` | 673 `deadline`, 59 `late`, 1 `no_worker` | All from 23.8 to 24.2 s, with a generator lag of 27 to 42 ms. No ejection or shedding. |
+| `throttled_relay` | 2,494 `deadline`, 386 `expired`, 193 `no_worker`, 22 `late` | Nearly all in the 0.8 s from the fault to the ejection. |
+| `gray_relay_without_controllers` | 5,028 `deadline`, 80 `expired`, 43 `late`, 39 `no_worker` | The relays were ejected 1.3 and 2.4 s after the fault began. |
+| `crowd_bursts_large` | 227 / 661 / 992 `deadline`, 124 / 196 / 290 `late` | Only in the five bursts, with a generator lag of 13 to 22 ms. |
+| `gray_relays_beyond_reserve` | 63,643 `shed`, 48,916 `deadline`, 1,335 `late`, 430 `expired`, 29 `no_worker` | A relay logged that it lacked CPU time at 31.3 s. Ejections followed at 32.2 and 33.2 s, and the blanks peaked from 34.2 s. |
+| `uneven_relays` | 24 `deadline` | The generator lagged by up to 38 ms. |
+| `popular_stream` | 421 `expired`, 29 `deadline`, 4 `late` | They peak from 3.5 to 4.5 s, across the end of the warm-up at 4 s. The generator lagged by up to 45 ms. No ejection or shedding. |
+
+### Cost of the fixes from 786185a to c780784
+
+The commits ran alternately, and every run passed. The first run of 786185a had 1.2% steal, and the others at most 0.1%. The differences in `witness` are within the variation between runs;
+`admission` ran only once on each.
+
+| Scenario | Field | 786185a | c780784 |
+| --- | --- | --- | --- |
+| `witness` | Relay CPU time per frame, µs | 176.1 / 161.0 / 155.8 | 161.5 / 159.4 / 152.3 |
+| | p99 delay, ms | 41.2 / 40.4 / 40.4 | 40.7 / 40.4 / 40.2 |
+| `admission` | Relay CPU time per frame, µs | 96.2 | 95.3 |
+| | p99 delay, ms | 37.6 | 39.2 |
+| | Admitted streams | 1,135 | 1,123 |
