@@ -103,3 +103,19 @@ The commits ran alternately, and every run passed. The first run of 786185a had 
 | `admission` | Relay CPU time per frame, µs | 96.2 | 95.3 |
 | | p99 delay, ms | 37.6 | 39.2 |
 | | Admitted streams | 1,135 | 1,123 |
+
+### Comparison with c7dc7ce
+
+One run of each commit, alternately, without steal. `uneven_relays` was not compared.
+
+| Scenario | Commit | Blanks per million | Longest run, ms | p99, ms | Moved streams | Longest generator lag, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `gray_relays_beyond_reserve` | c7dc7ce | 2,087 | 200 | 40 | 466 | 7 |
+| | c780784 | **26,710** | 133 | 172 | 329 | 5 |
+| `popular_stream` | c7dc7ce | 0 | 0 | 35 | 0 | 9 |
+| | c780784 | 0 | 0 | 36 | 0 | 52 |
+
+- **`gray_relays_beyond_reserve` misses without steal too.** c7dc7ce ejected both gray relays, at 12.9 and 13.2 s, and had no blank after 14 s. c780784 ejected one, at 13.6 s, and
+  the other not before the load ended. It kept losing about 1,300 frames a second; 144 streams that never moved had 23,694 of the 33,654 blanks. The scenario expects one relay to stay,
+  and c7dc7ce's earlier runs had 8,891 to 12,041 per million. The responsible commit is not known; b328a12 changed when a relay is ejected.
+- **The miss of `popular_stream` did not recur.** The generator's longest lag was 45 and 52 ms on c780784, and 9 ms on c7dc7ce. That is not explained.
