@@ -452,7 +452,7 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
     TooManyOverrides:
-      description: 4,096 overrides are set
+      description: 4,096 overrides are set, or override_id was used before an upgrade from c7dc7ce had ended and the override is not set
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}

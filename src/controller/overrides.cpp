@@ -35,6 +35,12 @@ bool append_value(google::protobuf::RepeatedField<std::uint64_t>& values, std::u
   return true;
 }
 
+// True if `list` has `id` without a record of its target.
+bool has_unhashed_id(const wire::OverrideList& list, std::uint64_t id) {
+  const auto& ids = list.merged_ids();
+  return std::ranges::find(ids, id) - ids.begin() < ids.size() - list.hashed_id_count();
+}
+
 }  // namespace
 
 Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
@@ -251,6 +257,10 @@ std::optional<Overrides::Outcome> Overrides::try_change(const PendingChange& pen
     entries.erase(change.entry);
   } else if (entries.size() >= kMaxEntryCount && !entries.contains(change.entry)) {
     return Outcome::kTooManyEntries;
+  } else if (change.direct_id && !entries.contains(change.entry) &&
+             has_unhashed_id(stored_list_, *change.direct_id)) {
+    // It is either a repetition after a removal, or a new request for another target.
+    return Outcome::kAmbiguousId;
   } else {
     entries.insert(change.entry);
   }
@@ -278,7 +288,9 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
     }
   }
   auto& ids = *list.mutable_merged_ids();
+  const int hashed_id_count = stored_list_.hashed_id_count() + ids.size() - stored_list_.merged_ids_size();
   ids.erase(ids.begin(), ids.end() - std::min(ids.size(), kMaxMergedIdCount));
+  list.set_hashed_id_count(std::min(hashed_id_count, ids.size()));
   auto& hashes = *list.mutable_request_hashes();
   while (hashes.size() > kRecentHashCount &&
          std::ranges::count(archive_.get_last_stored_hashes(), hashes[0]) > 0) {

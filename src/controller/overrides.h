@@ -24,7 +24,7 @@ namespace privacy_relay::controller {
 class Overrides {
  public:
   using Entry = std::pair<wire::OverrideKind, std::string>;
-  enum class Outcome : std::uint8_t { kStored, kUnavailable, kTooManyEntries, kConflict };
+  enum class Outcome : std::uint8_t { kStored, kUnavailable, kTooManyEntries, kConflict, kAmbiguousId };
   static constexpr std::size_t kMaxEntryCount = 4096;
 
   struct Change {

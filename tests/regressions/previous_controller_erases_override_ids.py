@@ -11,7 +11,7 @@ from harness.operations import list_forced_creators
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="strict")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def main():
@@ -21,16 +21,18 @@ def main():
         cluster.commands["controller-2"][0] = previous_binary
 
     with LocalCluster(2, 2, prepare_directory=select_previous_release) as cluster:
-        def send_request(method, path, index=0):
+        def send_request(method, path, index=0, expected_statuses=(200,)):
             status, body = cluster.request_http(f"controller-{index}", method, path, timeout=15)
-            require_condition(status == 200, f"{method} {path} returned {status}: {body}")
+            require_condition(status in expected_statuses, f"{method} {path} returned {status}: {body}")
             return body
 
         send_request("PUT", "/v1/creators/42/black?override_id=1")
         version = send_request("GET", "/v1/overrides")["version"]
         send_request("DELETE", f"/v1/creators/42/black?expected_version={version}")
         send_request("PUT", "/v1/creators/43/black", 1 if IS_CONTROL else 2)
-        print(send_request("PUT", "/v1/creators/42/black?override_id=1"))
+        # The controller may not have read the other's write yet.
+        send_request("GET", "/v1/overrides?linearizable=true")
+        print(send_request("PUT", "/v1/creators/42/black?override_id=1", expected_statuses=(200, 409)))
         return 42 in list_forced_creators(cluster)
 
 

@@ -217,6 +217,11 @@ void change_override(Controller& controller, const OverrideResource& resource, c
     } else if (outcome == Overrides::Outcome::kTooManyEntries) {
       reply(make_error_response(409,
                                 fmt::format("at most {} overrides can be set", Overrides::kMaxEntryCount)));
+    } else if (outcome == Overrides::Outcome::kAmbiguousId) {
+      reply(
+          make_error_response(409,
+                              "the override is not set: this override_id was used before the upgrade of the "
+                              "controllers had ended; to set it, use a new override_id"));
     } else if (outcome == Overrides::Outcome::kConflict) {
       reply(make_error_response(412, "the overrides have changed since expected_version"));
     } else {
