@@ -8,6 +8,10 @@ has one at its next poll appends it itself. The append is conditional on the end
 
 Cost: 20 bytes for each unstored replacement in each ping, and at most one more store transaction a second from each follower.
 
-What remains: the replacement is lost if every controller restarts before the store returns, and no relay has the newer stream any more. Closing that needs a record on the relay's disk.
+That still lost the replacement if every controller restarted before the store returned, and no relay had the newer stream any more. I first thought that this needed a record on the
+relay's disk. But each controller already keeps a state row in its change record, so it now writes its unstored replacements there, at most four times a second and only when they change.
 
-Tests: `replaced_stream_stays_live_without_store.py` and `unstored_replacement_is_forgotten.py` in `tests/regressions`. The latter's `--restart-all` is the expected failure.
+What remains: every controller crashes within 250 ms of the opening or loses its disk, while the store is down, and the newer stream also vanishes from its relays. Closing that would make
+each opening wait for a disk.
+
+Tests: `replaced_stream_stays_live_without_store.py` and `unstored_replacement_is_forgotten.py` in `tests/regressions`. The latter's `--restart-all` covers the record.

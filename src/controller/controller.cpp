@@ -9,6 +9,8 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kHousekeepingPeriod = 250ms;
+// 400 KB. No grant is issued while the store fails, so only the grants that were open then can add one.
+constexpr int kMaxRecordedReplacementCount = 20'000;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ class Controller::Implementation {
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
     registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
+    load_replacements();
   }
 
   // The leader answers its waiting clients through sessions and the placement service.
@@ -145,6 +148,25 @@ class Controller::Implementation {
       leader_->announce_to_all();
     }
     export_status_gauges(get_status(), metrics_);
+    record_replacements();
+  }
+
+  // A replacement that the store lacks must outlast a restart of every controller.
+  void record_replacements() const {
+    if (registry_options_.local_record != nullptr) {
+      wire::StreamEnds ends;
+      stream_ends_.list_unstored_replacements(kMaxRecordedReplacementCount, *ends.mutable_replacements());
+      registry_options_.local_record->record_unstored_replacements(ends.SerializeAsString());
+    }
+  }
+
+  void load_replacements() {
+    const registry::LocalRecord* record = registry_options_.local_record;
+    wire::StreamEnds ends;
+    if (record != nullptr &&
+        ends.ParseFromString(record->get_initial_state().state.unstored_replacements())) {
+      stream_ends_.add_replacements(ends);
+    }
   }
 
   Runtime& runtime_;

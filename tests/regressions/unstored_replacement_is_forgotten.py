@@ -21,7 +21,7 @@ from harness.processes import wait_for_exit
 from harness.variant import Variant
 from harness.wire import admit_stream, open_publisher
 
-VARIANTS = [Variant(seconds=75), Variant("--restart-all", seconds=90, xfail="intermittent")]
+VARIANTS = [Variant(seconds=75), Variant("--restart-all", seconds=90)]
 
 
 def main():

@@ -55,9 +55,7 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
   }
   answer_time_ = message.arrival_time;
   clock_offset_ = header->leader_time - message.arrival_time;
-  for (const wire::StreamEnds::Replacement& replacement : ends.replacements()) {
-    stream_ends_.add_replacement(StreamId{replacement.stream_id()}, CreatorId{replacement.creator_id()});
-  }
+  stream_ends_.add_replacements(ends);
   if (const auto entry = requests_.extract(header->forward_id)) {
     // The response to a request that was too old is empty.
     const bool is_answer = response->has_placement() || response->has_error();

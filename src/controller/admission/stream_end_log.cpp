@@ -80,6 +80,12 @@ void StreamEndLog::add_replacement(StreamId stream, CreatorId creator) {
   }
 }
 
+void StreamEndLog::add_replacements(const wire::StreamEnds& ends) {
+  for (const wire::StreamEnds::Replacement& replacement : ends.replacements()) {
+    add_replacement(StreamId{replacement.stream_id()}, CreatorId{replacement.creator_id()});
+  }
+}
+
 void StreamEndLog::list_unstored_replacements(
     int max_count, google::protobuf::RepeatedPtrField<wire::StreamEnds::Replacement>& output) const {
   for (auto entry = unstored_replacements_.begin();

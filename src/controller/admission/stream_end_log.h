@@ -68,6 +68,7 @@ class StreamEndLog {
 
   // Records that `stream` has been opened, which is final for the creator's older streams.
   void add_replacement(StreamId stream, CreatorId creator);
+  void add_replacements(const wire::StreamEnds& ends);
   // Followers copy these, so that they hold during an outage of the store and outlast the leader.
   void list_unstored_replacements(
       int max_count, google::protobuf::RepeatedPtrField<wire::StreamEnds::Replacement>& output) const;
