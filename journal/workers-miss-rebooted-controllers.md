@@ -1,10 +1,13 @@
-# Workers do not notice that the controllers have rebooted
-
-**Open.**
+# Workers did not notice that the controllers had rebooted
 
 - **Found by** the simulator's check that streams are visible 5 s after the faults, in 11 of 2,954 seeds. It has not been reproduced on real hosts.
 - **Symptom.** The hosts of all controllers lose power and return. Relays that have restarted meanwhile have few workers or none, and their streams are black for 5 to 13 s.
-- **Cause.** Such a host sends no reset, and a worker writes to its controllers only every 20 s. Until then it keeps the half-open connection, and no controller lists it.
+- **Cause.** Such a host sends no reset, and a worker wrote to its controllers only every 20 s. Until then it kept the half-open connection, and no controller listed it.
   Real sockets send a keepalive after 10 s, which the simulator lacks, so real hosts should need at most half as long.
-- **Options.** A shorter heartbeat period costs every controller a message for each worker. A heartbeat whenever a relay's connection closes would be free while nothing fails. Neither is built.
-- **Test.** `PowerLossTest.WorkersReturnPromptlyToRebootedControllers`, an expected failure. With killed processes, the workers return within 5 s.
+- **Fix.** A running relay sends a canary every 0.6 s. A worker now sends a heartbeat when the number of relays that it has heard from in the last 1.5 s falls, and every 2 s while that number is 0.
+  The heartbeat gets a reset, or reaches the retransmission timeout of 3 s. Seeds 12144, 12241 and 13019 failed before, and pass.
+- **Rejected, on paper.** A shorter period costs every controller a message for each worker, also while nothing fails. A heartbeat when a relay's connection closes misses relays whose hosts lost power too.
+- **Cost.** Nothing while every relay runs. Without any relay, each controller gets one message for each worker every 2 s: 1,500 a second at the target.
+- **What remains.** A worker whose relays all keep running has no sign of the reboot. They keep using it, but a relay that starts within the next 20 s does not know it yet.
+- **Tests.** `PowerLossTest.WorkersReturnPromptlyToRebootedControllers`, which was an expected failure, and `WorkerTest.SendsAdditionalHeartbeatsOnlyAfterARelayBecomesSilent`.
+  `PowerLossTest.WorkersWhoseRelaysKeepRunningReturnPromptly` is an expected failure.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/codec.h"
@@ -36,6 +37,8 @@ class RelayServer::Session : public ConnectionHandler {
       connection_->request_drain_notification();
     }
   }
+
+  [[nodiscard]] TimePoint get_last_arrival_time() const { return arrival_time_; }
 
  private:
   void on_drained(Connection& connection) override { connection.set_reading_enabled(true); }
@@ -152,7 +155,7 @@ class RelayServer::Session : public ConnectionHandler {
   RelayServer& server_;
   SessionId id_;
   std::unique_ptr<Connection> connection_;
-  TimePoint arrival_time_;  // Of the current message.
+  TimePoint arrival_time_ = TimePoint::min();  // Of the current or last message.
   absl::flat_hash_map<CreatorId, CachedFacePointer> faces_;
 };
 
@@ -177,6 +180,11 @@ void RelayServer::set_fault(const Fault& fault) {
     awaits_frame_after_clear_ = true;
   }
   fault_injector_.set_fault(fault);
+}
+
+std::size_t RelayServer::count_active_sessions(TimePoint start_time) const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      sessions_, [&](const auto& entry) { return entry.second->get_last_arrival_time() > start_time; }));
 }
 
 WorkerStatistics RelayServer::get_statistics() const {

@@ -25,6 +25,8 @@ class RelayServer : private ReplySink {
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  // Counts the relay connections that have delivered a message after `start_time`.
+  [[nodiscard]] std::size_t count_active_sessions(TimePoint start_time) const;
   [[nodiscard]] WorkerStatistics get_statistics() const;
 
  private:

@@ -15,7 +15,11 @@
 namespace privacy_relay::worker {
 namespace {
 
-constexpr Duration kMetricsPeriod = 250ms;
+constexpr Duration kTickPeriod = 250ms;
+// A running relay sends at least two canaries in this time.
+constexpr Duration kRelaySilenceTimeout = 5 * kHealthyCanaryPeriod / 2;
+// Bounds the controllers' load while no relay runs.
+constexpr Duration kMinProbeInterval = 2s;
 // A draining worker still serves attempts for this long, while the announcement reaches every relay.
 constexpr Duration kDrainGracePeriod = 750ms;
 constexpr Duration kDrainPollPeriod = 25ms;
@@ -46,7 +50,8 @@ class Worker::Implementation : public ControllerLinks::Observer {
         links_(runtime, options_.controller_addresses, create_hello(options_, incarnation_)),
         heartbeat_timer_(runtime, kWorkerHeartbeatPeriod,
                          [this] { links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat()); }),
-        metrics_timer_(runtime, kMetricsPeriod, [this] { export_metrics(); }),
+        next_probe_time_(runtime.now() + kMinProbeInterval),
+        tick_timer_(runtime, kTickPeriod, [this] { on_tick(); }),
         drain_timer_(runtime.create_timer([this] { on_drain_timer(); })) {
     links_.add_observer(*this);
     metrics_.slots.Set(options_.config.slot_count);
@@ -99,6 +104,24 @@ class Worker::Implementation : public ControllerLinks::Observer {
     std::exchange(on_drained_, nullptr)();
   }
 
+  void on_tick() {
+    export_metrics();
+    probe_controllers_if_due();
+  }
+
+  // A controller whose host has lost power leaves a half-open connection, which only a write detects. Running
+  // relays keep using this worker meanwhile, but a restarted one needs a controller that lists it.
+  void probe_controllers_if_due() {
+    const TimePoint now = runtime_.now();
+    const std::size_t relay_count = server_.count_active_sessions(now - kRelaySilenceTimeout);
+    peak_relay_count_ = std::max(peak_relay_count_, relay_count);
+    if ((relay_count == 0 || relay_count < peak_relay_count_) && now >= next_probe_time_) {
+      links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
+      peak_relay_count_ = relay_count;
+      next_probe_time_ = now + kMinProbeInterval;
+    }
+  }
+
   void export_metrics() {
     const Scheduler& scheduler = server_.get_scheduler();
     const Duration busy_slot_time = scheduler.get_totals().busy_slot_time;
@@ -125,7 +148,9 @@ class Worker::Implementation : public ControllerLinks::Observer {
   ControllerLinks links_;
   Duration exported_busy_slot_time_{};
   PeriodicTimer heartbeat_timer_;
-  PeriodicTimer metrics_timer_;
+  std::size_t peak_relay_count_ = 0;  // Of active relays, since the last probe.
+  TimePoint next_probe_time_;
+  PeriodicTimer tick_timer_;
   std::unique_ptr<Timer> drain_timer_;
   std::optional<TimePoint> drain_start_time_;
   std::function<void()> on_drained_;

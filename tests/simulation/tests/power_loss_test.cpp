@@ -7,9 +7,9 @@ namespace {
 class PowerLossTest : public ClientFixture {
  protected:
   // Returns the time until the leader lists every worker as healthy again.
-  Duration restart_controllers_and_relays(void (SimulatedCluster::*stop_node)(NodeId)) {
+  Duration restart_nodes(const std::vector<NodeKind>& kinds, void (SimulatedCluster::*stop_node)(NodeId)) {
     for (const auto action : {stop_node, &SimulatedCluster::restart_node}) {
-      for (const NodeKind kind : {NodeKind::kController, NodeKind::kRelay}) {
+      for (const NodeKind kind : kinds) {
         for (std::uint32_t index = 0; index < scenario.get_node_count(kind); ++index) {
           (cluster.*action)({kind, index});
         }
@@ -22,14 +22,19 @@ class PowerLossTest : public ClientFixture {
 };
 
 TEST_F(PowerLossTest, WorkersReturnPromptlyToKilledControllers) {
-  EXPECT_LT(restart_controllers_and_relays(&SimulatedCluster::kill_node), 5s);
+  EXPECT_LT(restart_nodes({NodeKind::kController, NodeKind::kRelay}, &SimulatedCluster::kill_node), 5s);
 }
 
-// An expected failure: it is skipped while the bug shows, and fails once the bug is gone.
 TEST_F(PowerLossTest, WorkersReturnPromptlyToRebootedControllers) {
-  const Duration duration = restart_controllers_and_relays(&SimulatedCluster::lose_host);
-  ASSERT_GE(duration, 5s) << "make this an ordinary test, and remove its known issue";
-  GTEST_SKIP() << "known issue: the workers return after " << to_seconds(duration) << " s, not within 5";
+  EXPECT_LT(restart_nodes({NodeKind::kController, NodeKind::kRelay}, &SimulatedCluster::lose_host), 5s);
+}
+
+// An expected failure: it is skipped while the bug shows.
+TEST_F(PowerLossTest, WorkersWhoseRelaysKeepRunningReturnPromptly) {
+  if (const Duration duration = restart_nodes({NodeKind::kController}, &SimulatedCluster::lose_host);
+      duration >= 5s) {
+    GTEST_SKIP() << "known issue: the workers return after " << to_seconds(duration) << " s, not within 5";
+  }
 }
 
 }  // namespace

@@ -69,6 +69,26 @@ TEST_F(WorkerTest, DrainServesAttemptsInFlightAndThenRefuses) {
   EXPECT_TRUE(network.run_until([&] { return is_drained; }, 50ms));
 }
 
+TEST_F(WorkerTest, SendsAdditionalHeartbeatsOnlyAfterARelayBecomesSilent) {
+  start_worker();
+  const std::unique_ptr<WorkerProbe> second_relay = connect_relay();
+  // Returns the number of heartbeats during 4 s, in which each of `active_relays` sends every 0.5 s.
+  const auto count_heartbeats = [&](const std::vector<WorkerProbe*>& active_relays) {
+    const std::size_t initial_count = controller.get_connections().back().messages.size();
+    for (int index = 0; index < 8; ++index) {
+      for (WorkerProbe* active_relay : active_relays) {
+        active_relay->load_face(face);
+      }
+      network.run_for(500ms);
+    }
+    return controller.get_connections().back().messages.size() - initial_count;
+  };
+  EXPECT_EQ(count_heartbeats({relay.get(), second_relay.get()}), 0);
+  EXPECT_EQ(count_heartbeats({relay.get()}), 1);
+  EXPECT_EQ(count_heartbeats({relay.get()}), 0);
+  EXPECT_EQ(count_heartbeats({}), 2);
+}
+
 TEST_F(WorkerTest, DrainEndsDespiteAStalledSlot) {
   start_worker();
   worker->set_fault({.mode = FaultMode::kStall});
