@@ -154,8 +154,10 @@ void StreamInstaller::expire_waiters(TimePoint now) {
 }
 
 void StreamInstaller::set_relays(StreamRecord& stream, RelayPair pair) const {
-  for (const RelayAllocation* relay :
-       {stream.relays.primary, stream.relays.standby, take_candidate(stream)}) {
+  // A new generation of the same pair must not cancel the replacement of its standby, which nothing repeats.
+  const bool is_same_pair = pair.primary == stream.relays.primary && pair.standby == stream.relays.standby;
+  RelayAllocation* const candidate = is_same_pair ? nullptr : take_candidate(stream);
+  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby, candidate}) {
     if (relay != nullptr && relay != pair.primary && relay != pair.standby) {
       send_release(*relay, stream.assignment.placement(), wire::RELEASE_MOVED);
     }

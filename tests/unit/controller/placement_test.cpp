@@ -92,6 +92,33 @@ TEST(Placement, ResumedRelayDoesNotReclaimItsStreamsFromANewLeader) {
   expect_consistent_placements(plane, 80);
 }
 
+TEST(Placement, ResumeAfterAnElectionDoesNotCancelTheReplacementOfALostStandby) {
+  ControlPlane plane;
+  const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
+  const std::uint64_t stream_id = grant.placement().stream_id();
+  plane.kill_controller(plane.wait_for_leader());
+  plane.network.run_for(5s);
+  for (const auto& relay : plane.relays) {
+    relay->lacks_faces = true;
+  }
+  plane.get_relay(grant.placement().standby()).runtime.kill();
+  plane.network.run_for(100ms);
+  // The candidate is still loading the face when the request renews the generation.
+  const wire::Placement placement = plane.send_resume_request(grant).placement();
+  ASSERT_GT(placement.generation(), grant.placement().generation());
+  ASSERT_EQ(placement.standby().address(), grant.placement().standby().address());
+  for (const auto& relay : plane.relays) {
+    relay->lacks_faces = false;
+    if (relay->runtime.is_running() && relay->streams.contains(stream_id)) {
+      wire::StreamStatus& status = relay->streams.at(stream_id);
+      status.set_lacks_face(false);
+      relay->set_stream_state(stream_id, status.state(), status.epoch());
+    }
+  }
+  plane.network.run_for(3s);
+  expect_consistent_placements(plane, 1);
+}
+
 TEST(Placement, ResumeGetsANewPairWhenBothRelaysAreLostAndThePoolIsOverfull) {
   for (const bool is_leader_lost : {false, true}) {
     ControlPlane plane;
