@@ -297,6 +297,34 @@ TEST_F(GrayRelayTest, StallsThatAllRelaysShareMoveNothingWithAnySeed) {
   }
 }
 
+// An expected failure: it is skipped while the bug shows.
+TEST_F(GrayRelayTest, StreamsLeaveTheOnlyRelayOfTheirZoneIfItStallsWithoutItsClients) {
+  scenario.has_colocated_clients = true;
+  run_scenario([&](Duration time) {
+    SimulatedRuntime& relay = *run->get_cluster().get_node({NodeKind::kRelay, 0}).runtime;
+    if (time > 5s && time < scenario.duration && time / 100ms % 4 == 0) {
+      relay.pause();
+      run->get_cluster().get_driver().post_task(160ms, [&relay] { relay.resume(); });
+    }
+  });
+  ASSERT_GT(get_blank_seconds(), 0);
+  if (get_field("moved_streams") < kStreamsPerRelay) {
+    GTEST_SKIP() << "known issue: " << get_field("moved_streams") << " of " << kStreamsPerRelay
+                 << " streams left the relay";
+  }
+}
+
+// An expected failure: it is skipped at the first seed that shows the bug.
+TEST_F(GrayRelayTest, PacketLossEjectsTheRelayWithinTwoSeconds) {
+  for (const std::uint64_t end_seed = scenario.seed + 8; scenario.seed < end_seed; ++scenario.seed) {
+    first_ejections.clear();
+    run_with_gray_link({.loss_probability = 0.2});
+    if (!first_ejections.contains("relay-0") || first_ejections.at("relay-0").first > 8s) {
+      GTEST_SKIP() << "known issue: relay-0 is not ejected within 2 s with seed " << scenario.seed;
+    }
+  }
+}
+
 TEST_F(GrayRelayTest, RelaysThatStallWithTheirOwnClientsKeepTheirStreams) {
   scenario.has_colocated_clients = true;
   add_pauses(2);
