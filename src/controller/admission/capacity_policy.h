@@ -34,6 +34,8 @@ class LoadShedder {
   void update_threshold(TimePoint now, AdmittedStreams& table, double capacity, bool has_queue,
                         bool has_lasting_faults);
 
+  // The threshold may be stale, so has_decided() is false until the next update_threshold().
+  void invalidate_decision() { has_decided_ = false; }
   [[nodiscard]] bool has_decided() const { return has_decided_; }
 
  private:

@@ -218,6 +218,7 @@ void Leader::on_tick() {
       std::min(installed_rate, std::lerp(settled_frames_per_second_, installed_rate,
                                          to_seconds(kTickPeriod) / to_seconds(kSettlingDuration)));
   if (!is_capacity_known()) {
+    shedder_.invalidate_decision();
     return;
   }
   const double limit = get_frame_limit();
@@ -289,7 +290,8 @@ void Leader::announce_to(const RelayMember& node) {
   wire::LeaderAnnouncement announcement;
   announcement.set_term(term_.number);
   announcement.set_shed_from_stream_id(to_integer(table_.get_first_shed_id().value_or(StreamId{0})));
-  announcement.set_keeps_shedding(!shedder_.has_decided());
+  // After a pause of this process, the announcement may precede the tick that invalidates the decision.
+  announcement.set_keeps_shedding(!shedder_.has_decided() || !is_capacity_known());
   announcement.set_peer_delay_microseconds(to_wire_microseconds(outliers_.get_peer_delay()));
   announcement.set_is_ejected(allocations_.get_allocation(node.hello.endpoint()).ejection.is_ejected());
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);

@@ -290,6 +290,27 @@ TEST(Shedding, NewestStreamsAreShedWithoutOscillationAndRestored) {
   EXPECT_TRUE(plane.wait_until([&] { return plane.relays[0]->shed_thresholds.back() == 0; }, 1s));
 }
 
+TEST(Shedding, ResumedLeaderDoesNotRepeatAStaleThreshold) {
+  ControlPlane plane;
+  fill_pool(plane);
+  kill_workers(plane, 5);
+  plane.network.run_for(1s);
+  std::vector<std::uint64_t>& thresholds = plane.relays[0]->shed_thresholds;
+  ASSERT_NE(thresholds.back(), 0);
+  SimulatedRuntime& leader_host = *plane.controller_hosts[plane.wait_for_leader()];
+  plane.store.faults.is_unavailable = true;
+  leader_host.pause();
+  for (std::size_t index = 0; index < 5; ++index) {
+    plane.start_worker(index);
+  }
+  plane.network.run_for(10s);
+  thresholds = {0};  // A real relay's threshold has expired by now.
+  leader_host.resume();
+  plane.network.run_for(5s);
+  EXPECT_EQ(thresholds.size(), 1);
+  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
+}
+
 TEST(Shedding, FewSlowWorkersReduceOnlyTheirOwnCapacity) {
   ControlPlane plane({.worker_count = 40});
   plane.network.run_for(2s);
