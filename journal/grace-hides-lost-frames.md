@@ -8,6 +8,12 @@
 - **Cost.** It exits with 1 if the controllers are down when the grace period ends, although nothing may be missing.
 - **An expired token.** The resuming subscription lacked the stream token of the first, so it got `UNAUTHORIZED`: 157 of 390 frames. `SubscriptionOptions` now carries that token.
 - **A skipped stream.** One that was replaced before the subscriber asked has no stored end, so the leader named its successor and the exit code was 0. The answer now names the replaced stream too.
-  The leader knows it for 60 s, or after an election for the 5 s that its relays keep it. Storing an end for it would have made its subscribers report a normal end.
-- **Open.** A missed last stream whose publisher vanished is still not reported, because the answer is an error (`grace_misses_abandoned_stream.py`).
-- **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume` and `--case=skip`.
+  Storing an end for it would have made its subscribers report a normal end.
+- **A stream without an end.** An independent model test found that a stream whose publisher vanished was still missed with exit code 0, as was a replaced one after 60 s or an election.
+  Only the leader's memory had them, and an error named none. The store had an opening only if the creator had an older stream, and a controller kept only the newest.
+  Now every opening goes to the log of stream ends, and `UNKNOWN_STREAM` names the skipped stream too. Storing it only when the stream times out would save writes, but lose it with the leader.
+  It costs 20 bytes for each stream, in the log's existing batches, and halves the number of streams that the store's log covers, to 100,000. Under a leader of an earlier release, no skipped stream is reported.
+  One unit test had an expired grant resume after a newer stream had been opened and had gone without an end. That replacement is now final, like any other, and the test checks the takeover before the opening.
+- **An answer that was never given.** The end of a stream counted as the answer that no later one exists, so a `--grace` below 5 s needed none, and an answer was dated from its reading, also after a suspension.
+  An answer is now dated from the start of its attempt. A `--grace` that is shorter than one request to the controllers therefore exits with 1.
+- **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume`, `skip`, `election` and `unanswered`, and `grace_misses_abandoned_stream.py`.

@@ -19,6 +19,10 @@ any newer stream. That costs five requests a second for each such subscriber, fo
 The fix first made `subscribe` exit with 0 on a stream that had ended during an election, because a new leader dates an end from its adoption. It now keeps waiting if such a
 stream gives no frame, though it has opened its output. An independent model test found that: `waiting_subscriber_gets_ended_stream.py`.
 
-Another found that a short stream was still missed if the leader failed just after its end, because only that leader had dated it. That is **open** (`waiting_subscriber_misses_stream_before_election.py`).
+Another found that a short stream was still missed if the leader failed just after its end, because only that leader had dated it.
 Letting each controller date the ends that relays report fixed it, and was undone: a follower that had been paused dated an end from its wake-up. A subscriber that started later then got the old stream
-as black, exited with 0 and missed the next one (`paused_follower_redates_stream_end.py`). The relay would have to send the age of the end.
+as black, exited with 0 and missed the next one (`paused_follower_redates_stream_end.py`). An age in the relay's report would not cover its time in the socket either.
+
+The fix compares stream IDs instead of times. A leader that cannot have a successor tells the subscriber its last granted ID, also with `UNKNOWN_STREAM` and `UNAVAILABLE`. Every higher ID was granted
+after the wait began, so any later leader can select such a stream from the stored ends. It costs two optional fields. A subscriber that no leader has answered before the stream's grant still depends on the
+leader's own dates. `waiting_subscriber_misses_stream_before_election.py` shows the fix.

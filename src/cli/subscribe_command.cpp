@@ -41,7 +41,7 @@ class SubscribeJob : private SubscriptionHandler {
         client_(flags.client, Action::kSubscribe),
         sink_(flags.sink),
         subscriber_(client_.loop, client_.controllers, client_.get_token),
-        timer_(client_.loop.create_timer([this] { subscription_ = subscriber_.subscribe(options_, *this); })),
+        timer_(client_.loop.create_timer([this] { start_subscription(); })),
         grace_timer_(client_.loop.create_timer([this] { fill_output(); })),
         wait_deadline_(client_.loop.now() + std::chrono::seconds(flags.wait_seconds)) {
     options_.creator = client_.creator;
@@ -69,18 +69,28 @@ class SubscribeJob : private SubscriptionHandler {
     if (!failure_.empty() || !loss_.empty()) {
       throw std::runtime_error(failure_.empty() ? loss_ : failure_);
     }
+    if (skipped_stream_ != StreamId{}) {
+      throw std::runtime_error(fmt::format(
+          "the output lacks stream {}, which was replaced or lost its publisher before it was located",
+          to_integer(skipped_stream_)));
+    }
   }
 
  private:
+  void start_subscription() {
+    options_.wait_start_stream = subscription_ ? subscription_->get_wait_start_stream() : StreamId{};
+    subscription_time_ = client_.loop.now();
+    subscription_ = subscriber_.subscribe(options_, *this);
+  }
+
   void on_locate_retry(const wire::Error& cause) override {
     print_progress("retrying after {}\n", format_error(cause));
   }
 
   void on_stream_skipped(StreamId stream) override {
     // A stream that was replaced before its first frame does not become previous_stream.
-    if (stream > newest_stream_ && frame_count_ > 0) {
-      loss_ = fmt::format("the output lacks stream {}, which was replaced before it was located",
-                          to_integer(stream));
+    if (stream > newest_stream_ && frame_count_ > 0 && skipped_stream_ == StreamId{}) {
+      skipped_stream_ = stream;
     }
   }
 
@@ -93,6 +103,7 @@ class SubscribeJob : private SubscriptionHandler {
     }
     next_sequence_ = first_sequence;
     newest_stream_ = stream;
+    skipped_stream_ = stream == skipped_stream_ ? StreamId{} : skipped_stream_;  // It has resumed.
     is_resuming_ = false;
     print_progress("receiving stream {} from frame {}\n", to_integer(stream), to_integer(first_sequence));
   }
@@ -193,7 +204,7 @@ class SubscribeJob : private SubscriptionHandler {
     } else if (std::exchange(request_failure_, format_error(*error)).empty()) {
       on_locate_retry(*error);
     }
-    answer_time_ = client_.loop.now();
+    answer_time_ = subscription_time_;
     select_next_subscription(is_stream_over);
     const Duration delay = std::chrono::milliseconds(error ? error->retry_after_ms() : 0);
     timer_->arm_at(client_.loop.now() + std::max(delay, kWaitPollPeriod));
@@ -258,12 +269,14 @@ class SubscribeJob : private SubscriptionHandler {
   TimePoint wait_deadline_;
   TimePoint grace_deadline_;
   TimePoint filler_time_;
+  TimePoint subscription_time_;  // When subscription_ started.
   // Set from the end of a stream to the next frame. It is empty after a normal end.
   std::optional<std::string> stream_failure_;
   std::string request_failure_;  // Of the last attempt since then, unless the creator had no stream.
-  TimePoint answer_time_;        // When that attempt finished.
+  TimePoint answer_time_;        // When that attempt started. Its answer may have waited in the socket.
   std::optional<SequenceNumber> next_sequence_;  // Of the stream that is being received.
   StreamId newest_stream_{};                     // The last one that a relay has accepted a subscription to.
+  StreamId skipped_stream_{};                    // The oldest one that the output lacks.
   bool is_resuming_ = false;        // Until a relay accepts the subscription to that stream again.
   std::string loss_;                // Fails the command even if later streams are complete.
   std::uint64_t filler_count_ = 0;  // Since the last frame.

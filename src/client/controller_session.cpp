@@ -70,13 +70,15 @@ class ControllerSession::Link : private ConnectionHandler {
 class ControllerSession::PendingRequest : public PlacementRequest {
  public:
   PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id,
-                 RequestProvider get_request, Duration timeout, ResponseCallback on_response)
+                 RequestProvider get_request, Duration timeout, ResponseCallback on_response,
+                 ResponseCallback on_unavailable)
       : session_(session),
         type_(type),
         request_id_(request_id),
         get_request_(std::move(get_request)),
         deadline_(session.runtime_.now() + timeout),
         on_response_(std::move(on_response)),
+        on_unavailable_(std::move(on_unavailable)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
         controller_index_(session.preferred_index_) {
     session_.requests_[request_id_] = this;
@@ -90,6 +92,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
       fail_attempt(controller_index, error.description(), {});
     } else if (error.code() == wire::UNAVAILABLE) {
       leader_cause_ = error.description();
+      on_unavailable_(response);
       fail_attempt(controller_index, error.description(), std::chrono::milliseconds(error.retry_after_ms()));
     } else {
       if (!response.has_error()) {
@@ -151,6 +154,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   RequestProvider get_request_;
   TimePoint deadline_;
   ResponseCallback on_response_;
+  ResponseCallback on_unavailable_;
   std::unique_ptr<Timer> timer_;
   std::size_t controller_index_;
   bool is_waiting_ = false;
@@ -197,9 +201,10 @@ ControllerSession::~ControllerSession() = default;
 std::unique_ptr<PlacementRequest> ControllerSession::start_request(MessageType type, std::uint64_t request_id,
                                                                    RequestProvider get_request,
                                                                    Duration timeout,
-                                                                   ResponseCallback on_response) {
+                                                                   ResponseCallback on_response,
+                                                                   ResponseCallback on_unavailable) {
   return std::make_unique<PendingRequest>(*this, type, request_id, std::move(get_request), timeout,
-                                          std::move(on_response));
+                                          std::move(on_response), std::move(on_unavailable));
 }
 
 }  // namespace privacy_relay

@@ -36,11 +36,13 @@ class ControllerSession {
   ~ControllerSession();
 
   // Sets request_id, and retries on other controllers after NOT_LEADER, UNAVAILABLE, a reset or silence.
-  // `update_request` runs before each attempt, for fields that change with time.
+  // `update_request` runs before each attempt, for fields that change with time. `on_unavailable` gets
+  // each UNAVAILABLE response that is retried, and must not destroy the request.
   template <typename Request>
   [[nodiscard]] std::unique_ptr<PlacementRequest> send_request(
       MessageType type, Request request, Duration timeout, ResponseCallback on_response,
-      std::type_identity_t<std::function<void(Request&)>> update_request = [](Request&) {}) {
+      std::type_identity_t<std::function<void(Request&)>> update_request = [](Request&) {},
+      ResponseCallback on_unavailable = [](const wire::PlacementResponse&) {}) {
     const std::uint64_t request_id = runtime_.generate_random();
     request.set_request_id(request_id);
     return start_request(
@@ -49,7 +51,7 @@ class ControllerSession {
           update(request);
           return request;
         },
-        timeout, std::move(on_response));
+        timeout, std::move(on_response), std::move(on_unavailable));
   }
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
@@ -63,7 +65,8 @@ class ControllerSession {
 
   std::unique_ptr<PlacementRequest> start_request(MessageType type, std::uint64_t request_id,
                                                   RequestProvider get_request, Duration timeout,
-                                                  ResponseCallback on_response);
+                                                  ResponseCallback on_response,
+                                                  ResponseCallback on_unavailable);
 
   Runtime& runtime_;
   std::vector<std::unique_ptr<Link>> links_;

@@ -47,6 +47,7 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
       timer_(runtime.create_timer([this] { update_state(); })),
       may_switch_stream_(!options.placement),
       wait_start_time_(options.wait_start_time),
+      wait_start_stream_(options.wait_start_stream),
       previous_stream_(options.previous_stream),
       first_sequence_(options.first_sequence),
       next_sequence_(options.first_sequence) {
@@ -153,7 +154,17 @@ void StreamCursor::request_location() {
   request_ = controllers_.send_request(
       MessageType::kLocateRequest, request, kLocateTimeout,
       [this](const auto& response) { handle_location(response); },
-      [this](wire::LocateRequest& attempt) { attempt.set_wait_ms(get_wait_milliseconds()); });
+      [this](wire::LocateRequest& attempt) {
+        attempt.set_wait_ms(get_wait_milliseconds());
+        attempt.set_wait_start_stream_id(to_integer(wait_start_stream_));
+      },
+      [this](const auto& response) { record_wait_start(response); });
+}
+
+void StreamCursor::record_wait_start(const wire::PlacementResponse& response) {
+  if (wait_start_time_ && wait_start_stream_ == StreamId{}) {
+    wait_start_stream_ = StreamId{response.last_stream_id()};
+  }
 }
 
 std::uint64_t StreamCursor::get_wait_milliseconds() const {
@@ -168,6 +179,9 @@ void StreamCursor::adopt_first_placement(const wire::Placement& placement) {
     return;
   }
   placement_ = placement;
+  if (wait_start_stream_ != StreamId{} && StreamId{placement.stream_id()} > wait_start_stream_) {
+    next_sequence_ = next_sequence_.value_or(SequenceNumber{});
+  }
   // Without a cursor, a relay may still select frame 0.
   if (placement.has_end_sequence() && (next_sequence_ || get_placement_relays(placement).empty())) {
     end_sequence_ = SequenceNumber{placement.end_sequence()};
@@ -178,6 +192,10 @@ void StreamCursor::adopt_first_placement(const wire::Placement& placement) {
 void StreamCursor::handle_location(const wire::PlacementResponse& response) {
   request_.reset();
   location_time_ = runtime_.now();
+  record_wait_start(response);
+  if (response.skipped_stream_id() != 0) {
+    handler_.on_stream_skipped(StreamId{response.skipped_stream_id()});
+  }
   const bool is_first = placement_.stream_id() == 0;
   // Streams continue without a leader, so a new subscription waits for one.
   if (is_first && response.error().code() == wire::UNAVAILABLE &&
@@ -208,9 +226,6 @@ void StreamCursor::handle_location(const wire::PlacementResponse& response) {
     }
   } else if (is_first) {
     adopt_first_placement(response.placement());
-    if (response.replaced_stream_id() != 0 && response.replaced_stream_id() < placement_.stream_id()) {
-      handler_.on_stream_skipped(StreamId{response.replaced_stream_id()});
-    }
   } else {
     is_replaced_ = is_replaced_ || (response.placement().stream_id() > placement_.stream_id() &&
                                     stall_time_ && !end_sequence_);

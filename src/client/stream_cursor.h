@@ -21,6 +21,7 @@ class StreamCursor : public Subscription {
 
   [[nodiscard]] const wire::Placement& get_placement() const override { return placement_; }
   [[nodiscard]] const std::string& get_stream_token() const override { return stream_token_; }
+  [[nodiscard]] StreamId get_wait_start_stream() const override { return wait_start_stream_; }
 
  private:
   class Source;
@@ -32,6 +33,7 @@ class StreamCursor : public Subscription {
   [[nodiscard]] bool is_unopened() const {
     return may_switch_stream_ && end_sequence_.value_or(SequenceNumber{}) == SequenceNumber{};
   }
+  void record_wait_start(const wire::PlacementResponse& response);
   void restart_subscription();
   void adopt_first_placement(const wire::Placement& placement);
   [[nodiscard]] std::uint64_t get_wait_milliseconds() const;
@@ -72,6 +74,7 @@ class StreamCursor : public Subscription {
   bool may_switch_stream_ = false;
 
   std::optional<TimePoint> wait_start_time_;
+  StreamId wait_start_stream_;
   StreamId previous_stream_;
   std::optional<SequenceNumber> first_sequence_;
   std::optional<SequenceNumber> next_sequence_;

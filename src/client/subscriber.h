@@ -40,6 +40,9 @@ struct SubscriptionOptions {
   StreamId previous_stream{};
   // With `placement`: Subscription::get_stream_token() of an earlier subscription to that stream.
   std::string stream_token;
+  // With `wait_start_time`: Subscription::get_wait_start_stream() of the previous subscription of this wait.
+  // A later leader needs it to locate a stream that ended before its term.
+  StreamId wait_start_stream{};
 };
 
 // Callbacks never run from inside a Subscriber method. Only on_finished() may destroy a Subscription.
@@ -49,7 +52,8 @@ class SubscriptionHandler {
   // No leading controller has located the stream for 10 s. The subscription retries, and fails with
   // UNAVAILABLE after 60 s in total.
   virtual void on_locate_retry(const wire::Error& /*cause*/) {}
-  // `stream` came between previous_stream and the located stream. It was replaced, so its frames are gone.
+  // `stream` was opened after previous_stream, but a later stream or none was located: it was replaced, or
+  // its publisher vanished. In the latter case it may still resume.
   virtual void on_stream_skipped(StreamId /*stream*/) {}
   // A relay has accepted the subscription. The first frame will have `first_sequence`. It is repeated, before
   // any frame, if that stream is never opened and another stream of the creator is live.
@@ -73,6 +77,8 @@ class Subscription {
   [[nodiscard]] virtual const wire::Placement& get_placement() const = 0;
   // Permits subscribing to this stream again after the token has expired. Empty until a relay has sent it.
   [[nodiscard]] virtual const std::string& get_stream_token() const = 0;
+  // Streams with a higher ID have started after wait_start_time. 0 until a leader has answered.
+  [[nodiscard]] virtual StreamId get_wait_start_stream() const = 0;
 };
 
 class RelayPool;

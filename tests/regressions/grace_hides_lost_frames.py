@@ -7,10 +7,13 @@ command joins the same stream again at its next frame, so sequence numbers are m
 exits with 0.
 With --case=resume, the token of case 2 expires meanwhile, and the script fails unless every frame arrives.
 With --case=skip it is suspended between two streams, and the second is replaced meanwhile.
+With --case=election, the leader is also killed before it continues.
+With --case=unanswered, no controller runs from the middle of the only stream, and the exit code must be 1.
 --control uses a long-lived token and no suspension.
 """
 
 import json
+import os
 import signal
 import time
 
@@ -18,12 +21,18 @@ from harness.case import run_main
 from harness.client_processes import read_json_lines, start_command, start_publisher
 from harness.cluster import create_cluster
 from harness.environment import IS_CONTROL, get_option
-from harness.operations import wait_for_admission
+from harness.operations import kill_nodes, wait_for_admission
 from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50), Variant("--case=resume", seconds=30), Variant("--case=skip", seconds=20)]
+VARIANTS = [
+    Variant(seconds=50),
+    Variant("--case=resume", seconds=30),
+    Variant("--case=skip", seconds=20),
+    Variant("--case=election", seconds=25),
+    Variant("--case=unanswered", seconds=15),
+]
 IS_RESUME_CASE = get_option("case", "") == "resume"
 
 
@@ -90,6 +99,9 @@ def check_skipped_stream(cluster):
     time.sleep(0.5)
     publisher = start_publisher(cluster, 3, "--frames", 60)
     wait_for_exit(replaced_publisher, 30)
+    if get_option("case", "") == "election":
+        wait_for_exit(publisher, 30)
+        cluster.kill_node(cluster.find_leader())
     subscriber.send_signal(signal.SIGCONT)
     wait_for_exit(publisher, 30)
     exit_code, messages = wait_for_exit(subscriber, 25)
@@ -99,11 +111,27 @@ def check_skipped_stream(cluster):
     return exit_code != (0 if stream_count == 3 else 1)
 
 
+def check_unanswered_request(cluster):
+    publisher = start_publisher(cluster, 4, "--frames", 210)
+    subscriber = start_command(
+        cluster, "subscribe", "--creator", 4, "--grace", 3, "--format", "json", "--output", os.devnull
+    )
+    require_condition(any(b"receiving stream" in line for line in subscriber.stderr), "no subscription")
+    if not IS_CONTROL:
+        kill_nodes(cluster, cluster.list_nodes("controller"))
+    exit_code, messages = wait_for_exit(subscriber, 30)
+    publisher.kill()
+    print(f"unanswered request: exit code {exit_code}: {json.dumps(messages)}")
+    return exit_code != (0 if IS_CONTROL else 1)
+
+
 def main():
     with create_cluster() as cluster:
         wait_for_admission(cluster)
-        if get_option("case", "") == "skip":
+        if get_option("case", "") in ("skip", "election"):
             return check_skipped_stream(cluster)
+        if get_option("case", "") == "unanswered":
+            return check_unanswered_request(cluster)
         if IS_RESUME_CASE:
             return check_suspended_subscriber(cluster)
         return any([check_expired_token(cluster), check_suspended_subscriber(cluster)])

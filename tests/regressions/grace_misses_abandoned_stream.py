@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=100, xfail="intermittent")]
+VARIANTS = [Variant(seconds=100)]
 
 
 def main():

@@ -18,7 +18,7 @@ from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=20, xfail="intermittent")]
+VARIANTS = [Variant(seconds=15)]
 IS_RACE_CASE = get_option("case", "") == "race"
 
 

@@ -62,8 +62,7 @@ class Leader {
   void locate_stream(CreatorId creator, StreamId followed_stream, Credential credential, const Reply& reply);
   // The oldest ended stream that `request` asks for, or 0. See LocateRequest.previous_stream_id.
   [[nodiscard]] StreamId find_missed_stream(const wire::LocateRequest& request) const;
-  // See PlacementResponse.replaced_stream_id.
-  [[nodiscard]] StreamId find_replaced_stream(const wire::LocateRequest& request) const;
+  [[nodiscard]] StreamId get_last_stream_id() const { return StreamId{last_stream_id_}; }
 
   // Includes the capacity reserved for streams that no relay has reported yet.
   [[nodiscard]] double get_admitted_frames_per_second() const;

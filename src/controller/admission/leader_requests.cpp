@@ -329,24 +329,19 @@ void Leader::remove_replaced_streams(CreatorId creator) {
 
 StreamId Leader::find_missed_stream(const wire::LocateRequest& request) const {
   const StreamId previous_stream{request.previous_stream_id()};
+  const StreamId wait_start_stream{request.wait_start_stream_id()};
   StreamId missed_stream{};
   for (const StreamId id : ends_.list_newest_ends(CreatorId{request.creator_id()})) {
     const EndedStreams::Record* record = reconciler_.get_ended_streams().find_record(id);
     const bool is_recent =
         record != nullptr && std::cmp_less((runtime_.now() - record->end_time) / 1ms, request.wait_ms());
-    if (previous_stream == StreamId{} ? is_recent : id > previous_stream) {
+    // Only the leader that removed a stream has the time of its end.
+    const bool has_started_within_wait = wait_start_stream != StreamId{} && id > wait_start_stream;
+    if (previous_stream == StreamId{} ? is_recent || has_started_within_wait : id > previous_stream) {
       missed_stream = id;
     }
   }
   return missed_stream;
-}
-
-StreamId Leader::find_replaced_stream(const wire::LocateRequest& request) const {
-  const CreatorId creator{request.creator_id()};
-  const StreamId previous_stream{request.previous_stream_id()};
-  const StreamId id = reconciler_.get_ended_streams().find_next_opened_stream(creator, previous_stream);
-  return previous_stream != StreamId{} && ends_.is_replaced(id, creator) && !ends_.contains(id) ? id
-                                                                                                : StreamId{};
 }
 
 void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credential credential,

@@ -209,10 +209,6 @@ void PlacementReconciler::check_standbys() {
 }
 
 void PlacementReconciler::repair_streams() {
-  // The inventories may have arrived before the ledger's records of the older streams.
-  if (ledger_.is_loaded() && !std::exchange(has_recorded_openings_, true)) {
-    record_openings();
-  }
   detect_availability_changes();
   for (std::size_t count = 0; count < kMaxRepairCount && !repair_queue_.empty(); ++count) {
     if (StreamRecord* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value())) {
@@ -268,7 +264,7 @@ void PlacementReconciler::expire_removed_streams() {
 
 void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
   const wire::Placement& placement = stream.assignment.placement();
-  ended_streams_.add_stream(runtime_.now(), placement, stream.epoch > 0);
+  ended_streams_.add_stream(runtime_.now(), placement);
   std::vector<std::string> unreachable_relays;
   for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
     if (relay != nullptr && !is_relay_reachable(relay->endpoint.address())) {
@@ -298,20 +294,7 @@ void PlacementReconciler::release_successor(CreatorId creator) {
 }
 
 void PlacementReconciler::record_opening(const wire::Placement& placement) {
-  const StreamId id{placement.stream_id()};
-  const CreatorId creator{placement.creator_id()};
-  if (ledger_.may_have_stream(creator, id) ||
-      (get_admission_term(id) == term_ && ledger_.may_lack_records())) {
-    ends_.add_replacement(id, creator);
-  }
-}
-
-void PlacementReconciler::record_openings() {
-  for (const auto& [id, stream] : table_.get_streams()) {
-    if (stream.epoch > 0) {
-      record_opening(stream.assignment.placement());
-    }
-  }
+  ends_.add_replacement(StreamId{placement.stream_id()}, CreatorId{placement.creator_id()});
 }
 
 void PlacementReconciler::remove_replaced_stream(const StreamRecord& opened) {
@@ -426,13 +409,13 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
   const StreamId id{placement.stream_id()};
   const CreatorId creator{placement.creator_id()};
   if (status.state() == wire::STREAM_ENDED) {
-    ended_streams_.add_stream(runtime_.now(), placement, status.epoch() > 0);
+    ended_streams_.add_stream(runtime_.now(), placement);
     if (status.is_abandoned()) {
       ledger_.record_timeout(placement, {});
     }
-    if (status.epoch() > 0) {
-      record_opening(placement);
-    }
+  }
+  if (status.epoch() > 0) {
+    record_opening(placement);
   }
   // This leader has removed such a stream, rightly so unless a publisher is still using it. The inventory
   // may have crossed the release, after which the relay would never end the stream.

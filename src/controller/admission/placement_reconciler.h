@@ -66,8 +66,8 @@ class PlacementReconciler {
   void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
   [[nodiscard]] bool is_relay_reachable(const std::string& address) const;
   // Makes the end of the creator's older streams final, also of those that are not admitted at the moment.
+  // It is also the only lasting record of a stream that gets no end.
   void record_opening(const wire::Placement& placement);
-  void record_openings();
   // Removes the creator's other stream if it is older than `opened`, or a second grant of the same request.
   void remove_replaced_stream(const StreamRecord& opened);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
@@ -94,7 +94,6 @@ class PlacementReconciler {
   absl::btree_map<StreamId, TimePoint> orphaned_since_;
   std::map<std::string, OrphanedLoad> orphaned_loads_;  // By relay address.
   double adopted_frames_per_second_ = 0;
-  bool has_recorded_openings_ = false;
   prometheus::Counter& failover_counter_;
   prometheus::Counter& standby_replacement_counter_;
   prometheus::Counter& orphan_counter_;

@@ -142,13 +142,8 @@ bool PlacementService::handle_request(const wire::ResumeRequest& request, Respon
 }
 
 bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
-  const StreamId replaced_stream = leader_ ? leader_->find_replaced_stream(request) : StreamId{};
   const Leader::Reply reply =
-      create_reply("locate", request.request_id(), false,
-                   [replaced_stream, respond = std::move(respond)](wire::PlacementResponse response) {
-                     response.set_replaced_stream_id(response.has_error() ? 0 : to_integer(replaced_stream));
-                     respond(response);
-                   });
+      create_reply("locate", request.request_id(), false, add_stream_history(request, std::move(respond)));
   const CreatorId creator{request.creator_id()};
   const StreamId stream{request.stream_id()};
   const auto credential = authorize_request(
@@ -158,6 +153,30 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
                   *credential, reply);
   }
   return credential.has_value();
+}
+
+PlacementService::Respond PlacementService::add_stream_history(const wire::LocateRequest& request,
+                                                               Respond respond) const {
+  if (!leader_ || request.stream_id() != 0) {
+    return respond;
+  }
+  const StreamId previous_stream{request.previous_stream_id()};
+  const StreamId next_stream =
+      previous_stream == StreamId{}
+          ? StreamId{}
+          : ends_.find_next_opened_stream(CreatorId{request.creator_id()}, previous_stream);
+  // A successor's earlier streams would have higher IDs.
+  const StreamId last_stream = election_.is_sole_leader() ? leader_->get_last_stream_id() : StreamId{};
+  return [next_stream, last_stream, respond = std::move(respond)](wire::PlacementResponse response) {
+    const bool is_unknown = response.error().code() == wire::UNKNOWN_STREAM;
+    if (is_unknown || to_integer(next_stream) < response.placement().stream_id()) {
+      response.set_skipped_stream_id(to_integer(next_stream));
+    }
+    if (is_unknown || response.error().code() == wire::UNAVAILABLE || response.has_placement()) {
+      response.set_last_stream_id(to_integer(last_stream));
+    }
+    respond(response);
+  };
 }
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {

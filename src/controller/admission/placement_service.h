@@ -38,6 +38,8 @@ class PlacementService {
     std::string_view stream_token;
   };
 
+  // Wraps `respond`, to set PlacementResponse.skipped_stream_id and last_stream_id.
+  [[nodiscard]] Respond add_stream_history(const wire::LocateRequest& request, Respond respond) const;
   void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
                      Leader::Credential credential, const Leader::Reply& reply);

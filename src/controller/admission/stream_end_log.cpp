@@ -97,23 +97,31 @@ void StreamEndLog::list_unstored_replacements(
 }
 
 StreamId StreamEndLog::get_replacement(CreatorId creator) const {
-  const auto entry = replacements_.find(creator);
-  return entry == replacements_.end() ? StreamId{} : entry->second;
+  const auto entry = std::make_reverse_iterator(replacements_.upper_bound({creator, StreamId{UINT64_MAX}}));
+  return entry != replacements_.rend() && entry->first == creator ? entry->second : StreamId{};
+}
+
+StreamId StreamEndLog::find_next_opened_stream(CreatorId creator, StreamId previous_stream) const {
+  auto entry = replacements_.upper_bound({creator, previous_stream});
+  for (int count = 0; entry != replacements_.end() && entry->first == creator; ++count, ++entry) {
+    const Entry* end = find_end(entry->second, creator);
+    if (end == nullptr || end->end_sequence != SequenceNumber{} || count == kMaxListedEndCount) {
+      return entry->second;
+    }
+  }
+  return StreamId{};
 }
 
 bool StreamEndLog::insert_replacement(StreamId stream, CreatorId creator) {
-  if (stream <= get_replacement(creator)) {
+  if (!replacements_.emplace(creator, stream).second) {
     return false;
   }
-  replacements_[creator] = stream;
   replacement_order_.emplace_back(creator, stream);
   if (replacement_order_.size() > kMaxEndCount) {
     const auto oldest = replacement_order_.front();
     replacement_order_.pop_front();
     unstored_replacements_.erase(oldest);
-    if (get_replacement(oldest.first) == oldest.second) {
-      replacements_.erase(oldest.first);
-    }
+    replacements_.erase(oldest);
   }
   return true;
 }

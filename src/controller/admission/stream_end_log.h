@@ -17,7 +17,7 @@
 namespace privacy_relay::controller {
 
 // The frame counts of recently ended streams, for subscribers that have lost their relays (P2), and the
-// streams that have replaced others.
+// streams that have been opened, each of which replaces the older streams of its creator.
 //
 // The store holds them as a log of batches. Every controller follows the log, and the leader appends the
 // ends that are not in it yet; a follower appends those that the leader has missed. A relay repeats an end
@@ -74,6 +74,8 @@ class StreamEndLog {
       int max_count, google::protobuf::RepeatedPtrField<wire::StreamEnds::Replacement>& output) const;
   // Returns the newest opened stream of `creator`, or 0.
   [[nodiscard]] StreamId get_replacement(CreatorId creator) const;
+  // Returns the oldest opened stream of `creator` after `previous_stream` that may have a frame, or 0.
+  [[nodiscard]] StreamId find_next_opened_stream(CreatorId creator, StreamId previous_stream) const;
   [[nodiscard]] bool is_replaced(StreamId stream, CreatorId creator) const {
     return stream != StreamId{} && stream < get_replacement(creator);
   }
@@ -87,7 +89,7 @@ class StreamEndLog {
 
   // Returns false if the stream's end is already known.
   bool insert_entry(const wire::StreamEnd& end);
-  // Returns false if this replacement or a newer one is already known.
+  // Returns false if this replacement is already known.
   bool insert_replacement(StreamId stream, CreatorId creator);
   [[nodiscard]] wire::StreamEnd get_end(StreamId stream) const;
   void send_request();
@@ -104,7 +106,7 @@ class StreamEndLog {
   std::deque<StreamId> order_;  // Of entries_, oldest first.
   std::map<StreamId, std::vector<EndCallback>> unstored_ends_;
   absl::btree_set<std::pair<CreatorId, StreamId>> ends_by_creator_;  // Of the opened streams.
-  absl::btree_map<CreatorId, StreamId> replacements_;
+  absl::btree_set<std::pair<CreatorId, StreamId>> replacements_;
   std::deque<std::pair<CreatorId, StreamId>> replacement_order_;  // Oldest first.
   absl::btree_set<std::pair<CreatorId, StreamId>> unstored_replacements_;
 

@@ -398,17 +398,24 @@ TEST(Placement, ExpiredTicketTakesOverOnlyAnUnopenedGrantOfTheSameRequestAndRate
     EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
     set_state(placement, wire::STREAM_ENDED, 0);
   }
-  const wire::Placement opened = plane.send_admit_request(request).placement();
-  set_state(opened, wire::STREAM_ACTIVE, 1);
-  EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
-  set_state(opened, wire::STREAM_ENDED, 1);
 
   const std::uint64_t first_id = first_grant.placement().stream_id();
   ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), first_id);
-  EXPECT_EQ(plane.send_resume_request(first_grant).placement().stream_id(), first_id);
+  const wire::Placement resumed = plane.send_resume_request(first_grant).placement();
+  ASSERT_EQ(resumed.stream_id(), first_id);
   // A late copy of the request does not replace the resumed stream.
   EXPECT_EQ(plane.send_admit_request(request).placement().stream_id(), first_id);
   EXPECT_EQ(plane.list_streams().size(), 1);
+  set_state(resumed, wire::STREAM_ENDED, 0);
+
+  const wire::Placement opened = plane.send_admit_request(request).placement();
+  ASSERT_GT(opened.stream_id(), first_id);
+  set_state(opened, wire::STREAM_ACTIVE, 1);
+  EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
+  // The replacement outlasts the opened stream.
+  set_state(opened, wire::STREAM_ENDED, 1);
+  ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), opened.stream_id());
+  EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
 }
 
 TEST(Placement, LateInventoryDoesNotRestoreAStreamThatHasEnded) {

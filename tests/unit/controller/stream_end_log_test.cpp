@@ -73,6 +73,24 @@ TEST_F(StreamEndLogTest, ConfirmsAnEndOnlyOnceTheStoreHoldsIt) {
   EXPECT_EQ(count_restored_ends(1, 1), 1);
 }
 
+TEST_F(StreamEndLogTest, RestoresEveryOpenedStreamThatMayHaveAFrame) {
+  for (const std::uint64_t id : {9, 3, 5}) {
+    leader.log.add_replacement(StreamId{id}, kCreator);
+  }
+  leader.log.add_replacement(StreamId{10}, CreatorId{8});
+  wire::StreamEnd empty_end = create_end(5);
+  empty_end.set_end_sequence(0);
+  leader.log.add_end(empty_end, [](const wire::StreamEnd&) {});
+  network.run_for(1s);
+  const StreamEndLog& log = nodes.emplace_back(*this, "reader").log;
+  network.run_for(1s);
+  EXPECT_EQ(log.get_replacement(kCreator), StreamId{9});
+  EXPECT_EQ(log.get_replacement(CreatorId{9}), StreamId{});
+  EXPECT_EQ(log.find_next_opened_stream(kCreator, StreamId{1}), StreamId{3});
+  EXPECT_EQ(log.find_next_opened_stream(kCreator, StreamId{3}), StreamId{9});
+  EXPECT_EQ(log.find_next_opened_stream(kCreator, StreamId{9}), StreamId{});
+}
+
 TEST_F(StreamEndLogTest, FortyThousandEndsTakeFortyWrites) {
   const std::int64_t revision = store.get_revision();
   add_ends(leader, 1, 40'000);
