@@ -14,7 +14,9 @@ std::uint64_t compute_canary_fingerprint(verify::Verifier& verifier) {
       Face{CreatorId{kCanaryIdBit}, FaceVersion{1}, verifier.create_canary_reference(1)});
   const verify::Verification canary =
       verifier.prepare_canary(StreamId{kCanaryIdBit}, SequenceNumber{}, face, 1);
-  return canary.binding.input_hash.low ^ compute_hash(canary.expected_output.view()).high;
+  // A picture has no expected output. Its answer is compared with the reference, from this relay's own model.
+  return canary.binding.input_hash.low ^ compute_hash(canary.expected_output.view()).high ^
+         compute_hash(to_bytes(face->reference)).low;
 }
 
 CanarySource::CanarySource(Runtime& runtime, verify::Verifier& verifier)

@@ -12,7 +12,8 @@ struct Canary {
   verify::Verification verification;
 };
 
-// Hashes a canary with fixed seeds and its expected output. Relays that agree on it compute canaries alike.
+// Hashes a canary with fixed seeds, its reference face and its expected output. Relays that agree on it
+// compute canaries alike.
 [[nodiscard]] std::uint64_t compute_canary_fingerprint(verify::Verifier& verifier);
 
 // Creates and checks the canaries of one transform version, and tests this relay's ability to do both.
