@@ -20,9 +20,13 @@ The copy also exposes a worker that skips one tile. At a skip rate of 50% on all
 **Cost.** Without a checker, workers receive, process and return twice the tiles. A transform whose time follows the tile count has half the capacity, and must
 take under 57 ms for one copy. The simulator's service time does not depend on the size, so its scenarios do not show this.
 
-**Open.** Two copies of over about 8,200 tiles exceed the worker protocol's limit, so such frames are dispatched as before. A model that scales its whole input sees the copy at half its height.
+A model that scales its whole input sees the copy at half its height.
 
-**Test.** `tests/unit/verify/cross_tile_test.cpp` and `test_face_that_spans_tiles_is_never_emitted`, whose large frame is an expected failure.
+**Large frames.** Two copies of over about 8,200 tiles exceed the worker protocol's limit. Such frames were first dispatched without the copy, and still leaked. They are now black, as
+`invalid_input`, and are never dispatched. A higher limit was rejected: two copies of the largest frame exceed the 8 MiB of a message, and a worker that follows the published protocol would
+refuse the dispatch and be quarantined. So `witness` no longer serves frames of 2 to 4 MB unless every configured transform has a checker.
+
+**Test.** `tests/unit/verify/cross_tile_test.cpp` and `test_face_that_spans_tiles_is_never_emitted`, whose large frame leaks without that refusal.
 
 ## Regressions
 

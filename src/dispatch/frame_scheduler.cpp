@@ -1,7 +1,11 @@
 #include "dispatch/frame_scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "frame/frame.h"
 
 namespace privacy_relay::dispatch {
 namespace {
@@ -14,6 +18,7 @@ constexpr double kBurstThreshold = 2;
 constexpr Duration kMinCanaryInterval = 20ms;
 // A verified frame does not end the suspicion, because only some frames of an input may be wrong.
 constexpr Duration kInputSuspicionDuration = 10s;
+constexpr Duration kWarningInterval = 60s;
 
 }  // namespace
 
@@ -25,6 +30,10 @@ FrameScheduler::FrameScheduler(Runtime& runtime, WorkerPool& pool, VerdictExchan
 void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence, Buffer input,
                                   TimePoint deadline) {
   const TimePoint now = context_.runtime.now();
+  if (!context_.pool.can_verify_frame(input.view())) {
+    reject_frame(stream, sequence, input.size(), now);
+    return;
+  }
   if (frames_.empty()) {
     schedule_tick(now);
   }
@@ -34,6 +43,18 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   context_.pool.get_meter().record_frame();
   has_new_burst_frames_ |= frame.is_burst;
   advance_frame(frame, now);
+}
+
+void FrameScheduler::reject_frame(StreamContext& stream, SequenceNumber sequence, std::size_t byte_count,
+                                  TimePoint now) {
+  if (now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    spdlog::warn(
+        "a frame of {} bytes of stream {} is black: with witness and no checker, two copies of a frame and "
+        "its decoys must fit into {} tiles",
+        byte_count, to_integer(stream.id), kMaxDispatchedTileCount);
+  }
+  stream.sink.on_frame_failed(sequence, BlackReason::kInvalidInput);
 }
 
 void FrameScheduler::cancel_frames(const StreamContext& stream) {

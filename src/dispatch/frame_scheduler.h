@@ -18,6 +18,7 @@ class FrameScheduler {
   void run_maintenance(Duration elapsed, std::size_t stream_count);
 
  private:
+  void reject_frame(StreamContext& stream, SequenceNumber sequence, std::size_t byte_count, TimePoint now);
   void schedule_tick(TimePoint now);
   void on_tick();
   // Starts the attempts that `frame` needs and may have, or ends it.
@@ -35,6 +36,7 @@ class FrameScheduler {
   AttemptSender sender_{context_};
   ResultHandler result_handler_{context_};
   TimePoint last_canary_time_ = TimePoint::min();
+  TimePoint next_warning_time_ = TimePoint::min();
   bool has_new_burst_frames_ = false;
   std::unique_ptr<Timer> tick_timer_;
 };

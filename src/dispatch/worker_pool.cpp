@@ -69,6 +69,11 @@ WorkerLink* WorkerPool::find_link(std::uint64_t worker_incarnation) const {
   return member == members_.end() ? nullptr : member->second.link.get();
 }
 
+bool WorkerPool::can_verify_frame(ByteView input) const {
+  return std::ranges::all_of(verifiers_,
+                             [&](const auto& verifier) { return verifier->can_verify_frame(input); });
+}
+
 void WorkerPool::set_excluded_workers(std::set<std::string> worker_names) {
   excluded_names_ = std::move(worker_names);
   close_links([&](const Member& member) { return excluded_names_.contains(member.link->get_name()); });

@@ -58,6 +58,8 @@ class WorkerPool {
   [[nodiscard]] double get_worker_seconds_per_frame() const;
   // The number of agreeing results that a frame needs: 1 for checker, 2 for witness.
   [[nodiscard]] std::uint32_t get_quorum_size() const { return quorum_size_; }
+  // True if the verifier of every configured transform can, because any of them may receive the frame.
+  [[nodiscard]] bool can_verify_frame(ByteView input) const;
 
  private:
   [[nodiscard]] bool refresh_state(Member& member, TimePoint now);

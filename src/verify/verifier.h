@@ -114,6 +114,8 @@ class Verifier {
   // The quorum that frames will need if the current rate of faults lasts, or 0 if it is the usual one.
   [[nodiscard]] virtual std::uint32_t predict_raised_quorum_size() const { return 0; }
 
+  // False if no result could confirm the valid frame `input`, which must then not be dispatched.
+  [[nodiscard]] virtual bool can_verify_frame(ByteView /*input*/) const { return true; }
   // `input` must be a valid frame. `secret_seed` must be unpredictable to workers.
   [[nodiscard]] virtual Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                                    FacePointer face, std::uint64_t secret_seed) = 0;

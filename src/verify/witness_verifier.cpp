@@ -23,6 +23,12 @@ std::uint32_t WitnessVerifier::predict_raised_quorum_size() const {
   return quorum_size > FaultMonitor::kMinQuorumSize ? quorum_size : 0;
 }
 
+// Without a checker, only the intact copy exposes a transform that looks across tiles.
+bool WitnessVerifier::can_verify_frame(ByteView input) const {
+  return get_transform().has_checker() ||
+         Decoys::has_intact_copy(get_transform(), parse_dimensions(input).value());
+}
+
 Verification WitnessVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                             FacePointer face, std::uint64_t secret_seed) {
   const Decoys decoys(get_transform(), parse_dimensions(input.view()).value(), face->reference, secret_seed);

@@ -16,6 +16,7 @@ class WitnessVerifier final : public TransformVerifier {
   using TransformVerifier::TransformVerifier;
 
   [[nodiscard]] std::uint32_t predict_raised_quorum_size() const override;
+  [[nodiscard]] bool can_verify_frame(ByteView input) const override;
   [[nodiscard]] Verification prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) override;
   [[nodiscard]] Demand get_demand(const Verification& verification) const override;

@@ -46,17 +46,19 @@ def create_frame(side, lower_text):
     return b"SYN1" + struct.pack("<I", zlib.crc32(body)) + body
 
 
-@pytest.mark.parametrize("side", [4, pytest.param(91, marks=pytest.mark.xfail(
-    raises=AssertionError, reason="two copies of this frame exceed the limit of a dispatch"))])
+@pytest.mark.parametrize("side", [4, 91])
 def test_face_that_spans_tiles_is_never_emitted(start_cluster, tmp_path, side):
+    """Two copies of 91 x 91 tiles exceed the limit of a dispatch."""
     plugin_path, input_path = tmp_path / "plugin.so", tmp_path / "input.frames"
     subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
                     "-o", plugin_path], input=CROSS_TILE_PLUGIN, text=True, cwd=SOURCE_DIRECTORY, check=True)
-    input_path.write_bytes(create_frame(side, b"WALL") * 10 + create_frame(side, b"NOSE") * 5)
+    input_path.write_bytes(create_frame(4, b"WALL") * 10 + create_frame(side, b"NOSE") * 5)
     cluster = start_cluster(relays=1, controllers=1, workers=3, failure_domains=3,
                             settings=f'verifier = "witness"\ntransforms = ["{plugin_path}"]')
     subscriber = cluster.start_command("subscribe", "--creator", 1, "--from", 0, "--format", "json",
                                        stdout=subprocess.PIPE)
     cluster.run_command("publish", "--creator", 1, "--fps", 5, "--input", input_path)
-    outcomes = [json.loads(line)["outcome"] for line in subscriber.communicate(timeout=30)[0].splitlines()]
+    frames = list(map(json.loads, subscriber.communicate(timeout=30)[0].splitlines()))
+    outcomes = [frame["outcome"] for frame in frames]
     assert "verified" in outcomes[:10] and "verified" not in outcomes[10:] and len(outcomes) == 15
+    assert ("invalid_input" in [frame.get("reason") for frame in frames]) == (side == 91)
