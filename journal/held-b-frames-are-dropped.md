@@ -12,3 +12,9 @@ An independent model test then found that the delayed pictures were a burst at t
 **Cost.** All pictures have the delay that only the first of a run had.
 
 **Test.** `tests/regressions/held_b_frames_are_dropped.py`.
+
+## A dropped reference did not end its run
+
+An independent model test found that an input of 60 frames/s with runs of 3 B-frames was delayed by 16 pictures: 0.86 s instead of 0.33 s. The limit of 30 frames/s dropped every
+reference, and only a kept one ended a run. The last 16 pictures were obscured too. A dropped reference now ends the run, since its time step has been checked like any other.
+The test is `test_dropped_reference_ends_a_run_of_b_frames`.

@@ -90,6 +90,12 @@ class StreamDecoder {
       if (frame_->reordered_opaque < 0) {
         continue;
       }
+      const bool may_hide_loss =
+          !is_file_input_ && !are_packet_times_ordered() && frame_->pict_type == AV_PICTURE_TYPE_B;
+      // A reference also ends the run of B-frames if the frame rate limit drops it.
+      if (!may_hide_loss) {
+        b_frame_count_ = 0;
+      }
       if (const auto timestamp = timeline_.map_timestamp(get_input_time(*frame_, stream_))) {
         frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
         const Buffer picture =
@@ -100,9 +106,7 @@ class StreamDecoder {
                           to_seconds(*timestamp)));
         }
         held_pictures_.push_back({picture, damage_.is_intact()});
-        const bool may_hide_loss =
-            !is_file_input_ && !are_packet_times_ordered() && frame_->pict_type == AV_PICTURE_TYPE_B;
-        b_frame_count_ = may_hide_loss ? std::min(b_frame_count_ + 1, kMaxBFrameCount) : 0;
+        b_frame_count_ = std::min(b_frame_count_ + (may_hide_loss ? 1 : 0), kMaxBFrameCount);
         delay_count_ = std::max(delay_count_, b_frame_count_);
         release_pictures(delay_count_, on_picture);
       }
