@@ -13,8 +13,7 @@ half of a worker's time for two embeddings. Each event loop loads the models fou
 which is fewer streams than before for pictures below 720p.
 
 **Open.** With `strangers` or `witness`, cooperating workers can omit a face and answer canaries correctly. Only a relay that repeats
-the whole detection could notice, and it would need no workers. The expected failures of
-[skipping-workers-expose-strangers.md](skipping-workers-expose-strangers.md) and [witness-onset-leak.md](witness-onset-leak.md) show
-the same results by chance.
+the whole detection could notice, and it would need no workers. `tests/regressions/cooperating_workers_reveal_face.py` is the expected
+failure for `witness`. That of [skipping-workers-expose-strangers.md](skipping-workers-expose-strangers.md) shows the same results by chance with `strangers`.
 
 **Test.** `WorkersThatReplayTheCreatorsEmbeddingRevealNothing`.

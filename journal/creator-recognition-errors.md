@@ -14,8 +14,9 @@ creator from a photograph of the creator.
 
 [stranger-in-ellipse-is-not-held.md](stranger-in-ellipse-is-not-held.md) has two later gaps of the first fix.
 
-**Test.** `StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrames`. `test_face_inside_the_creators_ellipse_is_covered` and
-`tests/regressions/creator_hidden.py` are expected failures. A false match has no test, because the project has no such pair of photographs.
+**Test.** `StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrames`. `test_face_inside_the_creators_ellipse_is_covered`, and
+`creator_hidden.py` and `recognition_error_shows_stranger.py` in `tests/regressions`, are expected failures. The project has no pair of photographs that match falsely, so
+the last one registers a computed embedding at a distance of 0.40 from the stranger's. It shows the consequence of a false match, not its rate.
 
 ## A moving creator was held as a stranger
 

@@ -29,6 +29,7 @@ parses live input; it receives no packet that is known to be damaged.
 exclude that. The last row is new: libav accepts an H.264 slice that has bytes left at the last macroblock. A second
 decoder could receive each frame without its last 16 bytes, and must then fail. It did so for all 8,632 intact frames of x264, but
 this is not built: its false alarms with phones' encoders are unknown, and each would obscure a healthy stream until a key frame.
+The rate depends on the clip: at 256 x 144 pixels with one slice and no B-frames, 60 of all 608 possible losses were not obscured.
 
-**Test.** `test_loss_that_the_continuity_counter_does_not_show` in `tests/integration/test_video_damage.py`; its H.264 case is an
-expected failure. `test_intact_h265_passes_the_check_of_its_slices` covers eight encoder settings.
+**Test.** `test_loss_that_the_continuity_counter_does_not_show` in `tests/integration/test_video_damage.py`; for H.264,
+`tests/regressions/loss_of_16_packets_is_not_obscured.py` is an expected failure. `test_intact_h265_passes_the_check_of_its_slices` covers eight encoder settings.

@@ -16,3 +16,9 @@ The tests are `tests/regressions/truncated_file_succeeds.py` and `test_truncated
 
 That error, like any other of the input, skipped the decoder's flush, which lost the last complete pictures of a video with B-frames. The flush now comes first
 (`test_truncated_file_yields_each_complete_picture`).
+
+## Open: other containers
+
+A later independent model test cut each container at 12 random offsets. The decoder exited with 0 for 8 cuts of AVI with audio, 5 of FLV with audio, 3 each of fragmented MP4 and MXF,
+and all of WMV and Y4M; for none of MP4, MOV, Matroska, WebM and IVF. libav reports a plain end of file there, and exposes no declared length, so each container would need a parser of its
+own. None was built. Every complete picture is still published. `tests/regressions/file_truncated_in_audio_succeeds.py` is the expected failure.

@@ -12,7 +12,7 @@
 replaces the previous one, up to three times in a row. A sender with uneven steps that lengthens its interval can therefore be obscured in four intervals instead of one.
 
 **A scene cut.** Nothing predicts its key frame. But libav misses the loss only if the frame numbers had just wrapped, so a gap at that count of packets is now a loss if the last 15 steps were even.
-It costs 1 in 16 of a camera's isolated skips, each until the next key frame. With uneven steps that would obscure every sixteenth long step, so that case of
-`test_lost_key_frame_of_a_scene_cut` is still an expected failure. The count assumes that every frame is a reference.
+It costs 1 in 16 of a camera's isolated skips, each until the next key frame. With uneven steps that would obscure every sixteenth long step, so
+`tests/regressions/uneven_timestamps_hide_lost_scene_cut.py` is an expected failure. The remaining bitstream is valid, so only the sender could tell the two apart. The count assumes that every frame is a reference.
 
 **Test.** `tests/regressions/uneven_timestamps_hide_lost_key_frame.py` and `test_lost_key_frame_with_uneven_timestamps`.

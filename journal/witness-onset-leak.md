@@ -27,8 +27,8 @@ leak with a fault that misses both copies, so I undid it (`parallel_canary_misse
 Such a pool therefore still serves nothing. The leader now refuses its streams and names the cause, once the measured frame and canary together exceed the deadline.
 That rule first counted the network twice, and an independent model test found that it refused distant workers that serve (`distant_workers_refused_as_slow.py`). The canary now counts with the slot time that workers report.
 
-**Open**, for frames without that copy. A canary cannot expose a fault that spares it: at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did
-before. Each further canary would only halve that. A busy relay still relies on 64 later results, which miss an onset on a fraction f of
+**Open**, for a fault that misses both copies; `tests/regressions/cooperating_workers_reveal_face.py` returns such results on purpose. A canary cannot expose a fault that spares it: without
+the copy, at a skip rate of 50% on all workers, 44 of 10,000 onsets leak, and 38 did before. Each further canary would only halve that. A busy relay still relies on 64 later results, which miss an onset on a fraction f of
 the workers with 0.025 f² (1 − 0.7 f)⁶⁴, at most 6 × 10⁻⁶ for each frame. The first option would remove that.
 
 **Test.** `tests/unit/dispatch/hold_canary_test.cpp`. `test_witness_stops_workers_that_skip_a_face_in_half_of_their_frames` failed

@@ -57,10 +57,7 @@ def test_lost_datagram(tmp_path, encoder):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
 
 
-@pytest.mark.parametrize("encoder", [
-    "h265", "h265_reordered",
-    pytest.param("h264_reordered", marks=pytest.mark.xfail(
-        raises=AssertionError, reason="libav does not report 1 to 2% of these losses in H.264"))])
+@pytest.mark.parametrize("encoder", ["h265", "h265_reordered"])
 def test_loss_that_the_continuity_counter_does_not_show(tmp_path, encoder):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, encoder)
@@ -158,17 +155,23 @@ def test_lost_frames(tmp_path, encoder, container):
         assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
 
 
-@pytest.mark.parametrize("key_index, lost_range, selection", [
-    (57, (57, 57), "1"), (59, (58, 60), "1"),
-    pytest.param(57, (57, 57), r"mod(n+1\,6)", marks=pytest.mark.xfail(
-        raises=AssertionError, strict=True, reason="the steps are uneven, and frame numbers fit"))])
-def test_lost_key_frame_of_a_scene_cut(tmp_path, key_index, lost_range, selection):
+@pytest.mark.parametrize("key_index, lost_range", [(57, (57, 57)), (59, (58, 60))])
+def test_lost_key_frame_of_a_scene_cut(tmp_path, key_index, lost_range):
     path = tmp_path / "clip.ts"
-    run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=size=256x144:rate=30,noise=alls=20:allf=t,select={selection}",
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t",
                "-fps_mode", "vfr", "-frames:v", 70, *ENCODERS["h264"], "-g", 40, "-force_key_frames",
                f"expr:eq(n,{key_index})", "-forced-idr", 1, path)
     pictures = decode_without_frames(path, lost_range)
     assert re.fullmatch("i{57,}o+", classify_pictures(pictures, decode_pictures(path)))
+
+
+def test_dropped_reference_ends_a_run_of_b_frames(tmp_path):
+    """The limit of 30 frames/s drops every reference. The B-frames that are held at the end are obscured."""
+    path = tmp_path / "clip.mkv"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=60,noise=alls=20:allf=t", "-frames:v", 57,
+               *X264, "-bf", 3, "-b_strategy", 0, path)
+    pictures = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
+    assert re.fullmatch("i{28,30}", classify_pictures(pictures, decode_pictures(path, max_frame_rate=60)))
 
 
 def test_lost_key_frame_after_an_earlier_one(tmp_path):
