@@ -295,7 +295,8 @@ void Leader::resume_stream(const wire::TicketContent& ticket, Credential credent
 }
 
 bool Leader::may_continue(CreatorId creator, StreamId id) const {
-  if (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder()) {
+  if (!ends_.is_loaded() ||
+      (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder())) {
     return true;
   }
   if (id != StreamId{}) {
@@ -372,6 +373,9 @@ void Leader::locate_stream(CreatorId creator, StreamId followed_stream, Credenti
       end->fill_placement(followed_stream, placement);
     }
     reply(&assignment, nullptr);
+  } else if (is_replaced && !ends_.is_loaded()) {
+    send_refusal(
+        reply, make_retry_error(wire::UNAVAILABLE, "the leader has not read whether the stream has an end"));
   } else if (is_replaced && credential == Credential::kStreamToken) {
     send_refusal(reply, make_replaced_error());  // The token permits nothing on the newer stream.
   } else if (is_replaced && stream == nullptr) {

@@ -148,7 +148,11 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
   const StreamId stream{request.stream_id()};
   const auto credential = authorize_request(
       {Action::kSubscribe, creator, request.token(), stream, request.stream_token()}, reply);
-  if (credential) {
+  if (credential && leader_ && stream == StreamId{} && request.previous_stream_id() != 0 &&
+      !ends_.is_loaded()) {
+    send_refusal(reply,
+                 make_unavailable_error("the leader has not read which streams follow previous_stream_id"));
+  } else if (credential) {
     locate_stream(creator, stream == StreamId{} && leader_ ? leader_->find_missed_stream(request) : stream,
                   *credential, reply);
   }

@@ -18,7 +18,8 @@ constexpr Duration kLeaderAppendTimeout = 2s;
 constexpr int kMaxBatchEndCount = 1000;
 // At least 13 minutes of appends.
 constexpr std::size_t kMaxBatchCount = 16'384;
-constexpr std::int64_t kMaxBatchesPerRead = 128;
+// A restarted controller reads a full log in 16 ticks. kMaxEndCount bounds the size of a response.
+constexpr std::int64_t kMaxBatchesPerRead = 1024;
 constexpr std::size_t kMaxCallbacksPerEnd = 4;
 constexpr int kMaxListedEndCount = 64;
 

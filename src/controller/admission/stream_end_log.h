@@ -55,6 +55,9 @@ class StreamEndLog {
 
   StreamEndLog(Runtime& runtime, store::Store& store, Callbacks callbacks, const Metrics& metrics);
 
+  // False while the store may hold many batches that have not been read, so a missing entry proves nothing.
+  [[nodiscard]] bool is_loaded() const { return has_read_log_; }
+
   // The first end of a stream counts. `on_stored` receives it once the store holds it, which may be inside
   // this call. It is dropped if further calls for the stream come first, so callers repeat the call.
   void add_end(const wire::StreamEnd& end, EndCallback on_stored);
