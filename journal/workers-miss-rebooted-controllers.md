@@ -7,7 +7,7 @@
 - **Fix.** A running relay sends a canary every 0.6 s. A worker now sends a heartbeat when the number of relays that it has heard from in the last 1.5 s falls, and every 2 s while that number is 0.
   The heartbeat gets a reset, or reaches the retransmission timeout of 3 s. Seeds 12144, 12241 and 13019 failed before, and pass.
 - **Rejected, on paper.** A shorter period costs every controller a message for each worker, also while nothing fails. A heartbeat when a relay's connection closes misses relays whose hosts lost power too.
-- **Cost.** Nothing while every relay runs. Without any relay, each controller gets one message for each worker every 2 s: 1,500 a second at the target.
-- **What remains.** A worker whose relays all keep running has no sign of the reboot. They keep using it, but a relay that starts within the next 20 s does not know it yet.
-- **Tests.** `PowerLossTest.WorkersReturnPromptlyToRebootedControllers`, which was an expected failure, and `WorkerTest.SendsAdditionalHeartbeatsOnlyAfterARelayBecomesSilent`.
-  `PowerLossTest.WorkersWhoseRelaysKeepRunningReturnPromptly` is an expected failure.
+- **That alone was not enough.** In seed 16225 one relay survived and kept sending canaries, while two new ones knew one worker of 15. The leader took their median and shed 30 of 31 streams for 12 s.
+  A relay that reconnects to a controller now asks its workers for a heartbeat, with a `Cancel` whose attempt ID earlier workers ignore.
+- **Cost.** Nothing without a fault. A controller's restart costs a few heartbeats of each worker. Without any relay, each controller gets one for each worker every 2 s: 1,500 a second at the target.
+- **Tests.** `PowerLossTest`, whose two cases with lost hosts needed 19 s before, and `WorkerTest.SendsAdditionalHeartbeatsOnlyAfterARelayBecomesSilent`.

@@ -94,6 +94,12 @@ void VerdictExchange::on_link_up(std::size_t controller_index) {
   directory_.record_connection(controller_index, runtime_.now());
   is_report_unanswered_[controller_index] = false;
   send_health_report();
+  // If the controller's host has rebooted, the workers' connections to it are half-open.
+  for (const auto& [incarnation, member] : pool_.get_members()) {
+    if (member.link->is_ready()) {
+      member.link->cancel_attempt(kHeartbeatRequestAttemptId);
+    }
+  }
 }
 
 void VerdictExchange::on_link_down(std::size_t controller_index) {

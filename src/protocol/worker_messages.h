@@ -63,6 +63,8 @@ struct CancelHeader {
 // A kCancel with this ID reports that the worker has answered a canary wrongly. The worker sends a kResult
 // with this ID on its other connections, which reaches the relays that are cut off from the sender.
 inline constexpr std::uint64_t kVerdictAttemptId = UINT64_MAX;
+// A kCancel with this ID asks the worker for a heartbeat, because the relay has reconnected to a controller.
+inline constexpr std::uint64_t kHeartbeatRequestAttemptId = UINT64_MAX - 1;
 
 enum class ResultStatus : std::uint16_t {
   kOk = 0,

@@ -114,6 +114,8 @@ class RelayServer::Session : public ConnectionHandler {
   bool handle_cancel(const CancelHeader& header, const Buffer& /*payload*/) {
     if (header.attempt_id == kVerdictAttemptId) {
       server_.forward_verdict(id_);
+    } else if (header.attempt_id == kHeartbeatRequestAttemptId) {
+      server_.is_heartbeat_requested_ = true;
     } else {
       server_.scheduler_.cancel_attempt(id_, header.attempt_id);
     }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <utility>
 
 #include "worker/fault_injector.h"
 #include "worker/processor_runner.h"
@@ -21,6 +22,8 @@ class RelayServer : private ReplySink {
   void set_fault(const Fault& fault);
   // While false, new attempts are answered with ResultStatus::kDraining.
   void stop_accepting_attempts() { is_accepting_attempts_ = false; }
+  // Returns true if a relay has sent kHeartbeatRequestAttemptId since the previous call.
+  [[nodiscard]] bool take_heartbeat_request() { return std::exchange(is_heartbeat_requested_, false); }
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
@@ -43,6 +46,7 @@ class RelayServer : private ReplySink {
   WorkerGreeting greeting_;
   std::uint32_t ignored_flags_;
   bool is_accepting_attempts_ = true;
+  bool is_heartbeat_requested_ = false;
   WorkerStatistics statistics_;
   bool awaits_frame_after_clear_ = false;
   WorkerFaceCache face_cache_;  // Precedes every member that holds a face.

@@ -109,13 +109,14 @@ class Worker::Implementation : public ControllerLinks::Observer {
     probe_controllers_if_due();
   }
 
-  // A controller whose host has lost power leaves a half-open connection, which only a write detects. Running
-  // relays keep using this worker meanwhile, but a restarted one needs a controller that lists it.
+  // A controller whose host has lost power leaves a half-open connection, which only a write detects. A relay
+  // that has survived requests that write. The silence of a relay may mean that it has lost power too.
   void probe_controllers_if_due() {
     const TimePoint now = runtime_.now();
     const std::size_t relay_count = server_.count_active_sessions(now - kRelaySilenceTimeout);
     peak_relay_count_ = std::max(peak_relay_count_, relay_count);
-    if ((relay_count == 0 || relay_count < peak_relay_count_) && now >= next_probe_time_) {
+    if (now >= next_probe_time_ &&
+        (server_.take_heartbeat_request() || relay_count == 0 || relay_count < peak_relay_count_)) {
       links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
       peak_relay_count_ = relay_count;
       next_probe_time_ = now + kMinProbeInterval;

@@ -29,12 +29,8 @@ TEST_F(PowerLossTest, WorkersReturnPromptlyToRebootedControllers) {
   EXPECT_LT(restart_nodes({NodeKind::kController, NodeKind::kRelay}, &SimulatedCluster::lose_host), 5s);
 }
 
-// An expected failure: it is skipped while the bug shows.
 TEST_F(PowerLossTest, WorkersWhoseRelaysKeepRunningReturnPromptly) {
-  if (const Duration duration = restart_nodes({NodeKind::kController}, &SimulatedCluster::lose_host);
-      duration >= 5s) {
-    GTEST_SKIP() << "known issue: the workers return after " << to_seconds(duration) << " s, not within 5";
-  }
+  EXPECT_LT(restart_nodes({NodeKind::kController}, &SimulatedCluster::lose_host), 5s);
 }
 
 }  // namespace
