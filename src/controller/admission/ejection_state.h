@@ -47,6 +47,7 @@ class EjectionState {
   [[nodiscard]] bool was_gray_recently(TimePoint now) const {
     return is_gray_ || now - change_time_ < kMinBackoff;
   }
+  [[nodiscard]] bool has_been_gray_since(TimePoint time) const { return is_gray_ && change_time_ <= time; }
   [[nodiscard]] bool has_had_no_worker_since(TimePoint time) const { return worker_loss_time_ <= time; }
   [[nodiscard]] bool is_gray() const { return is_gray_; }
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }

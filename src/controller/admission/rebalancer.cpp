@@ -11,6 +11,8 @@ constexpr Duration kRoundPeriod = 250ms;
 constexpr Duration kWarmUpDuration = 1s;
 // From the request of a hand-over until the target's report includes the stream's viewers.
 constexpr Duration kViewerArrivalDuration = 1s;
+// A relay that is not ejected after being gray for this long cannot be replaced as a whole.
+constexpr Duration kMinGrayDuration = 1s;
 // Every move is a small risk to its stream, so moderate differences are left to new admissions.
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
@@ -27,6 +29,15 @@ bool has_index(const RelayAllocation* relay, std::uint32_t index) {
 }
 
 }  // namespace
+
+bool Rebalancer::Candidate::can_accept_move() const {
+  return relay->has_idle_time() && relay->is_stable() && !relay->lacks_workers() &&
+         move_count < kMaxMoveCountPerRelay;
+}
+
+bool Rebalancer::Candidate::has_capacity(const StreamRecord& stream) const {
+  return RelayAllocations::has_capacity({relay}, load + -relay->primary_load + stream.get_load());
+}
 
 Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
                        StreamInstaller& installer, const Metrics& metrics)
@@ -76,6 +87,12 @@ void Rebalancer::start_moves(bool may_spread_load) {
     }
   }
   const std::size_t max_move_count = moves_.size() + kMaxMoveCount;
+  for (auto& [address, relay] : allocations_.get_all()) {
+    if (relay.is_available() && relay.ejection.has_been_gray_since(runtime_.now() - kMinGrayDuration) &&
+        zones.contains(relay.endpoint.zone())) {
+      drain_gray_relay(relay, zones[relay.endpoint.zone()], max_move_count);
+    }
+  }
   if (zones.size() > 1) {
     return_streams_to_zones(zones, max_move_count);
   }
@@ -107,6 +124,19 @@ void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& ch
   }
 }
 
+void Rebalancer::drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets,
+                                  std::size_t max_move_count) {
+  for (Candidate& target : targets) {
+    while (moves_.size() < max_move_count && target.can_accept_move()) {
+      StreamRecord* stream = select_stream(source, *target.relay);
+      if (stream == nullptr || !target.has_capacity(*stream)) {
+        break;
+      }
+      start_move(*stream, target);
+    }
+  }
+}
+
 void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count) {
   const auto& streams = table_.get_streams();
   auto entry = streams.upper_bound(last_scanned_stream_);
@@ -122,10 +152,8 @@ void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_
     }
     Candidate* best = nullptr;
     for (Candidate& target : zones[zone]) {
-      const StreamLoad added_load = target.load + -target.relay->primary_load + stream.get_load();
       if ((best == nullptr || target.get_utilization() < best->get_utilization()) &&
-          target.relay->has_idle_time() && can_serve(*target.relay, stream) &&
-          RelayAllocations::has_capacity({target.relay}, added_load)) {
+          target.relay->has_idle_time() && can_serve(*target.relay, stream) && target.has_capacity(stream)) {
         best = &target;
       }
     }
@@ -146,8 +174,7 @@ void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t ma
         difference < kMinUtilizationDifference) {
       return;
     }
-    if (!target->relay->has_idle_time() || !target->relay->is_stable() || target->relay->lacks_workers() ||
-        target->move_count == kMaxMoveCountPerRelay) {
+    if (!target->can_accept_move()) {
       candidates.erase(target);
       continue;
     }

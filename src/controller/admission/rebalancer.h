@@ -8,9 +8,10 @@
 namespace privacy_relay::controller {
 
 // Moves the streams that a relay sheds to their standbys. It also moves streams to a relay that carries far
-// less than the others of its zone, typically after a restart or an ejection, and back into their publishers'
-// zones. Such a move has three steps: the relay becomes the candidate, then the standby once it has the face,
-// and after it has warmed up the primary hands the stream over.
+// less than the others of its zone, typically after a restart or an ejection, back into their publishers'
+// zones, and off a gray relay that cannot be ejected. Such a move has three steps: the relay becomes the
+// candidate, then the standby once it has the face, and after it has warmed up the primary hands the stream
+// over.
 class Rebalancer {
  public:
   Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
@@ -41,12 +42,17 @@ class Rebalancer {
     std::size_t move_count = 0;
 
     [[nodiscard]] double get_utilization() const { return relay->get_utilization(load); }
+    [[nodiscard]] bool can_accept_move() const;
+    // True if the relay keeps its failover reserve with `stream` and the planned moves.
+    [[nodiscard]] bool has_capacity(const StreamRecord& stream) const;
   };
   using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
   using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
 
   void start_moves(bool may_spread_load);
   void move_shed_streams(const RelayAllocation& relay, LoadChanges& changes);
+  // Moves streams of `source` as far as each of `targets` keeps its failover reserve.
+  void drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets, std::size_t max_move_count);
   void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
   void start_move(StreamRecord& stream, Candidate& target);

@@ -210,6 +210,23 @@ TEST_F(GrayRelayTest, NoMoreRelaysAreEjectedThanTheRestCanReplace) {
   EXPECT_EQ(count_empty_relays(), 1);
 }
 
+TEST_F(GrayRelayTest, StreamsLeaveARelayThatCannotBeEjectedAsFarAsTheReserveAllows) {
+  constexpr std::size_t kStreamCapacity = 32;
+  options.config.relay.max_frames_per_second = 30 * kStreamCapacity;
+  add_pauses(2);
+  run_scenario();
+  EXPECT_THAT(first_ejections, testing::IsEmpty());
+  const std::set<std::string> gray_relays = report.at("events").at(0).at("nodes");
+  for (const controller::RelaySummary& relay : relays) {
+    if (!gray_relays.contains(relay.endpoint.node_name())) {
+      // The reserve is a quarter of another relay's 16 to 24 streams.
+      EXPECT_GE(relay.primary_stream_count, kStreamCapacity - 6);
+      EXPECT_LE(relay.primary_stream_count, kStreamCapacity - 4);
+    }
+  }
+  EXPECT_EQ(get_field("shed_streams"), 0);
+}
+
 TEST_F(GrayRelayTest, RelayThatReachesNoWorkerIsEjectedAlthoughThatUsesUpTheReserve) {
   options.config.relay.max_frames_per_second = 800;
   run_scenario([&](Duration time) {
