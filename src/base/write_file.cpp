@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -10,8 +11,18 @@
 #include "base/file_descriptor.h"
 
 namespace privacy_relay {
+namespace {
 
-void write_private_file(const std::filesystem::path& path, const std::string& content) {
+bool inherit_owner(int file, int directory, const std::filesystem::path& file_name) {
+  struct stat status {};
+  return geteuid() != 0 || ((fstatat(directory, file_name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ||
+                             fstat(directory, &status) == 0) &&
+                            fchown(file, status.st_uid, status.st_gid) == 0);
+}
+
+}  // namespace
+
+void write_private_file(const std::filesystem::path& path, const std::string& content, FileOwner owner) {
   const std::filesystem::path target = std::filesystem::weakly_canonical(path);
   if (std::filesystem::is_other(target)) {
     throw std::system_error(EINVAL, std::generic_category(),
@@ -21,6 +32,7 @@ void write_private_file(const std::filesystem::path& path, const std::string& co
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   const FileDescriptor directory(open(target.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!file || write(file.get(), content.data(), content.size()) != std::ssize(content) ||
+      (owner == FileOwner::kInherited && !inherit_owner(file.get(), directory.get(), target.filename())) ||
       fsync(file.get()) != 0 || rename(temporary_path.c_str(), target.c_str()) != 0 ||
       fsync(directory.get()) != 0) {
     const int error_number = errno;

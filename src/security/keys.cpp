@@ -4,9 +4,12 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <system_error>
 
 #include "base/read_file.h"
 #include "base/write_file.h"
@@ -61,10 +64,25 @@ void create_private_directory(const fs::path& path) {
   }
 }
 
+// The nodes' user must still be able to read a key directory after root has changed it.
+void write_key_file(const fs::path& path, const std::string& content) {
+  write_private_file(path, content, FileOwner::kInherited);
+}
+
+void create_key_subdirectory(const fs::path& path) {
+  create_private_directory(path);
+  struct stat parent {};
+  if (geteuid() == 0 && (stat(path.parent_path().c_str(), &parent) != 0 ||
+                         lchown(path.c_str(), parent.st_uid, parent.st_gid) != 0)) {
+    throw std::system_error(errno, std::generic_category(),
+                            fmt::format("cannot set the owner of {}", path.string()));
+  }
+}
+
 // The certificate is written last, so its presence implies a complete pair.
 void write_identity(const Identity& identity, const fs::path& certificate_path, const fs::path& key_path) {
-  write_private_file(key_path, identity.format_private_key());
-  write_private_file(certificate_path, identity.format_certificate());
+  write_key_file(key_path, identity.format_private_key());
+  write_key_file(certificate_path, identity.format_certificate());
 }
 
 bool is_store_client(Role role) {
@@ -79,7 +97,7 @@ void create_authorities(const fs::path& key_directory) {
     }
     bundle += read_file(path, kMaxKeyFileBytes);
   }
-  write_private_file(key_directory / kAuthorityBundleFile, bundle);
+  write_key_file(key_directory / kAuthorityBundleFile, bundle);
 }
 
 std::runtime_error make_pair_error(const fs::path& missing_path, const fs::path& existing_path) {
@@ -164,7 +182,7 @@ void copy_private_files(const std::vector<fs::path>& sources, const fs::path& ou
   for (const fs::path& source : sources) {
     const std::string content = read_file(source, kMaxKeyFileBytes);
     create_private_directory(output_directory);
-    write_private_file(output_directory / source.filename(), content);
+    write_key_file(output_directory / source.filename(), content);
   }
 }
 
@@ -242,7 +260,7 @@ void generate_keys(const fs::path& key_directory, const HostsByRole& hosts) {
       std::string secret(kSecretBytes, '\0');
       check_openssl(RAND_priv_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1,
                     "generate a secret");
-      write_private_file(key_directory / file, absl::BytesToHexString(secret) + "\n");
+      write_key_file(key_directory / file, absl::BytesToHexString(secret) + "\n");
     }
   }
 }
@@ -289,10 +307,9 @@ void issue_node_certificate(const fs::path& key_directory, Role role, const std:
   const fs::path node_directory = get_node_directory(key_directory, node_name);
   const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain);
   // Recorded first, so that no certificate exists which revoke_node() would miss.
-  create_private_directory(node_directory.parent_path());
-  create_private_directory(node_directory);
-  write_private_file(node_directory / (identity.format_serial_number() + ".crt"),
-                     identity.format_certificate());
+  create_key_subdirectory(node_directory.parent_path());
+  create_key_subdirectory(node_directory);
+  write_key_file(node_directory / (identity.format_serial_number() + ".crt"), identity.format_certificate());
   create_private_directory(certificate_path.parent_path());
   write_identity(identity, certificate_path, get_key_path(certificate_path));
 }
@@ -324,7 +341,7 @@ void revoke_certificate(const fs::path& key_directory, const fs::path& certifica
         certificate_path.string(), (key_directory / kNodeAuthorityFile).string()));
   }
   bundle.add_revocation(issuer, certificate.get());
-  write_private_file(key_directory / kAuthorityBundleFile, bundle.format_pem());
+  write_key_file(key_directory / kAuthorityBundleFile, bundle.format_pem());
 }
 
 std::size_t revoke_node(const fs::path& key_directory, const std::string& node_name) {
