@@ -102,7 +102,8 @@ void RelayHistory::record_request(const RelayAddress& request) {
     if (previous.disk_id() != request.disk_id()) {
       next_save_time_ = 0;
     }
-    if (previous.disk_id() != request.disk_id() && previous.disk_id() != 0) {
+    // A relay of c7dc7ce reports neither its disk nor its stop, so it may still run elsewhere.
+    if (previous.disk_id() != request.disk_id() && known->second.has_last_request()) {
       add_overlap(relay, std::max(previous.start_unix_nanoseconds(), request.start_unix_nanoseconds()),
                   get_downtime_start(previous) + (previous.has_stopped() ? 0 : kMaxRequestPeriodNanoseconds));
     }
