@@ -221,9 +221,13 @@ bool StoreSupervisor::has_follower(std::size_t leader_index, const std::vector<s
 // must end in the current term, because the token does not cover a vote in an undecided election.
 void StoreSupervisor::deposit_stop_token() {
   try {
-    const std::vector<std::size_t> voter_indexes = list_other_voters(client_.get_supervisor_statuses());
+    std::vector<std::size_t> voter_indexes = list_other_voters(client_.get_supervisor_statuses());
     if (options_.stores.size() != 3 || voter_indexes.empty()) {
       return;
+    }
+    // A supervisor needs 1 s to notice that its etcd has stalled.
+    if (voter_indexes.size() > 1 && !client_.get_etcd_status(voter_indexes[0])) {
+      voter_indexes.erase(voter_indexes.begin());
     }
     const LogSummary log = directory_.read_replicas().at(0).log;
     if (log.last_position.term == log.current_term) {
