@@ -47,7 +47,7 @@ def reset_sockets(run, generator, role, sockets):
 
 
 def get_command(pid):
-    with contextlib.suppress(OSError, IndexError):
+    with contextlib.suppress(OSError, ValueError):
         program, command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:2]
         return "Python" if "python" in program else command
     return None

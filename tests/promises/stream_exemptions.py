@@ -42,8 +42,10 @@ def list_relay_absences(history, relay, outage):
     """The periods of `outage` in which `relay` cannot serve a stream that was placed on it before."""
     faults = [fault for fault in history.list_node_faults("relay") if relay in fault["nodes"] and
               has_overlap([outage], fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)]
+    # end_time waits for /readyz, so it would exempt a resumed relay for as long as that relay has no lease.
     return [(fault["time"] - 0.5, outage[1] if fault["fault"] in STATE_LOSING_FAULTS else
-             fault["end_time"] + RELAY_RECOVERY_SECONDS) for fault in faults]
+             fault["undo_time" if "pause" in fault["fault"] else "end_time"] + RELAY_RECOVERY_SECONDS)
+            for fault in faults]
 
 
 def list_controller_absences(history, controller):
