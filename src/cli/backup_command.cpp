@@ -36,7 +36,7 @@ class StoreSession {
       : loop_(config.key_directory, Role::kController),
         cipher_(loop_, load_face_key(config.key_directory)),
         store_(store::create_etcd_store(loop_, config, metrics_)) {
-    spdlog::set_level(spdlog::level::off);  // The default logger writes to standard output.
+    spdlog::set_level(spdlog::level::warn);
   }
 
   [[nodiscard]] registry::RecordCipher& get_cipher() { return cipher_; }
