@@ -171,11 +171,27 @@ No seed broke P1 to P5. Later commits have no sweep of this size. Seeds that fai
 | Class | Example | Cause | State |
 | --- | --- | --- | --- |
 | Without a leader, a shed stream returns after 6 to 24 s | 440 | A relay scaled the shared pool's utilization as if it were its own, so its limit rose by only 2% a second. | The limiter changed after the last sweep; not confirmed |
-| Black for 5 to 14 s after the controllers' hosts reboot | 1663 | `workers-miss-rebooted-controllers.md` | Open |
+| Black for 5 to 14 s after the controllers' hosts reboot | 1663 | `workers-miss-rebooted-controllers.md` | Fixed |
 | One `not_retained` frame after two moves within 40 ms | 4153 | The subscriber skipped the relay in between. | Fixed |
 | A lost relay's load stayed reserved for 360 s | 4085 | The 180 s began again after the wait for its lease. | Fixed |
 | It stayed reserved for over 90 s | 3051 | The checker was wrong: 180 s are documented. | It now checks that bound |
 | No room for one more stream | 1912, 5899 | In pools of 1 or 2 slots, canaries and the usable fraction leave less than the drawn load assumes. In 104 the estimate was also a third too low. | Open; the load is unchanged |
 | About 1 frame in 1,000 is black without a fault | 3519, 5006 | Slow workers of one slot, mostly with `witness`. Probably a frame and its canary miss the deadline. | Open |
 | An idle pool sheds for 10 s | 1323 | Probably the leader counted streams whose publishers had gone. | Open |
-| One `deadline` frame while relays are replaced; a standby without its stream; a recovery after 6.5 s | 10069, 10411; 10823; 8076 | Not traced | Open |
+| `deadline` frames while relays are replaced | 10069, 10411 | `drain-to-a-new-standby.md` | Open |
+| A standby without its stream | 10823 | `renewed-generation-cancels-standby-replacement.md` | Fixed |
+| A recovery after 6.5 s | 8076 | Not traced | Open |
+
+## The last sweeps
+
+Three sweeps ran on successive versions: 1,261 seeds from 14001, 500 from 16001, and 800 from 17001. Of those, 9, 6 and 3 failed. None broke P1 to P4.
+
+| Seeds | Example | Class | State |
+| --- | --- | --- | --- |
+| 10 | 14294 | A `witness` pool of 2 or 3 slots a worker has no room for one more stream. Later checks of such a run can fail too, because it skips the removal of its overrides. | Open: `SmallWitnessPoolAdmitsSixtyFivePercentOfItsCapacity` |
+| 2 | 14488 | Without a leader, the last stream of a `witness` pool returns after 5.4 and 6.5 s. The leader's cutoff lasts 4 s of that. | Open, without a test of its own |
+| 2 | 15151 | Streams stay shed for 7 and 10 s. The example ends when 5 of 15 streams expire. | Open: `vanished-publishers-count-as-load.md` |
+| 1 | 14766 | **P5:** a stream is admitted to a pool without workers. | Open: `stale-reports-admit-streams.md` |
+| 1 | 16225 | The controllers' hosts lose power, and one relay survives. | Fixed: `workers-miss-rebooted-controllers.md` |
+| 1 | 16493 | With `witness`, the drain of one worker outside the largest failure domain sheds streams. | Open: `ReserveCoversOneWorkerOutsideTheLargestFailureDomain` |
+| 1 | 17518 | `deadline` frames while relays are replaced. | Open: `drain-to-a-new-standby.md` |

@@ -1,4 +1,4 @@
-// Expected failures of admission and shedding. Each is skipped while its bug shows.
+// Expected failures of admission, shedding and drains. Each is skipped while its bug shows.
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -101,6 +101,37 @@ TEST_F(KnownSheddingTest, OldestStreamsAreIntactOneSecondAfterTheirRelayRunsShor
   }
   if (impaired_streams.size() == group.count) {
     GTEST_SKIP() << "known issue: every stream has black frames after the first second";
+  }
+}
+
+TEST_F(KnownSheddingTest, DrainToARelayThatHasJustStartedBlanksNoFrame) {
+  scenario.worker_count = 16;
+  options.network.cpu_costs = kDefaultCpuCosts;
+  scenario.duration = 20s;
+  group.stop = scenario.duration;
+  group.frames_per_second = 10;
+  group.count = 400;
+  bool has_restarted = false;
+  bool is_draining = false;
+  std::function<void(SimulatedCluster&)> advance_restart = [&](SimulatedCluster& cluster) {
+    const SimulatedNode& node = cluster.get_node({NodeKind::kRelay, 1});
+    if (!node.relay) {
+      cluster.replace_node({NodeKind::kRelay, 1});
+      has_restarted = true;
+    } else if (has_restarted && node.relay->is_ready()) {
+      cluster.drain_node({NodeKind::kRelay, 0});
+      is_draining = true;
+      return;
+    }
+    cluster.get_driver().post_task(10ms, [&] { advance_restart(cluster); });
+  };
+  run_scenario([&](ScenarioRun& run) {
+    run.get_cluster().drain_node({NodeKind::kRelay, 1});
+    advance_restart(run.get_cluster());
+  });
+  ASSERT_TRUE(is_draining);
+  if (const std::size_t late_count = black_streams[BlackReason::kDeadline].size(); late_count > 0) {
+    GTEST_SKIP() << "known issue: " << late_count << " streams have frames that miss the deadline";
   }
 }
 
