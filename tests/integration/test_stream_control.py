@@ -20,6 +20,8 @@ def test_stream_is_served_in_its_zone_and_returns_after_a_crash(start_cluster):
     relay.kill()
     relay.start("--zone", "east")
     wait_until(lambda: cluster.find_leader().get_json("/v1/status")["ready_relay_count"] == 3)
+    # Until the relay reports a majority of the controllers, admission prefers the other zone.
+    wait_until(lambda: "reach no majority" not in str(cluster.find_leader().get_json("/v1/overview")))
     start_admitted_publisher(cluster, 1, "--zone", "east")
     assert get_primary(cluster) is relay
     relay.kill()
