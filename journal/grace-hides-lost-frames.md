@@ -14,6 +14,8 @@
   Now every opening goes to the log of stream ends, and `UNKNOWN_STREAM` names the skipped stream too. Storing it only when the stream times out would save writes, but lose it with the leader.
   It costs 20 bytes for each stream, in the log's existing batches, and halves the number of streams that the store's log covers, to 100,000. Under a leader of an earlier release, no skipped stream is reported.
   One unit test had an expired grant resume after a newer stream had been opened and had gone without an end. That replacement is now final, like any other, and the test checks the takeover before the opening.
+- **Before the first frame.** A further model test missed a stream that began during `--wait`, and one behind a stream without frames, which the leader kept naming instead. The search now
+  starts after the leader's last grant at the beginning of the wait, and later after the last stream subscribed to (`grace_misses_first_stream.py`).
 - **An answer that was never given.** The end of a stream counted as the answer that no later one exists, so a `--grace` below 5 s needed none, and an answer was dated from its reading, also after a suspension.
   An answer is now dated from the start of its attempt. A `--grace` that is shorter than one request to the controllers therefore exits with 1.
 - **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume`, `skip`, `election` and `unanswered`, and `grace_misses_abandoned_stream.py`.

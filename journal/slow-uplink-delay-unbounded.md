@@ -10,4 +10,6 @@
   A limit now starts only if the latency grows on the new connection (`longer_path_throttles_publisher.py`).
 - **Result.** In 8 streams of each client, the latest visible frame is 3.0 to 3.9 s late, and the latest black one 4.5 to 6.3 s, both in the first seconds.
 - **Cost.** A move during a limit drops the frames of two acknowledgments.
+- **Open.** After a change from 30 ms to 800 ms, a further model test saw up to 97 black frames about 7 s later (`longer_path_throttles_publisher.py --round_trip=0.8`). Commit c7dc7ce had none.
+  The likely cause, from reading: TCP's slow start makes the latency grow for longer than the interval, which still has the old path's latency. Using the new connection's latency would undo the second fix. No other was tried.
 - **Tests.** `tests/regressions/slow_uplink_delay_unbounded.py`, also with `--python`, and `UplinkControllerTest.QueueOfThePreviousConnectionIsNotTakenForThePathsLatency`.

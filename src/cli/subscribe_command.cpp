@@ -78,7 +78,12 @@ class SubscribeJob : private SubscriptionHandler {
 
  private:
   void start_subscription() {
-    options_.wait_start_stream = subscription_ ? subscription_->get_wait_start_stream() : StreamId{};
+    if (is_subscribed_) {
+      // If it had no frame, it is not previous_stream, and the leader would name it instead of a skipped one.
+      options_.wait_start_stream = newest_stream_;
+    } else if (subscription_) {
+      options_.wait_start_stream = subscription_->get_wait_start_stream();
+    }
     subscription_time_ = client_.loop.now();
     subscription_ = subscriber_.subscribe(options_, *this);
   }
@@ -89,7 +94,7 @@ class SubscribeJob : private SubscriptionHandler {
 
   void on_stream_skipped(StreamId stream) override {
     // A stream that was replaced before its first frame does not become previous_stream.
-    if (stream > newest_stream_ && frame_count_ > 0 && skipped_stream_ == StreamId{}) {
+    if (stream > newest_stream_ && flags_.grace_seconds > 0 && skipped_stream_ == StreamId{}) {
       skipped_stream_ = stream;
     }
   }

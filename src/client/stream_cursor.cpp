@@ -162,7 +162,7 @@ void StreamCursor::request_location() {
 }
 
 void StreamCursor::record_wait_start(const wire::PlacementResponse& response) {
-  if (wait_start_time_ && wait_start_stream_ == StreamId{}) {
+  if (wait_start_time_ && wait_start_stream_ == StreamId{} && previous_stream_ == StreamId{}) {
     wait_start_stream_ = StreamId{response.last_stream_id()};
   }
 }

@@ -52,8 +52,8 @@ class SubscriptionHandler {
   // No leading controller has located the stream for 10 s. The subscription retries, and fails with
   // UNAVAILABLE after 60 s in total.
   virtual void on_locate_retry(const wire::Error& /*cause*/) {}
-  // `stream` was opened after previous_stream, but a later stream or none was located: it was replaced, or
-  // its publisher vanished. In the latter case it may still resume.
+  // `stream` was opened after previous_stream and wait_start_stream, but a later stream or none was located:
+  // it was replaced, or its publisher vanished. In the latter case it may still resume.
   virtual void on_stream_skipped(StreamId /*stream*/) {}
   // A relay has accepted the subscription. The first frame will have `first_sequence`. It is repeated, before
   // any frame, if that stream is never opened and another stream of the creator is live.
@@ -77,7 +77,8 @@ class Subscription {
   [[nodiscard]] virtual const wire::Placement& get_placement() const = 0;
   // Permits subscribing to this stream again after the token has expired. Empty until a relay has sent it.
   [[nodiscard]] virtual const std::string& get_stream_token() const = 0;
-  // Streams with a higher ID have started after wait_start_time. 0 until a leader has answered.
+  // Streams with a higher ID have started after wait_start_time. 0 until a leader has answered a subscription
+  // without previous_stream.
   [[nodiscard]] virtual StreamId get_wait_start_stream() const = 0;
 };
 

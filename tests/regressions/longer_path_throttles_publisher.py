@@ -3,7 +3,8 @@
 The C++ and the Python client each publish on a link with a round trip of 30 ms, and then get a new address
 and a round trip of 600 ms, as on a satellite link. The script fails if over 10% of the frames that they
 publish 7 to 17 s after the change are black.
-With --control the round trip is 600 ms from the start, and only the address changes.
+--round_trip=SECONDS replaces the 600 ms.
+With --control the round trip is that long from the start, and only the address changes.
 """
 
 import time
@@ -11,15 +12,15 @@ import time
 from harness.case import run_main
 from harness.client_processes import Viewer, start_stream
 from harness.cluster import create_cluster
-from harness.environment import IS_CONTROL
+from harness.environment import IS_CONTROL, get_option
 from harness.outcome import require_condition
 from harness.phone_link import PhoneLink
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=35)]
+VARIANTS = [Variant(seconds=35), Variant("--round_trip=0.8", seconds=35, xfail="intermittent")]
 
 
-LONG_ROUND_TRIP, FRAME_COUNT, MEASURED_FRAME_COUNT = 0.6, 600, 300
+LONG_ROUND_TRIP, FRAME_COUNT, MEASURED_FRAME_COUNT = get_option("round_trip", 0.6), 600, 300
 
 
 def main():

@@ -13,18 +13,13 @@ from harness.client_processes import start_command
 from harness.clock import wait_until
 from harness.cluster import create_cluster
 from harness.environment import IS_CONTROL, get_option
-from harness.operations import start_nodes, wait_for_admission
+from harness.operations import count_locate_refusals, start_nodes, wait_for_admission
 from harness.outcome import require_condition
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=15)]
 IS_RACE_CASE = get_option("case", "") == "race"
-
-
-def count_locate_refusals(cluster, leader):
-    metrics = cluster.get_metrics(leader)
-    return sum(count for key, count in metrics.items() if '"locate"' in key and '"unknown_stream"' in key)
 
 
 def count_missed_streams(cluster, creators):

@@ -164,7 +164,7 @@ PlacementService::Respond PlacementService::add_stream_history(const wire::Locat
   if (!leader_ || request.stream_id() != 0) {
     return respond;
   }
-  const StreamId previous_stream{request.previous_stream_id()};
+  const StreamId previous_stream{std::max(request.previous_stream_id(), request.wait_start_stream_id())};
   const StreamId next_stream =
       previous_stream == StreamId{}
           ? StreamId{}

@@ -94,3 +94,8 @@ def accept_refusal(result):
     exit_code, _, output = result
     require_condition(exit_code > 0 and output and not IS_CONTROL, f"a command returned {result}")
     return False
+
+
+def count_locate_refusals(cluster, leader):
+    metrics = cluster.get_metrics(leader)
+    return sum(count for key, count in metrics.items() if '"locate"' in key and '"unknown_stream"' in key)
