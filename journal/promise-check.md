@@ -53,6 +53,21 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 | `visible again` allowed 5 s for a publisher that is cut off from both relays. It reports each only after a connect timeout of 4 s; two streams needed 5.1 s, and one over 8 s. | 13 s for that partition. No run has yet cut off both relays for that long. |
 | `liveness` required a new stream, although the streams that continued exceeded the limit of a pool whose largest domain had 71% of its capacity | Where the domains limit the pool, `P5 refusals` decides |
 
+### Pictures
+
+Three runs with `--extended`, on a shared host. The nodes had 4 cores for 8 worker slots, which is half of what [video.md](../docs/video.md#capacity) requires. None showed a stranger or a deleted face.
+
+| Commit | Seed | Seconds, options | Black under tolerated faults | Cause |
+| --- | --- | --- | --- | --- |
+| `25d8aae` | 4121834048 | 300, `--infrastructure` | 6 of 944 | All missed the deadline while other processes, such as compilers at idle priority, filled the nodes' cores. The mean slot time was then 45 to 55 ms instead of 35. |
+| `983a99d` | 4121834048 | The same | 1 of 998 | Two frames and their hedges ran at once, with slot times of about 70 ms |
+| `983a99d` | 1647729166 | 420 | 2 of 891 | One had a stalled worker and [no hedge](uneven-service-time-prevents-hedges.md). The other had no fault and no hedge, while the cores were 88% busy. |
+
+All three miss the limit of 0.1%. In the last, the workers' threads waited for a core for a median of 8 ms around the frames that took under 60 ms, and of 108 ms around those that took over 100 ms.
+
+That run also failed `P3` three times, where the check was wrong. It took every answer of a worker with `bit_flip` for faulty. A detector's answer consists mostly of embeddings, in which most bits change no match, so such
+a worker rightly passes most canaries. With pictures, `bit_flip` now counts as intermittent, and `P3 intermittent` applies, which it did not before. All three records pass it.
+
 ### The short run
 
 It ignored 28 checks, and now enforces all. `black reason` needs no allowance. The others have a limit on time, and are excused only near a stall that

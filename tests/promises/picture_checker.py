@@ -31,6 +31,7 @@ class PictureChecker(Checker):
         self.check_processes()
         override_checks.check_forced_black(self)
         quarantine_checks.check_constant_faults(self)
+        quarantine_checks.check_intermittent_faults(self)
         recovery_checks.check_standby_probes(self)
         visibility_checks.run_checks(self)
 

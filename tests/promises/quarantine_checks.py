@@ -14,13 +14,18 @@ DETECTION_SECONDS = 1 + MAX_QUARANTINE_SECONDS
 MIN_QUARANTINE_GAP_SECONDS = 0.7
 
 
+def is_fault_constant(history, fault):
+    """Whether every answer is faulty. Most bits of a detector's answer change an embedding imperceptibly."""
+    return fault["probability"] == 1 and not (history.has_pictures and fault["fault"] == "bit_flip")
+
+
 def check_constant_faults(checker):
-    """With probability 1, every canary fails that arrives after the first sample.
+    """Every canary fails that arrives after the first sample.
 
     A worker that gets no canary has a deadline too, since a relay that never probed would otherwise pass.
     """
     for fault in checker.history.faults["worker"]:
-        for node, samples in fault["samples"].items() if fault["probability"] == 1 else ():
+        for node, samples in fault["samples"].items() if is_fault_constant(checker.history, fault) else ():
             canary_time = next((earlier["time"] for earlier, later in itertools.pairwise(samples)
                                 if later["canary_count"] > earlier["canary_count"]), math.inf)
             deadline = min(canary_time + MAX_QUARANTINE_SECONDS, samples[0]["time"] + DETECTION_SECONDS)
@@ -68,7 +73,7 @@ def check_intermittent_faults(checker):
     """Such a worker can pass later canaries, so it must be without frames for one quarantine."""
     history = checker.history
     for fault in (fault for fault in history.faults["worker"]
-                  if fault["probability"] < 1 and fault["samples"]):
+                  if fault["samples"] and not is_fault_constant(history, fault)):
         end_time = (min(samples[-1]["time"] for samples in fault["samples"].values()) -
                     MAX_QUARANTINE_SECONDS - MIN_QUARANTINE_GAP_SECONDS)
         canary_times = {}

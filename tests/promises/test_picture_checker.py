@@ -4,7 +4,8 @@ import pytest
 from history import BLACK_HASHES
 from picture_checker import PictureChecker
 from picture_content import HEADER, PORTRAIT_SIZE, WIDTH, create_input, describe_output, get_portrait_position
-from synthetic_record import create_event, create_start_event
+from synthetic_record import (create_event, create_fault_events, create_start_event, create_worker_samples,
+                              create_wrong_canary_event)
 
 
 def create_output(sequence, people):
@@ -45,3 +46,14 @@ def test_creator_may_be_hidden_for_ten_frames_after_a_black_one(hidden_count, is
         events += [create_event("input", 4 + index, stream=1),
                    create_event("output", 4.1 + index, stream=1, hash=output_hash, visible=visible)]
     assert ("creator visible" in PictureChecker(events).violations) == is_violation
+
+
+@pytest.mark.parametrize("fault, wrong_canary_times, expected_checks", [
+    ("echo", [], {"P3"}), ("bit_flip", [], set()), ("bit_flip", [6], {"P3 intermittent"})])
+def test_flipped_bit_must_interrupt_traffic_only_after_a_wrong_canary(fault, wrong_canary_times,
+                                                                      expected_checks):
+    events = [create_start_event(verifier="regions"), *create_worker_samples("worker-0", 100),
+              *create_fault_events("worker", fault, ["worker-0"], 5, 12),
+              *map(create_wrong_canary_event, wrong_canary_times)]
+    violations = PictureChecker(sorted(events, key=lambda event: event["time"])).violations
+    assert {check for check in violations if check.startswith("P3")} == expected_checks
