@@ -115,6 +115,12 @@ std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& r
       get_admitted_frames_per_second() + added <= std::max(limit, recent_frame_limit_)) {
     return make_retry_error(wire::UNAVAILABLE, "the leader is still measuring the worker pool's capacity");
   }
+  // The predecessor's streams that no inventory has listed may have ended.
+  if (get_admitted_frames_per_second() - get_unreported_frames_per_second() + added <=
+      std::max(limit, recent_frame_limit_)) {
+    return make_retry_error(wire::UNAVAILABLE,
+                            "the leader still reserves capacity for its predecessor's streams");
+  }
   return make_retry_error(
       wire::NO_CAPACITY,
       fmt::format(
