@@ -2,7 +2,7 @@
 
 Streams fill the pool, the controllers and the store are killed, the streams end, and those nodes restart.
 The script fails if a new stream is then refused because the pool is full. With --control the streams end
-before the outage.
+before the outage. --max_seconds=N also fails if the admission comes over N s after the restart.
 """
 
 import time
@@ -10,14 +10,15 @@ import time
 from harness.case import run_main
 from harness.clock import get_time
 from harness.cluster import LocalCluster
-from harness.environment import IS_CONTROL
+from harness.environment import IS_CONTROL, get_option
 from harness.load import Load
 from harness.operations import kill_nodes, start_nodes_without_waiting, wait_for_lease_groups
 from harness.outcome import require_condition
 from harness.summaries import require_admission_or_refusal
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30)]
+VARIANTS = [Variant(seconds=30), Variant("--max_seconds=5", seconds=30, xfail="intermittent")]
+MAX_SECONDS = get_option("max_seconds", 0)
 SETTINGS = "worker.slot_count = 2\nworker.service_median_ms = 20\nworker.service_p99_ms = 25"
 
 
@@ -49,7 +50,7 @@ def main():
         require_condition(result.returncode == 0, f"no stream was admitted within 20 s: {result.stderr}")
         print(f"the first stream was admitted {get_time() - restart_time:.1f} s after the restart, "
               f"after {len(refusals)} refusals", *refusals[-1:])
-        return bool(refusals)
+        return bool(refusals) or 0 < MAX_SECONDS < get_time() - restart_time
 
 
 if __name__ == "__main__":
