@@ -6,4 +6,4 @@
 - **Fix.** Any earlier request with another disk ID counts, also none.
 - **Cost.** c7dc7ce does not report its stop either, so `audit` confirms nothing for 210 s after each relay's upgrade. The same test showed that it confirms no period before the
   upgrade at all, which is right; the changelog had understated that.
-- **Test.** `tests/regressions/audit_confuses_relay_of_previous_release.py`.
+- **Test.** `tests/regressions/audit_confuses_relays_of_one_name.py --earlier=c7dc7ce`.

@@ -14,6 +14,7 @@ namespace privacy_relay::audit {
 inline constexpr const char* kContentType = "application/x-protobuf";
 // On a controller.
 inline constexpr const char* kSealsPath = "/audit/seals";
+inline constexpr Duration kSealPeriod = 2s;  // Between two requests of a relay.
 inline constexpr const char* kRelaysPath = "/audit/relays";
 // On a relay.
 inline constexpr const char* kBlocksPath = "/audit/blocks";

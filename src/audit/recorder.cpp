@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kBlockPeriod = 100ms;
 // A request costs about the same CPU time whatever its size (journal/audit-log.md).
 constexpr std::size_t kBlockPeriodsPerCopy = 4;
-constexpr Duration kSealPeriod = 2s;
 constexpr Duration kExitTimeout = 300ms;
 constexpr std::size_t kMaxWaitingTasks = 64;
 

@@ -49,7 +49,9 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
 SealResponse SealService::handle_request(const SealRequest& request) {
   const RelayAddress& relay = request.relay();
   history_.record_request(relay);
-  if (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name())) {
+  // A relay without an address has no log, and so stores no copies.
+  if (!relay.http_address().empty() &&
+      (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name()))) {
     contacts_[relay.name()] = {relay, runtime_.now()};
   }
   SealResponse response;

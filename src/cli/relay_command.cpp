@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "audit/recorder.h"
+#include "audit/relay_announcer.h"
 #include "base/address.h"
 #include "base/lock_file.h"
 #include "cli/command.h"
@@ -111,7 +112,7 @@ class RelayThread {
 };
 
 std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config& config,
-                                                       const RelayFlags& flags, std::uint64_t disk_id) {
+                                                       const RelayFlags& flags, audit::RelayAddress relay) {
   if (config.relay.audit_max_bytes == 0) {
     return nullptr;
   }
@@ -119,9 +120,6 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
   if (http_address.host == "0.0.0.0" || http_address.host == "::") {
     http_address.host = parse_address(flags.get_advertised_address()).host;
   }
-  audit::RelayAddress relay;
-  relay.set_name(flags.name);
-  relay.set_disk_id(disk_id);
   relay.set_failure_domain(flags.failure_domain);
   relay.set_http_address(format_address(http_address));
   return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
@@ -140,8 +138,15 @@ void run_relay(const RelayFlags& flags) {
   std::string lock_name = fmt::format("relay-{}.lock", flags.name);
   std::ranges::replace(lock_name, '/', '_');
   const std::optional<LockFile> lock = try_acquire_lock_file(config.state_directory / lock_name);
-  const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(
-      node, config, flags, lock ? lock->get_disk_id() : node.get_loop().generate_random());
+  audit::RelayAddress audit_identity;
+  audit_identity.set_name(flags.name);
+  audit_identity.set_disk_id(lock ? lock->get_disk_id() : node.get_loop().generate_random());
+  const std::unique_ptr<audit::Recorder> recorder =
+      create_audit_recorder(node, config, flags, audit_identity);
+  std::optional<audit::RelayAnnouncer> announcer;
+  if (!recorder) {
+    announcer.emplace(node.get_loop(), config, audit_identity);
+  }
   std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
   std::vector<std::unique_ptr<RelayThread>> threads;
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {

@@ -3,6 +3,8 @@
 Three of five relays are cut off from the controllers, and a replaced stream continues on them. New relays
 with empty disks start on other hosts under the same names. `audit` takes their logs for those of the cut-off
 relays. --control gives the new relays other names.
+--earlier=c7dc7ce: the first five relays are of that release. --earlier=without_log: they have no audit log.
+The two that are not cut off then restart with the defaults.
 """
 
 import json
@@ -12,18 +14,33 @@ from audit_trusts_lowered_max_outage import MARGIN_SECONDS, WINDOW_SECONDS, run_
 from harness.case import run_main
 from harness.clock import get_time
 from harness.cluster import LocalCluster, create_pairs
-from harness.environment import IS_CONTROL
+from harness.environment import IS_CONTROL, find_release_binary, get_option
 from harness.faces import register_face
 from harness.operations import start_nodes, wait_for_lease_groups
 from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=70)]
+VARIANTS = [
+    Variant(seconds=70),
+    Variant("--earlier=c7dc7ce", seconds=60),
+    Variant("--earlier=without_log", seconds=60),
+]
+EARLIER_KIND = get_option("earlier", "")
+
+
+def configure_earlier_relays(cluster):
+    config_path = cluster.directory / "without-log.toml"
+    config_path.write_text(cluster.config_path.read_text() + "[relay]\naudit_max_bytes = 0\n")
+    for name in cluster.list_nodes("relay"):
+        if EARLIER_KIND == "without_log":
+            cluster.commands[name][3] = str(config_path)
+        elif EARLIER_KIND:
+            cluster.commands[name][0] = find_release_binary(EARLIER_KIND)
 
 
 def main():
-    with LocalCluster(5, 3, is_routed=True) as cluster:
+    with LocalCluster(5, 3, is_routed=True, prepare_directory=configure_earlier_relays) as cluster:
         register_face(cluster, 1)
         wait_for_lease_groups(cluster)
         old_publisher = RecordedPublisher(cluster, 1).wait_until_open()
@@ -38,6 +55,11 @@ def main():
         cluster.set_blocked_pairs(create_pairs(cut_off_relays, other_nodes))
         time.sleep(6)
         start_nodes(cluster, new_relays)
+        remaining_relays = set(cluster.list_nodes("relay")) - {*cut_off_relays, *new_relays}
+        for name in sorted(remaining_relays) if EARLIER_KIND else []:
+            cluster.terminate_nodes([name])
+            cluster.commands[name][:4] = cluster.commands[new_relays[0]][:4]
+            start_nodes(cluster, [name])
         new_publisher = RecordedPublisher(cluster, 1).wait_until_open()
         center_time = get_time() + MARGIN_SECONDS
         time.sleep(2 * MARGIN_SECONDS)
