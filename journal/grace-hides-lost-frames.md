@@ -17,5 +17,7 @@
 - **Before the first frame.** A further model test missed a stream that began during `--wait`, and one behind a stream without frames, which the leader kept naming instead. The search now
   starts after the leader's last grant at the beginning of the wait, and later after the last stream subscribed to (`grace_misses_first_stream.py`).
 - **An answer that was never given.** The end of a stream counted as the answer that no later one exists, so a `--grace` below 5 s needed none, and an answer was dated from its reading, also after a suspension.
-  An answer is now dated from the start of its attempt. A `--grace` that is shorter than one request to the controllers therefore exits with 1.
+  An answer is now dated from the start of its attempt.
+  That made `--grace 3` fail after a change of leader, whose successor denies no stream for 5 s, as a further model test found; `--grace 6` had always done so. The command now waits up to 10 s
+  beyond the grace period for the answer, so without controllers it exits that much later (`grace_fails_after_change_of_leader.py`).
 - **Test.** `tests/regressions/grace_hides_lost_frames.py`, also with `--case=resume`, `skip`, `election` and `unanswered`, and `grace_misses_abandoned_stream.py`.

@@ -18,9 +18,11 @@ constexpr Duration kWaitPollPeriod = 100ms;
 // A shorter stall of the publisher only freezes the picture. A media server drops a source after 10 s of
 // silence.
 constexpr Duration kMaxStall = 5s;
-// At the end of --grace, an answer that the creator has no later stream may be this old. It outlasts an
-// election.
+// At the end of --grace, an answer that the creator has no later stream may be this old.
 constexpr Duration kMaxAnswerAge = 5s;
+// How long the command then waits for a newer one. It outlasts an election, and the 5 s for which the new
+// leader denies no stream.
+constexpr Duration kAnswerTimeout = 10s;
 constexpr Duration kSignalPollPeriod = 50ms;
 // Longer than the encoder may take to complete its output.
 constexpr auto kFinishTimeout = 20s;
@@ -185,6 +187,7 @@ class SubscribeJob : private SubscriptionHandler {
     if (flags_.grace_seconds > 0) {
       stream_failure_.reset();
       request_failure_.clear();
+      answer_deadline_.reset();
       grace_deadline_ = client_.loop.now() + std::chrono::seconds(flags_.grace_seconds);
       // Before the first frame, the stream may be a grant that no publisher opens.
       grace_deadline_ = frame_count_ == 0 ? std::max(grace_deadline_, wait_deadline_) : grace_deadline_;
@@ -232,6 +235,12 @@ class SubscribeJob : private SubscriptionHandler {
     is_resuming_ = options_.placement.has_value();
   }
 
+  // True if the last stream has ended normally, but no recent answer says that the creator has no later one.
+  [[nodiscard]] bool is_answer_missing() const {
+    return stream_failure_ == "" && request_failure_.empty() &&
+           client_.loop.now() - answer_time_ > kMaxAnswerAge;
+  }
+
   // Empty if the last stream has ended normally, and the creator has no later one.
   [[nodiscard]] std::string describe_grace_failure() const {
     if (!stream_failure_) {
@@ -241,7 +250,7 @@ class SubscribeJob : private SubscriptionHandler {
       return request_failure_;
     }
     // While a grant waits for its publisher, there is no answer either.
-    if (stream_failure_->empty() && !next_sequence_ && client_.loop.now() - answer_time_ > kMaxAnswerAge) {
+    if (is_answer_missing() && !next_sequence_) {
       return "UNAVAILABLE: the cluster did not answer whether the creator has started another stream";
     }
     return *stream_failure_;
@@ -254,6 +263,14 @@ class SubscribeJob : private SubscriptionHandler {
 
   void fill_output() {
     if (filler_time_ == grace_deadline_) {
+      const TimePoint now = client_.loop.now();
+      if (!answer_deadline_) {
+        answer_deadline_ = next_sequence_ ? now : now + kAnswerTimeout;
+      }
+      if (is_answer_missing() && now < *answer_deadline_) {
+        grace_timer_->arm_at(now + kWaitPollPeriod);
+        return;
+      }
       failure_ = describe_grace_failure();
       client_.loop.stop();
       return;
@@ -273,6 +290,7 @@ class SubscribeJob : private SubscriptionHandler {
   std::unique_ptr<Timer> grace_timer_;
   TimePoint wait_deadline_;
   TimePoint grace_deadline_;
+  std::optional<TimePoint> answer_deadline_;  // Set at grace_deadline_.
   TimePoint filler_time_;
   TimePoint subscription_time_;  // When subscription_ started.
   // Set from the end of a stream to the next frame. It is empty after a normal end.

@@ -31,7 +31,7 @@ VARIANTS = [
     Variant("--case=resume", seconds=30),
     Variant("--case=skip", seconds=20),
     Variant("--case=election", seconds=25),
-    Variant("--case=unanswered", seconds=15),
+    Variant("--case=unanswered", seconds=25),
 ]
 IS_RESUME_CASE = get_option("case", "") == "resume"
 

@@ -24,7 +24,8 @@ namespace privacy_relay::controller {
 // until it is there (journal/stream-ends.md).
 class StreamEndLog {
  public:
-  // About 20 MB, and 100 minutes of 40,000 streams that last 20 minutes each.
+  // About 20 MB, and 100 minutes of 40,000 streams that last 20 minutes each. The store counts openings
+  // too, so a restarted controller gets the last 50 minutes.
   static constexpr std::size_t kMaxEndCount = 200'000;
   // Batches have the keys kKeyPrefix + "/" + 16 hexadecimal digits. A value at kKeyPrefix itself, which
   // release 0.2.0 wrote, is the first batch.
