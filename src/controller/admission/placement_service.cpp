@@ -148,10 +148,9 @@ bool PlacementService::handle_request(const wire::LocateRequest& request, Respon
   const StreamId stream{request.stream_id()};
   const auto credential = authorize_request(
       {Action::kSubscribe, creator, request.token(), stream, request.stream_token()}, reply);
-  if (credential && leader_ && stream == StreamId{} && request.previous_stream_id() != 0 &&
-      !ends_.is_loaded()) {
-    send_refusal(reply,
-                 make_unavailable_error("the leader has not read which streams follow previous_stream_id"));
+  const bool is_log_needed = request.previous_stream_id() != 0 || request.wait_start_stream_id() != 0;
+  if (credential && leader_ && stream == StreamId{} && is_log_needed && !ends_.is_loaded()) {
+    send_refusal(reply, make_unavailable_error("the leader has not read the creator's ended streams yet"));
   } else if (credential) {
     locate_stream(creator, stream == StreamId{} && leader_ ? leader_->find_missed_stream(request) : stream,
                   *credential, reply);
