@@ -26,3 +26,6 @@ as black, exited with 0 and missed the next one (`paused_follower_redates_stream
 The fix compares stream IDs instead of times. A leader that cannot have a successor tells the subscriber its last granted ID, also with `UNKNOWN_STREAM` and `UNAVAILABLE`. Every higher ID was granted
 after the wait began, so any later leader can select such a stream from the stored ends. It costs two optional fields. A subscriber that no leader has answered before the stream's grant still depends on the
 leader's own dates. `waiting_subscriber_misses_stream_before_election.py` shows the fix.
+
+That rest is **open**: an independent model test showed it with a suspended subscriber and two elections (`unanswered_wait_misses_stream.py`). Such a subscriber has no stream ID to compare, and hosts do not
+compare clocks. Failing every wait that began without a leader would fail correct recordings. No fix was built.
