@@ -117,5 +117,49 @@ One run of each commit, alternately, without steal. `uneven_relays` was not comp
 
 - **`gray_relays_beyond_reserve` misses without steal too.** c7dc7ce ejected both gray relays, at 12.9 and 13.2 s, and had no blank after 14 s. c780784 ejected one, at 13.6 s, and
   the other not before the load ended. It kept losing about 1,300 frames a second; 144 streams that never moved had 23,694 of the 33,654 blanks. The scenario expects one relay to stay,
-  and c7dc7ce's earlier runs had 8,891 to 12,041 per million. The responsible commit is not known; b328a12 changed when a relay is ejected.
-- **The miss of `popular_stream` did not recur.** The generator's longest lag was 45 and 52 ms on c780784, and 9 ms on c7dc7ce. That is not explained.
+  and c7dc7ce's earlier runs had 8,891 to 12,041 per million. The cause is in [gray-relay-beyond-reserve.md](gray-relay-beyond-reserve.md).
+- **The miss of `popular_stream` did not recur.** The generator's longest lag was 45 and 52 ms on c780784, and 9 ms on c7dc7ce. See [below](#popular_stream).
+
+## A gray relay beyond the reserve
+
+c7dc7ce and 25d8aae ran alternately. [docs/scenario-results.md](../docs/scenario-results.md#commit-5e090fc) has all runs of the fix, including the other scenarios.
+
+| Commit | Blanks per million | Longest run, ms | Shed streams | Moved streams | Steal, % |
+| --- | --- | --- | --- | --- | --- |
+| c7dc7ce | 10,207 / 9,308 / 15,898 | 1,100 / 1,167 / 1,100 | 96 / 138 / 153 | 466 / 473 / 486 | 0.2 / 0.0 / 0.0 |
+| 25d8aae | 21,602 / 16,787 / 20,957 | 267 / 1,000 / 133 | 0 / 106 / 0 | 386 / 382 / 384 | 0.0 / 0.0 / 0.0 |
+| With the fix | 5,017 / 6,107 / 11,741 / 20,702 | 133 / 233 / 167 / 1,800 | 0 / 0 / 0 / 83 | 494 / **502** / 427 / 394 | 0.4 / 2.3 / 5.4 / 11.9 |
+| c7dc7ce, simulated, seeds 44 and 1 | 10,005 / 17,643 | 700 / 700 | 159 / 209 | 435 / 435 | |
+| 25d8aae, simulated, seeds 44 and 1 | 23,834 / **27,769** | 100 / 100 | 0 | 264 / 237 | |
+| With the fix, simulated, seeds 44, 1, 2 and 3 | 11,402 / 9,469 / 11,576 / 11,436 | 100 | 0 | 379 / 398 / 374 / 375 | |
+
+Two more runs of the fix missed, on a host whose next runs had 17 and 27% steal. One had 139,810 blanks per million and 706 moved streams, after healthy relays lacked CPU time from 29.4 s. The other had
+about 52,000 missed deadlines, most of them from 30 s; its totals were not kept. The fix loads the healthy relays more than 25d8aae did, and the two were not compared under such steal.
+Why the run with 502 moved more streams than the gray relays' usual 466 is not known. It had no ejection.
+
+## Later traces
+
+### throttled_relay
+
+In three runs of 5e090fc the relay was ejected 0.59, 0.59 and 0.70 s after the fault began, and its frames were lost until then. The limit equals 0.45 s of all its frames. Not changed: a faster judgment would
+move more streams for shared stalls.
+
+### crowd_bursts_large
+
+In two runs of 5e090fc, the longest leg of each of the 393 and 249 late frames was in the relay and its workers, with a mean of 138 ms. The generator added 5 ms and the clients' connections 10 ms.
+So the burst's queue uses up the deadline, as described [above](#open), and the generator's lag is not the main cause.
+
+### popular_stream
+
+The load generator publishes 1 s after an admission even if the stream is not open yet. In both runs of the fix, the longest delay jumped at 2.3 or 2.4 s, to 508 and 1,397 ms, and then fell by 100 ms in each 100 ms,
+as it does for frames that wait for one event. The second run still had such frames after the warm-up. The likely cause is the queue of the 500 viewers' 1,000 handshakes.
+
+A copy with 30 streams ran 16 times on each build, alternately, on four cores of a busy machine:
+
+| Build | Runs with a delay over 500 ms | Over 1 s |
+| --- | --- | --- |
+| c7dc7ce | 3 | 0 |
+| 5e090fc | 7 | 4 |
+| 5e090fc, starting the oldest accepted handshake first | 4 | 1 |
+
+So c7dc7ce has the delay too. [Starting the newest handshake first](handshake-livelock.md) may lengthen it, but these counts do not prove that, and that order ends a livelock. Not changed.
