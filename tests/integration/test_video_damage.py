@@ -166,7 +166,7 @@ def test_lost_key_frame_of_a_scene_cut(tmp_path, key_index, lost_range):
 
 
 def test_dropped_reference_ends_a_run_of_b_frames(tmp_path):
-    """The limit of 30 frames/s drops every reference. The B-frames that are held at the end are obscured."""
+    """The limit of 30 frames/s drops every reference. Held B-frames would be obscured at the end."""
     path = tmp_path / "clip.mkv"
     run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=60,noise=alls=20:allf=t", "-frames:v", 57,
                *X264, "-bf", 3, "-b_strategy", 0, path)

@@ -29,6 +29,16 @@ def test_delay_is_unbounded_only_for_a_stream_without_its_relays(relay_indexes, 
     assert has_failed("P2 delay", events) == is_violation
 
 
+def test_resumed_relay_is_not_exempt_while_it_is_not_ready():
+    """The late frame is sent at second 11.9. The relays resume at second 9, and are ready at second 20."""
+    events = [*create_stream(), create_placement_event(1, 0, 1)]
+    select_events(events, "output", 1)[-1]["time"] += 9
+    events += create_fault_events("controller", "outage", CONTROLLERS, 5, 20)
+    pause_events = create_fault_events("relay", "pause", list_names("relay", 0, 1), 8, 9)
+    pause_events[-1]["time"] = 20
+    assert has_failed("P2 delay", events, pause_events)
+
+
 @pytest.mark.parametrize("cut_indexes, is_violation", [((1, 2, 3), False), ((1, 2), True)])
 def test_delay_is_unbounded_while_the_controllers_reach_no_relay_for_the_stream(cut_indexes, is_violation):
     events = [*create_stream(), create_placement_event(1, 0)]

@@ -11,18 +11,17 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 
 from harness.case import run_main
+from harness.clock import wait_until
 from harness.cluster import LocalCluster
 from harness.environment import BINARY, IS_CONTROL
-from harness.faces import time_registration
 from harness.operations import run_checked, start_nodes
-from harness.outcome import skip_unless
+from harness.outcome import require_condition, skip_unless
 from harness.processes import run_tool
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10), Variant("--renew", seconds=10)]
+VARIANTS = [Variant(seconds=15), Variant("--renew", seconds=15)]
 USER_ID = 65534
 USER_PREFIX = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
 REFUSED_METRIC = 'certificate_reloads_total{result="refused"}'
@@ -39,6 +38,11 @@ def assign_to_service_user(cluster):
         command[:1] = [*USER_PREFIX, binary]
 
 
+def count_reloads(cluster, name):
+    metrics = cluster.get_metrics(name)
+    return sum(value for series, value in metrics.items() if series.startswith("certificate_reloads_total"))
+
+
 def main():
     skip_unless(os.geteuid() == 0, "root")
     with LocalCluster(2, 2, prepare_directory=assign_to_service_user) as cluster:
@@ -47,18 +51,19 @@ def main():
             *(USER_PREFIX if IS_CONTROL else []), cluster.directory / "privacy-relay", "keys", *arguments,
             "--config", cluster.config_path,
         ])
+        require_condition(result.returncode == 0, f"keys exited with {result.returncode}")
         for process in cluster.processes.values():
             process.send_signal(signal.SIGHUP)
-        time.sleep(1)
+        wait_until(lambda: all(count_reloads(cluster, name) for name in cluster.commands), 20, "every reload")
         refusing_nodes = [name for name in cluster.commands if cluster.get_metrics(name).get(REFUSED_METRIC)]
-        print(f"exit code {result.returncode}; nodes that refused the reload: {refusing_nodes}")
-        print("face register:", time_registration(cluster, 1, timeout=5))
+        print("nodes that refused the reload:", refusing_nodes)
         cluster.terminate_nodes(["relay-0"])
         try:
-            start_nodes(cluster, ["relay-0"], timeout=5)
+            start_nodes(cluster, ["relay-0"], timeout=20)
         except TimeoutError:
             print("the restarted relay:", cluster.read_log("relay-0", 1))
-        return bool(refusing_nodes) or not cluster.is_running("relay-0")
+            return True
+        return bool(refusing_nodes)
 
 
 if __name__ == "__main__":

@@ -50,6 +50,7 @@ def main():
     print("after it:", format_summary(records, return_time))
     require_condition("shed" not in list_outcomes(records, return_time - 3, return_time - 0.2),
                       "streams were still shed before the controllers returned")
+    require_condition(IS_CONTROL or "shed" in list_outcomes(records, 0, return_time), "no stream was shed")
     require_verified_frames(records, return_time - 3, return_time)
     outcomes = list_outcomes(records, return_time, return_time + 3)
     return outcomes.count("shed") > len(outcomes) / 10

@@ -13,14 +13,19 @@ from harness.case import run_main
 from harness.cluster import LocalCluster
 from harness.environment import IS_CONTROL
 from harness.faces import register_face, time_registration
+from harness.operations import start_nodes
 from harness.store import describe_stores, find_etcd_process_id
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10)]
+VARIANTS = [Variant(seconds=15)]
 
 
 def main():
     with LocalCluster(2, 2) as cluster:
+        # The token went to the first voter, so that one must be the follower that stalls.
+        if cluster.get_metrics("store-0")["store_is_leader"]:
+            cluster.terminate_nodes(["store-0"])
+            start_nodes(cluster, ["store-0"])
         register_face(cluster, 1)
         stores = cluster.list_nodes("store")
         stalled, stopped = [name for name in stores if not cluster.get_metrics(name)["store_is_leader"]]
