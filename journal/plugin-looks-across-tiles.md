@@ -43,3 +43,6 @@ the first result counts at once, so an onset is noticed as early as before. A fa
 | Refuse the stream by extrapolating the canaries | They have 16 to 64 tiles and the case has 1,200, so noise would refuse streams that fit |
 | Omit the copy when it is too slow | It reopens the leak |
 | Send the two copies as concurrent dispatches | It would work on workers of several slots, but an attempt then has two results |
+
+**Cost of the size check.** `witness.toml` ran three times each, alternately, on 25d8aae and d6d6bac. The relay's CPU time per frame was 221.2, 207.3 and 180.8 µs before, and 175.3, 195.8 and 208.4 µs after.
+The host had 21 to 39% steal time, so this excludes only a large cost. All six runs missed the scenario's limits, with 24 to 40% of the frames black before and 21 to 35% after.
