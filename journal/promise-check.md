@@ -3,6 +3,30 @@
 The benchmark's checker and the simulator share code and assumptions with the product. [tests/promises](../tests/promises/README.md)
 shares neither: it records what real clients send and receive under random faults and recomputes every output in Python.
 
+## The 30-minute runs
+
+[guarantees.md](../docs/guarantees.md#independent-check) has the results. These causes come from the order of the faults and from the logs. None was reproduced on its own.
+
+| Run | Finding | Cause |
+| --- | --- | --- |
+| 1237530730 | Black frames from 603 to 631 s; one stream had `no_lease` until 643 s | The controllers and the store failed 0.1 s after a partition had ended. Probably [a fence before the outage](fence-before-outage.md). |
+| 1237530730 | 63 black frames at 402 s | Not traced. Two workers had been removed 7 s earlier, and a third became slow. |
+| 2062147067 | A drained relay handled 286 frames | Not traced. The first was black, as that relay and one other were cut off from the workers. |
+| 2062147067 | Five standbys lacked their streams | The standby's kill began 0.4 s before the probe, so this is probably a race in the check. The check is unchanged. |
+| 3843210877 | No override was acknowledged for 189 s after the controllers returned | The lease group had shrunk to three in a partition, and two of those were killed in the outage that followed. That is the known wait for a lost group. Each repeated `force-black` added a direct override, until the relays held their limit of 256 and refused more. Those commands exited with 1. |
+| 3843210877 | A stream's subscriber got 499 of 565 frames | It lost both relays in that outage, and its publisher gave up before the controllers returned. Both clients exited with 1. |
+| 3843210877 | Face writes waited 8 and 13 s | Not traced. They follow that outage, and a controller's restart 4 s after it. |
+| 3843210877, every kind | 315 black frames from 430 to 433 s | Not traced. Two workers had been removed 6 s earlier, and a third was faulty. |
+| 3843210877, every kind | Four admissions failed | The leader still reserved its predecessor's load. An earlier `NO_CAPACITY` had hidden that from the check. |
+| 3843210877, every kind | 22 streams had `no_lease` | [A fence before the outage](fence-before-outage.md), which the last case of `recovery` provokes |
+
+An independent model made three runs of 9 to 13 minutes on 25d8aae (seeds 3793634311, 3866305842 and 3242613410), and also judged them with a checker of its own. None had a leak or a lost write. The second shed
+148 frames when a worker stalled after two others had been removed. It found two defects of the check, which were fixed before the runs above: the recorder failed on an exiting client's empty command line,
+and a paused relay stayed exempt until it was ready, which hid the fence before an outage.
+
+The failing simulator seeds were not traced. Black frames while relays are replaced: 20884, 21203, 21225, 21454 and 21631. A full pool or an unready cluster: 20575, 20809, 21071, 21184, 21213 and 21408.
+A late return: 20438.
+
 ## Unequal pools, partial partitions and recovery
 
 Aimed tests of release c7dc7ce found streams that stayed black after a fault had ended, and pools that admitted too much. The check had
