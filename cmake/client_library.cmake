@@ -13,6 +13,17 @@ install(TARGETS ${client_modules} EXPORT privacy-relay-targets
         ARCHIVE DESTINATION lib/privacy-relay COMPONENT development
         INCLUDES DESTINATION include/privacy-relay)
 
+# The installed headers' names are a public interface, which does not follow the layout of src. Replaces every
+# quoted path below src in `text` with its installed name.
+function(convert_to_installed_names text output_variable)
+  string(REGEX REPLACE "\"(foundation|content)/" "\"" text "${text}")
+  string(REPLACE "\"client/stream/" "\"client/" text "${text}")
+  string(REPLACE "\"client/api/" "\"api_client/" text "${text}")
+  set(${output_variable} "${text}" PARENT_SCOPE)
+endfunction()
+
+set(public_header_directory ${CMAKE_BINARY_DIR}/include)
+
 # Installs `header`, a path below src or the generated directory, and the project's headers that it includes.
 function(install_header header)
   get_property(installed_headers GLOBAL PROPERTY installed_headers)
@@ -20,12 +31,18 @@ function(install_header header)
     return()
   endif()
   set_property(GLOBAL APPEND PROPERTY installed_headers ${header})
+  convert_to_installed_names("\"${header}" installed_name)
+  string(SUBSTRING ${installed_name} 1 -1 installed_name)
   string(REGEX REPLACE "\\.pb\\.h$" ".proto" source src/${header})
-  set(files ${source})
   if(source MATCHES "\\.proto$")
-    list(APPEND files ${generated_directory}/${header})
+    set(files ${source} ${generated_directory}/${header})
+  else()
+    set(files ${public_header_directory}/${installed_name})
+    file(READ ${source} text)
+    convert_to_installed_names("${text}" text)
+    file(CONFIGURE OUTPUT ${files} CONTENT "@text@" @ONLY)
   endif()
-  cmake_path(GET header PARENT_PATH directory)
+  cmake_path(GET installed_name PARENT_PATH directory)
   install(FILES ${files} DESTINATION include/privacy-relay/${directory} COMPONENT development)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
   file(STRINGS ${source} lines REGEX "^(#include|import) \"")
@@ -36,8 +53,9 @@ function(install_header header)
   endforeach()
 endfunction()
 
-foreach(header client/publisher.h client/subscriber.h client/token_file.h api_client/face_client.h
-               net/event_loop.h frame/frame.h frame/picture.h transform/plugin.h)
+foreach(header client/stream/publisher.h client/stream/subscriber.h client/stream/token_file.h
+               client/api/face_client.h foundation/net/event_loop.h content/frame/frame.h
+               content/frame/picture.h content/transform/plugin.h)
   install_header(${header})
 endforeach()
 

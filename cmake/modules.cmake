@@ -1,8 +1,9 @@
 add_library(all_modules INTERFACE)
 
-# Builds the static library `name` from src/<name>. Further arguments are its dependencies.
-function(add_module name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+# Builds the static library `name` from the list `directories` below src. Further arguments are dependencies.
+function(add_module name directories)
+  list(TRANSFORM directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
   if(sources)
     add_library(${name} STATIC ${sources})
     set(scope PUBLIC)

@@ -1,5 +1,5 @@
 # Embeds the status page's files in a generated header, so that the binary needs no data files.
-set(page_directory ${PROJECT_SOURCE_DIR}/src/controller/page)
+set(page_directory ${PROJECT_SOURCE_DIR}/src/controller/api/page)
 file(GLOB page_files CONFIGURE_DEPENDS RELATIVE ${page_directory}
      ${page_directory}/*.html ${page_directory}/*.css ${page_directory}/*.js)
 foreach(name ${page_files})

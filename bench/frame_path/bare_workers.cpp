@@ -10,12 +10,12 @@
 #include <random>
 #include <thread>
 
-#include "frame/frame.h"
-#include "frame/patch.h"
+#include "content/frame/frame.h"
+#include "content/frame/patch.h"
+#include "content/transform/known_frame.h"
+#include "foundation/net/event_loop.h"
 #include "loopback_pair.h"
-#include "net/event_loop.h"
 #include "session_pair.h"
-#include "transform/known_frame.h"
 
 namespace privacy_relay {
 namespace {

@@ -8,8 +8,8 @@
 #include <random>
 #include <vector>
 
-#include "frame/frame.h"
-#include "transform/stand_in.h"
+#include "content/frame/frame.h"
+#include "content/transform/stand_in.h"
 
 namespace privacy_relay {
 namespace {

@@ -13,8 +13,8 @@
 #include <list>
 #include <random>
 
-#include "http/http_server.h"
-#include "net/loop_core.h"
+#include "foundation/http/http_server.h"
+#include "foundation/net/loop_core.h"
 
 namespace privacy_relay {
 namespace {

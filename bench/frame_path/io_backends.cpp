@@ -10,10 +10,10 @@
 #include <thread>
 #include <vector>
 
-#include "base/system_clock.h"
+#include "foundation/base/system_clock.h"
+#include "foundation/net/event_loop.h"
+#include "foundation/security/openssl_support.h"
 #include "loopback_pair.h"
-#include "net/event_loop.h"
-#include "security/openssl_support.h"
 
 namespace privacy_relay {
 namespace {

@@ -5,7 +5,7 @@
 #include <system_error>
 #include <utility>
 
-#include "net/socket.h"
+#include "foundation/net/socket.h"
 
 namespace privacy_relay {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "net/tls_session.h"
+#include "foundation/net/tls_session.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {

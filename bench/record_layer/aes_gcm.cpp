@@ -4,8 +4,8 @@
 
 #include <stdexcept>
 
+#include "foundation/security/openssl_support.h"
 #include "openssl_aes_gcm.h"
-#include "security/openssl_support.h"
 
 #if defined(__x86_64__)
 #define NO_COMPAT_IMB_API_053

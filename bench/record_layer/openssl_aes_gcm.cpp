@@ -8,7 +8,7 @@
 
 #include <string>
 
-#include "security/openssl_support.h"
+#include "foundation/security/openssl_support.h"
 
 namespace privacy_relay {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "../frame_path/session_pair.h"
-#include "net/event_loop.h"
+#include "foundation/net/event_loop.h"
 #include "record_layer.h"
 
 namespace privacy_relay {

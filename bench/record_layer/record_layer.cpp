@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
+#include "foundation/base/prefetch.h"
 
 namespace privacy_relay {
 namespace {

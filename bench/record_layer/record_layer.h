@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "net/tls_session.h"
+#include "foundation/net/tls_session.h"
 #include "traffic_key.h"
 
 namespace privacy_relay {

@@ -5,9 +5,9 @@
 #include <chrono>
 #include <vector>
 
-#include "frame/frame.h"
-#include "transform/known_frame.h"
-#include "verify/create_verifiers.h"
+#include "content/frame/frame.h"
+#include "content/transform/known_frame.h"
+#include "content/verify/create_verifiers.h"
 
 namespace privacy_relay {
 namespace {

@@ -9,8 +9,8 @@
 #include <list>
 #include <map>
 
-#include "verify/create_verifiers.h"
-#include "verify/decoys.h"
+#include "content/verify/create_verifiers.h"
+#include "content/verify/decoys.h"
 #include "worker/service_time.h"
 #include "worker/tile_corrupter.h"
 

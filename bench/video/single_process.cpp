@@ -1,11 +1,11 @@
 // The cost of the same work without a cluster: one process decodes, detects once, masks and encodes, as an
 // ffmpeg filter would. It has no decoys, no second worker and no deadline. Usage: video_single_process INPUT
 // OUTPUT MODEL_DIRECTORY PHOTOGRAPH DETECTOR
-#include "codec/decoder.h"
-#include "codec/encoder.h"
-#include "detect/regions.h"
-#include "picture/drawing.h"
-#include "picture/mask.h"
+#include "content/detect/regions.h"
+#include "content/picture/drawing.h"
+#include "content/picture/mask.h"
+#include "media/codec/decoder.h"
+#include "media/codec/encoder.h"
 
 namespace privacy_relay {
 namespace {

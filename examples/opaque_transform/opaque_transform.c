@@ -1,7 +1,7 @@
 /* An example transform plugin without a checker. It blurs strangers as the stand-in does, and then
  * re-encodes each tile so that every byte changes. Build it with:
  *
- *   cc -O2 -shared -fPIC -DREVISION=1 -I src/transform opaque_transform.c -o libopaque_v1.so */
+ *   cc -O2 -shared -fPIC -DREVISION=1 -I src/content/transform opaque_transform.c -o libopaque_v1.so */
 #include <stdlib.h>
 #include <string.h>
 

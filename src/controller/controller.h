@@ -6,13 +6,13 @@
 #include <string>
 #include <vector>
 
-#include "base/metrics.h"
-#include "config/config.h"
 #include "controller/status.h"
-#include "protocol/authorizer.h"
+#include "foundation/base/metrics.h"
+#include "foundation/config/config.h"
+#include "foundation/security/authorizer.h"
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
-#include "store/store.h"
+#include "store/client/store.h"
 
 namespace privacy_relay::registry {
 class LocalRecord;

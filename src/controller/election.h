@@ -6,7 +6,7 @@
 
 #include "controller/records.pb.h"
 #include "protocol/runtime.h"
-#include "store/store.h"
+#include "store/client/store.h"
 
 namespace privacy_relay::controller {
 

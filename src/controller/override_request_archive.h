@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "registry/guarded_store_call.h"
+#include "controller/registry/guarded_store_call.h"
 
 namespace privacy_relay::controller {
 

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "registry/registry.h"
+#include "controller/registry/registry.h"
 
 namespace privacy_relay::controller {
 namespace {

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string>
 
-#include "base/metrics.h"
-#include "base/types.h"
+#include "foundation/base/metrics.h"
+#include "foundation/base/types.h"
 #include "protocol/admission.pb.h"
 #include "protocol/health.pb.h"
 

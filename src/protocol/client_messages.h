@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/black_reason.h"
 
 namespace privacy_relay {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/overrides.pb.h"
 
 namespace privacy_relay {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 
 namespace privacy_relay {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/admission.pb.h"
 
 namespace privacy_relay {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 
 namespace privacy_relay {
 

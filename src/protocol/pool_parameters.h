@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 
 namespace privacy_relay {
 

@@ -8,9 +8,9 @@
 #include <memory>
 #include <string>
 
-#include "base/buffer.h"
-#include "base/types.h"
-#include "base/working_set.h"
+#include "foundation/base/buffer.h"
+#include "foundation/base/types.h"
+#include "foundation/base/working_set.h"
 #include "protocol/message_type.h"
 
 namespace privacy_relay {

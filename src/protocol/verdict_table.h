@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/health.pb.h"
 
 namespace privacy_relay {

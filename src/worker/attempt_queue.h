@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/buffer.h"
+#include "foundation/base/buffer.h"
 #include "worker/face_cache.h"
 
 namespace privacy_relay::worker {

@@ -1,6 +1,6 @@
 #include "worker/face_cache.h"
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 
 namespace privacy_relay::worker {
 

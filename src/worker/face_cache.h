@@ -7,8 +7,8 @@
 #include <tuple>
 #include <vector>
 
+#include "content/transform/transform.h"
 #include "protocol/worker_messages.h"
-#include "transform/transform.h"
 
 namespace privacy_relay::worker {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 
 namespace privacy_relay::worker {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "transform/seeded_random.h"
+#include "content/transform/seeded_random.h"
 #include "worker/job_runner.h"
 #include "worker/worker.h"
 #include "worker/worker_metrics.h"

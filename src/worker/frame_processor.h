@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "base/buffer.h"
+#include "content/transform/transform.h"
+#include "foundation/base/buffer.h"
 #include "protocol/worker_messages.h"
-#include "transform/transform.h"
 #include "worker/fault.h"
 
 namespace privacy_relay::worker {

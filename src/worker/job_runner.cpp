@@ -1,6 +1,6 @@
 #include "worker/job_runner.h"
 
-#include "frame/patch.h"
+#include "content/frame/patch.h"
 
 namespace privacy_relay::worker {
 

@@ -1,6 +1,6 @@
 #include "worker/processor_runner.h"
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 
 namespace privacy_relay::worker {
 

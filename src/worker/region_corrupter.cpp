@@ -1,6 +1,6 @@
 #include "worker/region_corrupter.h"
 
-#include "detect/decoy_band.h"
+#include "content/detect/decoy_band.h"
 
 namespace privacy_relay::worker {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "detect/regions.h"
-#include "transform/seeded_random.h"
+#include "content/detect/regions.h"
+#include "content/transform/seeded_random.h"
 #include "worker/frame_processor.h"
 
 namespace privacy_relay::worker {

@@ -3,7 +3,7 @@
 #include <list>
 #include <mutex>
 
-#include "detect/canary_scene.h"
+#include "content/detect/canary_scene.h"
 #include "worker/region_corrupter.h"
 
 namespace privacy_relay::worker {

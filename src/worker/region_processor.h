@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/config.h"
-#include "detect/detector.h"
+#include "content/detect/detector.h"
+#include "foundation/config/config.h"
 #include "worker/frame_processor.h"
 
 namespace privacy_relay::worker {

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "config/config.h"
-#include "transform/seeded_random.h"
+#include "content/transform/seeded_random.h"
+#include "foundation/config/config.h"
 
 namespace privacy_relay::worker {
 

@@ -4,9 +4,9 @@
 #include <utility>
 #include <vector>
 
-#include "frame/frame.h"
-#include "transform/known_frame.h"
-#include "transform/stand_in.h"
+#include "content/frame/frame.h"
+#include "content/transform/known_frame.h"
+#include "content/transform/stand_in.h"
 
 namespace privacy_relay::worker {
 namespace {

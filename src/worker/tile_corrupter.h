@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "transform/seeded_random.h"
+#include "content/transform/seeded_random.h"
 #include "worker/frame_processor.h"
 
 namespace privacy_relay::worker {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "base/metrics.h"
-#include "config/config.h"
+#include "content/transform/transform.h"
+#include "foundation/base/metrics.h"
+#include "foundation/config/config.h"
 #include "protocol/runtime.h"
-#include "transform/transform.h"
 #include "worker/frame_processor.h"
 #include "worker/task_executor.h"
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/metrics.h"
+#include "foundation/base/metrics.h"
 #include "protocol/worker_messages.h"
 
 namespace privacy_relay::worker {

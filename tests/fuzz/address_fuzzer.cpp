@@ -2,9 +2,9 @@
 #include <cstdlib>
 #include <stdexcept>
 
-#include "base/address.h"
-#include "net/socket.h"
-#include "security/tokens.h"
+#include "foundation/base/address.h"
+#include "foundation/net/socket.h"
+#include "foundation/security/tokens.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;

@@ -1,7 +1,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
-#include "config/config.h"
+#include "foundation/config/config.h"
 
 // Input is either refused with std::runtime_error, or survives formatting and parsing unchanged.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

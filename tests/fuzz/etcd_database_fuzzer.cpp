@@ -1,8 +1,8 @@
 #include <sstream>
 #include <tuple>
 
-#include "base/types.h"
-#include "store_supervisor/etcd_database.h"
+#include "foundation/base/types.h"
+#include "store/supervisor/etcd_database.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;

@@ -1,7 +1,7 @@
 #include <cstdlib>
 
-#include "base/types.h"
-#include "store_supervisor/etcd_log_segment.h"
+#include "foundation/base/types.h"
+#include "store/supervisor/etcd_log_segment.h"
 
 // Whatever prefix is valid, a record that recovery appends to it must be read back.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -2,9 +2,9 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "audit/report.h"
-#include "audit/segment_reader.h"
-#include "client/frame_reader.h"
+#include "client/stream/frame_reader.h"
+#include "relay/audit/report.h"
+#include "relay/audit/segment_reader.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {

@@ -4,10 +4,10 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "frame/frame.h"
-#include "frame/patch.h"
-#include "transform/known_frame.h"
-#include "verify/create_verifiers.h"
+#include "content/frame/frame.h"
+#include "content/frame/patch.h"
+#include "content/transform/known_frame.h"
+#include "content/verify/create_verifiers.h"
 
 namespace privacy_relay {
 namespace {

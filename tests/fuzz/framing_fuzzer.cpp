@@ -2,8 +2,8 @@
 #include <cstdlib>
 #include <string>
 
-#include "net/message_reader.h"
-#include "net/send_queue.h"
+#include "foundation/net/message_reader.h"
+#include "foundation/net/send_queue.h"
 
 // The first byte selects the fragment size. Encoding the parsed messages must reproduce the input.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "http/request_reader.h"
+#include "foundation/http/request_reader.h"
 
 // The first byte selects the fragment size. The reader must make progress, and keep within its limits.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

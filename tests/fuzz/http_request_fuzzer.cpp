@@ -6,12 +6,12 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "content/verify/reference_check.h"
 #include "controller/api/admin_routes.h"
-#include "http/http_client.h"
-#include "registry/face_routes.h"
+#include "controller/registry/face_routes.h"
+#include "foundation/http/http_client.h"
 #include "simulation/simulated_cluster.h"
 #include "support/loopback.h"
-#include "verify/reference_check.h"
 
 namespace privacy_relay::simulation {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <cstdlib>
 
-#include "detect/decoy_band.h"
-#include "picture/drawing.h"
-#include "picture/mask.h"
+#include "content/detect/decoy_band.h"
+#include "content/picture/drawing.h"
+#include "content/picture/mask.h"
 
 namespace privacy_relay {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <cstdlib>
 
-#include "registry/registry.h"
-#include "registry/store_format.h"
+#include "controller/registry/registry.h"
+#include "controller/registry/store_format.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 

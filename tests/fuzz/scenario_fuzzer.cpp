@@ -2,7 +2,7 @@
 #include <cstdint>
 #include <stdexcept>
 
-#include "bench/scenario.h"
+#include "app/bench/scenario.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

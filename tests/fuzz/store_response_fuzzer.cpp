@@ -1,10 +1,10 @@
 #include <cstdlib>
 #include <exception>
 
-#include "base/types.h"
-#include "store/etcd_gateway.h"
-#include "store/etcd_transaction.h"
-#include "store_supervisor/member_status.h"
+#include "foundation/base/types.h"
+#include "store/client/etcd_gateway.h"
+#include "store/client/etcd_transaction.h"
+#include "store/supervisor/member_status.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;

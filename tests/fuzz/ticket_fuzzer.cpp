@@ -1,8 +1,8 @@
 // Arbitrary bytes are not a valid ticket, and a signed ticket is valid only unchanged and with its own key.
 #include <cstdlib>
 
-#include "base/types.h"
 #include "controller/admission/ticket.h"
+#include "foundation/base/types.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace privacy_relay;

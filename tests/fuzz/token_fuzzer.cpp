@@ -1,8 +1,8 @@
 #include <cstdlib>
 #include <jwt/jwt.hpp>
 
-#include "security/keys.h"
-#include "security/tokens.h"
+#include "foundation/security/keys.h"
+#include "foundation/security/tokens.h"
 #include "support/loopback.h"
 
 namespace {

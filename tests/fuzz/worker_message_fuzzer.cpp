@@ -2,9 +2,9 @@
 // must get a correct result afterwards.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "conformance/worker_probe.h"
+#include "app/conformance/worker_probe.h"
+#include "content/transform/known_frame.h"
 #include "support/simulated_network.h"
-#include "transform/known_frame.h"
 #include "worker/debug_json.h"
 #include "worker/worker.h"
 

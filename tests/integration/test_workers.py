@@ -96,7 +96,7 @@ def test_conformance_passes_a_plugin_worker_and_fails_a_faulty_one(start_cluster
 
 
 def test_plugin_built_as_documented_passes_conformance(tmp_path):
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=3", "-I", "src/transform",
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=3", "-I", "src/content/transform",
                     "examples/opaque_transform/opaque_transform.c", "-o", tmp_path / "plugin.so"],
                    cwd=SOURCE_DIRECTORY, check=True)
     result = subprocess.run([BINARY, "conformance", "plugin", tmp_path / "plugin.so"],
@@ -110,7 +110,8 @@ def test_worker_refuses_to_start_with_a_plugin_that_looks_across_tiles(cluster, 
     source = source.replace("is_face && !is_creator,", """(is_face && !is_creator) ||
         (offset + (input.column_count + 1) * kTileBytes <= byte_count && tile[0] > 200 &&
          tile[input.column_count * kTileBytes] > 200),""")
-    subprocess.run(["cc", "-shared", "-fPIC", "-DREVISION=3", "-I", SOURCE_DIRECTORY / "src/transform",
+    subprocess.run(["cc", "-shared", "-fPIC", "-DREVISION=3", "-I",
+                    SOURCE_DIRECTORY / "src/content/transform",
                     "-x", "c", "-", "-o", tmp_path / "plugin.so"], input=source, text=True, check=True)
     worker = cluster.workers[0]
     result = cluster.run_command("worker", "--name", "extra", "--failure-domain", "a",

@@ -32,7 +32,7 @@ def get_portrait_position(person, sequence):
 def create_planes(layout_index):
     luma = bytearray([128]) * LUMA_BYTES
     for person in PEOPLE:
-        samples = (SOURCE_DIRECTORY / f"src/detect/portraits/{person}.yuv").read_bytes()
+        samples = (SOURCE_DIRECTORY / f"src/content/detect/portraits/{person}.yuv").read_bytes()
         left, top = get_portrait_position(person, layout_index)
         for row in range(PORTRAIT_SIZE):
             offset = (top + row) * WIDTH + left

@@ -50,7 +50,7 @@ PARTIAL_PARTITIONS = ("cut_workers", "cut_other_domains", "cut_leader", "cut_cli
 VISIBLE_AGAIN_SECONDS = 5
 # docs/admission.md: a relay sheds the streams that a leader has named for this long after its last message.
 CUTOFF_SECONDS = 4
-# A publisher reports a relay only after kConnectTimeout (4 s) of src/net/channel_setup.cpp.
+# A publisher reports a relay only after kConnectTimeout (4 s) of src/foundation/net/channel_setup.cpp.
 UNREACHABLE_PAIR_SECONDS = 2 * 4
 # The defaults of `registry.lease_ms` and `registry.max_outage_ms`.
 LEASE_SECONDS = 4

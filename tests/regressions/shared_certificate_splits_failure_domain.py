@@ -51,7 +51,8 @@ def prepare_faulty_domain(cluster):
         "is_face && !is_creator", 'is_face && !is_creator && memcmp(tile + 8, "MISSED-STRANGER!", 16)'
     )
     run_tool(
-        "cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I", CHECKOUT / "src/transform", "-x", "c", "-",
+        "cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I", CHECKOUT / "src/content/transform",
+        "-x", "c", "-",
         "-o", cluster.directory / "plugin.so", input_text=source,
     )
     for name in cluster.list_nodes("worker")[CORRECT_COUNT:]:

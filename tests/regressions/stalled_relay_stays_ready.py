@@ -20,7 +20,7 @@ from harness.variant import Variant
 
 VARIANTS = [Variant(seconds=10)]
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL_THREADS = 17, 0x4206, 0x4207, 0x40000000
-STALL_SECONDS = 2.1  # Just above kReadinessLifetime in src/cli/relay_command.cpp.
+STALL_SECONDS = 2.1  # Just above kReadinessLifetime in src/app/cli/relay_command.cpp.
 
 
 @contextlib.contextmanager

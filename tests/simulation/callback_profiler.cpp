@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/system_clock.h"
+#include "foundation/base/system_clock.h"
 
 namespace privacy_relay::simulation {
 namespace {

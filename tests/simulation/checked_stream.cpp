@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "bench/load_context.h"
+#include "app/bench/load_context.h"
 #include "simulation/fault_schedule.h"
 
 namespace privacy_relay::simulation {

@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
-#include "bench/output_checker.h"
-#include "client/publisher.h"
-#include "client/subscriber.h"
+#include "app/bench/output_checker.h"
+#include "client/stream/publisher.h"
+#include "client/stream/subscriber.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/violation_log.h"
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
-#include "bench/random.h"
-#include "bench/scenario.h"
+#include "app/bench/random.h"
+#include "app/bench/scenario.h"
 
 namespace privacy_relay::simulation {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "bench/metric_samples.h"
+#include "app/bench/metric_samples.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay::simulation {

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "bench/quarantine_counter.h"
+#include "app/bench/quarantine_counter.h"
 #include "simulation/simulated_cluster.h"
 
 namespace privacy_relay::simulation {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/registry/store_format.h"
 #include "protocol/lease_rules.h"
-#include "registry/store_format.h"
 
 namespace privacy_relay::simulation {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "controller/registry/registry.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
-#include "registry/registry.h"
 #include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
 #include "support/recording_peer.h"

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bench/metric_samples.h"
-#include "bench/pause_schedule.h"
+#include "app/bench/metric_samples.h"
+#include "app/bench/pause_schedule.h"
 #include "simulation/scheduled_fault.h"
 
 namespace privacy_relay::simulation {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "bench/event_selector.h"
-#include "bench/load.h"
+#include "app/bench/event_selector.h"
+#include "app/bench/load.h"
 #include "simulation/cluster_probe.h"
 #include "simulation/simulated_face_client.h"
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "api_client/direct_override_sender.h"
+#include "client/api/direct_override_sender.h"
 #include "simulation/checked_stream.h"
 
 namespace privacy_relay::simulation {

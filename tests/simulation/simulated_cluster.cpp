@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "content/verify/create_verifiers.h"
 #include "protocol/relay_identity.h"
-#include "verify/create_verifiers.h"
 
 namespace privacy_relay::simulation {
 namespace {

@@ -7,11 +7,11 @@
 #include <set>
 #include <vector>
 
-#include "bench/frame_generator.h"
-#include "bench/random.h"
-#include "bench/scenario.h"
+#include "app/bench/frame_generator.h"
+#include "app/bench/random.h"
+#include "app/bench/scenario.h"
 #include "controller/controller.h"
-#include "relay/relay.h"
+#include "relay/stream/relay.h"
 #include "simulation/cluster_layout.h"
 #include "support/memory_state_file.h"
 #include "support/memory_store.h"

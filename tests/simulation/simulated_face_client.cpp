@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "bench/load.h"
-#include "registry/registry.h"
+#include "app/bench/load.h"
+#include "controller/registry/registry.h"
 #include "simulation/cpu_costs.h"
 
 namespace privacy_relay::simulation {

@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "bench/write_load.h"
+#include "app/bench/write_load.h"
 #include "simulation/simulated_cluster.h"
 
 namespace privacy_relay::registry {

@@ -3,8 +3,8 @@
 #include <map>
 #include <utility>
 
-#include "transform/known_frame.h"
-#include "verify/create_verifiers.h"
+#include "content/transform/known_frame.h"
+#include "content/verify/create_verifiers.h"
 
 namespace privacy_relay {
 namespace {

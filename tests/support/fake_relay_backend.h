@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "relay/relay.h"
+#include "relay/stream/relay.h"
 
 namespace privacy_relay {
 

@@ -5,8 +5,8 @@
 #include <system_error>
 #include <vector>
 
-#include "net/socket.h"
-#include "security/keys.h"
+#include "foundation/net/socket.h"
+#include "foundation/security/keys.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "directory/relay_state_file.h"
+#include "relay/registry_client/relay_state_file.h"
 
 namespace privacy_relay {
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "protocol/runtime.h"
-#include "store/store.h"
+#include "store/client/store.h"
 
 namespace privacy_relay {
 

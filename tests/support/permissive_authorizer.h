@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/authorizer.h"
+#include "foundation/security/authorizer.h"
 
 namespace privacy_relay {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/common.pb.h"
 
 namespace privacy_relay::controller {

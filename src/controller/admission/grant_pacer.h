@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 #include "protocol/pool_parameters.h"
 
 namespace privacy_relay::controller {

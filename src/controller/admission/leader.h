@@ -10,8 +10,8 @@
 #include "controller/admission/placement_reconciler.h"
 #include "controller/admission/rebalancer.h"
 #include "controller/election.h"
-#include "controller/health/health_monitor.h"
-#include "protocol/request_quotas.h"
+#include "controller/membership/health_monitor.h"
+#include "foundation/base/request_quotas.h"
 
 namespace privacy_relay::controller {
 

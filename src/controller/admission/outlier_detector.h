@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "base/metrics.h"
 #include "controller/admission/relay_allocations.h"
+#include "foundation/base/metrics.h"
 
 namespace privacy_relay::controller {
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/metrics.h"
 #include "controller/admission/ended_streams.h"
 #include "controller/admission/stream_end_log.h"
 #include "controller/admission/stream_installer.h"
 #include "controller/admission/stream_ledger.h"
-#include "registry/lease_holders.h"
+#include "controller/leases/lease_holders.h"
+#include "foundation/base/metrics.h"
 
 namespace privacy_relay::controller {
 

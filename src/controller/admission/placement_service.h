@@ -4,11 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "base/frame_format.h"
 #include "controller/admission/leader.h"
 #include "controller/admission/stream_end_log.h"
-#include "protocol/authorizer.h"
-#include "registry/registry.h"
+#include "controller/registry/registry.h"
+#include "foundation/base/frame_format.h"
+#include "foundation/security/authorizer.h"
 
 namespace privacy_relay::controller {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "controller/health/membership.h"
+#include "controller/membership/membership.h"
 
 namespace privacy_relay::controller {
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "base/metrics.h"
 #include "controller/admission/stream_installer.h"
+#include "foundation/base/metrics.h"
 
 namespace privacy_relay::controller {
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "controller/admission/ejection_state.h"
-#include "controller/health/membership.h"
+#include "controller/membership/membership.h"
 
 namespace privacy_relay::controller {
 

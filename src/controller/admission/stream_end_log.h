@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
-#include "base/metrics.h"
+#include "foundation/base/metrics.h"
 #include "protocol/admission.pb.h"
 #include "protocol/runtime.h"
-#include "store/store.h"
+#include "store/client/store.h"
 
 namespace privacy_relay::controller {
 

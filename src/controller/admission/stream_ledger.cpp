@@ -9,7 +9,7 @@
 #include <set>
 
 #include "controller/admission/admitted_streams.h"
-#include "registry/guarded_store_call.h"
+#include "controller/registry/guarded_store_call.h"
 
 namespace privacy_relay::controller {
 namespace {

@@ -8,7 +8,7 @@
 #include <array>
 #include <stdexcept>
 
-#include "base/types.h"
+#include "foundation/base/types.h"
 
 namespace privacy_relay::controller {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "controller/records.pb.h"
-#include "protocol/authorizer.h"
+#include "foundation/security/authorizer.h"
 
 namespace privacy_relay::controller {
 

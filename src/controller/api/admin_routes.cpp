@@ -10,8 +10,8 @@
 
 #include "controller/api/override_kinds.h"
 #include "controller/overrides.h"
-#include "registry/registry.h"
-#include "security/tokens.h"
+#include "controller/registry/registry.h"
+#include "foundation/security/tokens.h"
 
 namespace privacy_relay::controller {
 namespace {

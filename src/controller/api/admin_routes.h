@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "controller/controller.h"
-#include "http/http_server.h"
+#include "foundation/http/http_server.h"
 
 namespace privacy_relay::controller {
 

@@ -7,7 +7,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/report.h"
+#include "app/bench/report.h"
 #include "simulation/callback_profiler.h"
 #include "simulation/cpu_costs.h"
 #include "simulation/randomized_run.h"

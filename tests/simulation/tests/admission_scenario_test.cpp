@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "bench/metric_samples.h"
-#include "bench/report.h"
+#include "app/bench/metric_samples.h"
+#include "app/bench/report.h"
 #include "protocol/client_messages.h"
 #include "protocol/codec.h"
 #include "simulation/scenario_run.h"

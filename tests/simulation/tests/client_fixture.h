@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "client/publisher.h"
-#include "client/subscriber.h"
-#include "frame/frame.h"
+#include "client/stream/publisher.h"
+#include "client/stream/subscriber.h"
+#include "content/frame/frame.h"
 #include "simulation/simulated_cluster.h"
 
 namespace privacy_relay::simulation {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/report.h"
+#include "app/bench/report.h"
 #include "simulation/scenario_run.h"
 #include "support/transform_names.h"
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "bench/report.h"
+#include "app/bench/report.h"
 #include "protocol/client_messages.h"
 #include "protocol/codec.h"
 #include "simulation/cpu_costs.h"

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bench/report.h"
+#include "app/bench/report.h"
 
 namespace privacy_relay::simulation {
 namespace {

@@ -1,5 +1,5 @@
 // The other relay of a stream's placement holds the stream, however the publisher has left it.
-#include "bench/metric_samples.h"
+#include "app/bench/metric_samples.h"
 #include "simulation/tests/client_fixture.h"
 
 namespace privacy_relay::simulation {

@@ -1,4 +1,4 @@
-#include "audit/archive.h"
+#include "relay/audit/archive.h"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "audit/block_builder.h"
-#include "audit/sources.h"
+#include "relay/audit/block_builder.h"
+#include "relay/audit/sources.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay::audit {

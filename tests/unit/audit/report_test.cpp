@@ -1,4 +1,4 @@
-#include "audit/report.h"
+#include "relay/audit/report.h"
 
 #include <gmock/gmock.h>
 

@@ -2,10 +2,10 @@
 
 #include <fstream>
 
-#include "backup/revision_marker.h"
-#include "backup/store_restore.h"
+#include "controller/backup/revision_marker.h"
+#include "controller/backup/store_restore.h"
+#include "controller/registry/store_format.h"
 #include "protocol/direct_overrides.h"
-#include "registry/store_format.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"
 #include "support/temporary_directory.h"

@@ -1,4 +1,4 @@
-#include "bench/run/host_reports.h"
+#include "app/bench/run/host_reports.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "bench/output_checker.h"
+#include "app/bench/output_checker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "bench/report.h"
+#include "app/bench/report.h"
 
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "bench/egress_recorder.h"
-#include "bench/quarantine_counter.h"
+#include "app/bench/egress_recorder.h"
+#include "app/bench/quarantine_counter.h"
 
 namespace privacy_relay::bench {
 namespace {

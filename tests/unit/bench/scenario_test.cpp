@@ -1,14 +1,14 @@
-#include "bench/scenario.h"
+#include "app/bench/scenario.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 #include <set>
 
-#include "bench/event_selector.h"
-#include "bench/load_plan.h"
-#include "bench/pause_schedule.h"
-#include "bench/run/run_options.h"
+#include "app/bench/event_selector.h"
+#include "app/bench/load_plan.h"
+#include "app/bench/pause_schedule.h"
+#include "app/bench/run/run_options.h"
 
 namespace privacy_relay::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/controller_session.h"
+#include "client/stream/controller_session.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -4,13 +4,13 @@
 #include <fstream>
 #include <sstream>
 
-#include "client/frame_reader.h"
-#include "client/frame_writer.h"
-#include "client/synthetic_source.h"
-#include "frame/frame.h"
+#include "client/stream/frame_reader.h"
+#include "client/stream/frame_writer.h"
+#include "client/stream/synthetic_source.h"
+#include "content/frame/frame.h"
+#include "content/transform/known_frame.h"
+#include "content/transform/transform.h"
 #include "support/temporary_directory.h"
-#include "transform/known_frame.h"
-#include "transform/transform.h"
 
 namespace privacy_relay {
 namespace {

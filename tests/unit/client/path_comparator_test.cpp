@@ -1,4 +1,4 @@
-#include "client/path_comparator.h"
+#include "client/stream/path_comparator.h"
 
 #include <gtest/gtest.h>
 

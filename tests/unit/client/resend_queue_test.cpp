@@ -1,4 +1,4 @@
-#include "client/resend_queue.h"
+#include "client/stream/resend_queue.h"
 
 #include <gtest/gtest.h>
 

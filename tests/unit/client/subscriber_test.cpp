@@ -1,5 +1,5 @@
 // The subscriber against a scripted relay. tests/unit/relay tests it against real ones.
-#include "client/subscriber.h"
+#include "client/stream/subscriber.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

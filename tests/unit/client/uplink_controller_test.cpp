@@ -1,4 +1,4 @@
-#include "client/uplink_controller.h"
+#include "client/stream/uplink_controller.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "process/child_process.h"
+#include "foundation/process/child_process.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <iterator>
 
-#include "process/directory_lock.h"
+#include "foundation/process/directory_lock.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {

@@ -1,10 +1,10 @@
-#include "cluster/plan.h"
+#include "app/cluster/plan.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "base/address.h"
+#include "foundation/base/address.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/port_reservation.h"
+#include "app/cluster/port_reservation.h"
 
 #include <gtest/gtest.h>
 

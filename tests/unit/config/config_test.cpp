@@ -1,4 +1,4 @@
-#include "config/config.h"
+#include "foundation/config/config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>

@@ -1,14 +1,14 @@
-#include "conformance/conformance.h"
+#include "app/conformance/conformance.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
+#include "content/transform/stand_in.h"
 #include "support/simulated_network.h"
 #include "support/transform_names.h"
-#include "transform/stand_in.h"
 #include "worker/worker.h"
 
 namespace privacy_relay {

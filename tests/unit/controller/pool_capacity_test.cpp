@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "controller/admission/capacity_policy.h"
-#include "dispatch/domain_balance.h"
-#include "dispatch/pool_meter.h"
+#include "relay/dispatch/domain_balance.h"
+#include "relay/dispatch/pool_meter.h"
 
 namespace privacy_relay::controller {
 namespace {

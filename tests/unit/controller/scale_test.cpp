@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "base/system_clock.h"
+#include "foundation/base/system_clock.h"
 #include "unit/controller/control_plane.h"
 
 namespace privacy_relay::controller {

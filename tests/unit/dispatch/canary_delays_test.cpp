@@ -1,4 +1,4 @@
-#include "dispatch/canary_delays.h"
+#include "relay/dispatch/canary_delays.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "verify/checker_verifier.h"
-#include "verify/create_verifiers.h"
+#include "content/verify/checker_verifier.h"
+#include "content/verify/create_verifiers.h"
 
 namespace privacy_relay::dispatch {
 

@@ -1,4 +1,4 @@
-#include "dispatch/hedge_policy.h"
+#include "relay/dispatch/hedge_policy.h"
 
 #include <gtest/gtest.h>
 

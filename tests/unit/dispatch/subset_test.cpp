@@ -1,5 +1,5 @@
 // Which workers a relay uses, and how that follows load, failures and membership.
-#include "dispatch/worker_subset.h"
+#include "relay/dispatch/worker_subset.h"
 #include "unit/dispatch/relay_group_fixture.h"
 
 namespace privacy_relay::dispatch {

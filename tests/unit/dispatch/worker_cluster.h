@@ -7,10 +7,10 @@
 #include <deque>
 #include <map>
 
+#include "content/frame/frame.h"
 #include "controller/controller.h"
-#include "dispatch/dispatcher.h"
-#include "frame/frame.h"
 #include "protocol/codec.h"
+#include "relay/dispatch/dispatcher.h"
 #include "support/memory_store.h"
 #include "support/permissive_authorizer.h"
 #include "support/simulated_network.h"

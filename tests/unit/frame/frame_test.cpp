@@ -1,4 +1,4 @@
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -9,7 +9,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "transform/seeded_random.h"
+#include "content/transform/seeded_random.h"
 
 namespace privacy_relay {
 namespace {

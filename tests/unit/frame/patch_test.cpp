@@ -1,8 +1,8 @@
-#include "frame/patch.h"
+#include "content/frame/patch.h"
 
 #include <gtest/gtest.h>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "frame/picture.h"
+#include "content/frame/picture.h"
 
 #include <gtest/gtest.h>
 

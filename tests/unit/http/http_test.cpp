@@ -7,10 +7,10 @@
 #include <optional>
 #include <thread>
 
-#include "http/http_client.h"
-#include "http/http_server.h"
-#include "net/socket.h"
-#include "security/keys.h"
+#include "foundation/http/http_client.h"
+#include "foundation/http/http_server.h"
+#include "foundation/net/socket.h"
+#include "foundation/security/keys.h"
 #include "support/loopback.h"
 #include "support/temporary_directory.h"
 

@@ -1,7 +1,7 @@
 #include <thread>
 
 #include "connection_fixture.h"
-#include "net/arrival_clock.h"
+#include "foundation/net/arrival_clock.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/coalescing_policy.h"
+#include "foundation/net/coalescing_policy.h"
 
 #include <gtest/gtest.h>
 

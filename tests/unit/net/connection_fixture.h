@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "net/event_loop.h"
+#include "foundation/net/event_loop.h"
 #include "support/loopback.h"
 #include "support/recording_peer.h"
 

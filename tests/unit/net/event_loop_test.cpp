@@ -1,4 +1,4 @@
-#include "net/event_loop.h"
+#include "foundation/net/event_loop.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
@@ -8,7 +8,7 @@
 #include <map>
 #include <thread>
 
-#include "net/timer_queue.h"
+#include "foundation/net/timer_queue.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {

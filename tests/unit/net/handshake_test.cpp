@@ -3,8 +3,8 @@
 #include <fstream>
 
 #include "connection_fixture.h"
-#include "net/socket.h"
-#include "security/keys.h"
+#include "foundation/net/socket.h"
+#include "foundation/security/keys.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {

@@ -3,9 +3,9 @@
 #include <future>
 
 #include "connection_fixture.h"
-#include "http/http_client.h"
-#include "http/http_server.h"
-#include "net/loop_core.h"
+#include "foundation/http/http_client.h"
+#include "foundation/http/http_server.h"
+#include "foundation/net/loop_core.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,9 +1,9 @@
 #include <fstream>
 
 #include "connection_fixture.h"
-#include "http/http_client.h"
-#include "http/http_server.h"
-#include "security/keys.h"
+#include "foundation/http/http_client.h"
+#include "foundation/http/http_server.h"
+#include "foundation/security/keys.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay {

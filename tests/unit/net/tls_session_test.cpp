@@ -1,10 +1,10 @@
-#include "net/tls_session.h"
+#include "foundation/net/tls_session.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
-#include "security/openssl_support.h"
+#include "foundation/security/openssl_support.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {

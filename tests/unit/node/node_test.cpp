@@ -1,4 +1,4 @@
-#include "node/node.h"
+#include "app/node/node.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -11,8 +11,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/file_descriptor.h"
-#include "http/http_client.h"
+#include "foundation/base/file_descriptor.h"
+#include "foundation/http/http_client.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {

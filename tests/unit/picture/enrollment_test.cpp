@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "detect/detector.h"
-#include "detect/portraits.h"
-#include "picture/drawing.h"
+#include "content/detect/detector.h"
+#include "content/detect/portraits.h"
+#include "content/picture/drawing.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "picture/input_timeline.h"
+#include "content/picture/input_timeline.h"
 
 #include <gmock/gmock.h>
 

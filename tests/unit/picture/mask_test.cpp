@@ -1,9 +1,9 @@
-#include "picture/mask.h"
+#include "content/picture/mask.h"
 
 #include <gtest/gtest.h>
 
-#include "picture/drawing.h"
-#include "transform/seeded_random.h"
+#include "content/picture/drawing.h"
+#include "content/transform/seeded_random.h"
 
 namespace privacy_relay {
 namespace {

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "controller/leases/group_selection.h"
 #include "protocol/relay_identity.h"
-#include "registry/group_selection.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {

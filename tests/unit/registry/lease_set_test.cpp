@@ -1,5 +1,5 @@
 // When a lease that only its group renews counts. Random schedules rarely reach these cases.
-#include "directory/lease_set.h"
+#include "relay/registry_client/lease_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Overrides under the lease, and force-black sent directly to relays.
 #include <gmock/gmock.h>
 
-#include "api_client/direct_override_sender.h"
+#include "client/api/direct_override_sender.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {

@@ -1,8 +1,8 @@
 // A controller whose previous process had another disk, and may therefore still run.
 #include <gmock/gmock.h>
 
+#include "controller/registry/store_format.h"
 #include "protocol/codec.h"
-#include "registry/store_format.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {

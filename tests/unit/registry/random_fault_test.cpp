@@ -1,7 +1,7 @@
 // Seeded runs with random faults. P4 and force-black are checked after every simulated event.
 #include <random>
 
-#include "api_client/direct_override_sender.h"
+#include "client/api/direct_override_sender.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {

@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "controller/overrides.h"
-#include "directory/face_directory.h"
-#include "registry/registry.h"
+#include "controller/registry/registry.h"
+#include "relay/registry_client/face_directory.h"
 #include "support/memory_state_file.h"
 #include "support/memory_store.h"
 #include "support/simulated_network.h"

@@ -1,4 +1,4 @@
-#include "directory/relay_state_file.h"
+#include "relay/registry_client/relay_state_file.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <thread>
 
-#include "base/read_file.h"
+#include "foundation/base/read_file.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay::directory {

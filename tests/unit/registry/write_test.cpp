@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "registry/store_format.h"
+#include "controller/registry/store_format.h"
 #include "unit/registry/registry_fixture.h"
 
 namespace privacy_relay::registry {

@@ -1,4 +1,4 @@
-#include "relay/arrival_estimator.h"
+#include "relay/stream/arrival_estimator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/drain_meter.h"
+#include "relay/stream/drain_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "relay/egress.h"
+#include "relay/stream/egress.h"
 
 #include <gtest/gtest.h>
 
+#include "content/verify/create_verifiers.h"
 #include "support/fake_relay_backend.h"
 #include "support/recording_peer.h"
 #include "support/simulated_network.h"
-#include "verify/create_verifiers.h"
 
 namespace privacy_relay::relay {
 namespace {

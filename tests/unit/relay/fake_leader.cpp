@@ -1,6 +1,6 @@
 #include "unit/relay/fake_leader.h"
 
-#include "client/placement.h"
+#include "client/stream/placement.h"
 #include "protocol/health.pb.h"
 
 namespace privacy_relay::relay {

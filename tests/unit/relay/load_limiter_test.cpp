@@ -1,4 +1,4 @@
-#include "relay/load_limiter.h"
+#include "relay/stream/load_limiter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "relay/output_window.h"
+#include "relay/stream/output_window.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

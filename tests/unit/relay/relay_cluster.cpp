@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 
 namespace privacy_relay::relay {
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "client/publisher.h"
-#include "client/subscriber.h"
+#include "client/stream/publisher.h"
+#include "client/stream/subscriber.h"
 #include "support/fake_relay_backend.h"
 #include "support/permissive_authorizer.h"
 #include "support/simulated_network.h"

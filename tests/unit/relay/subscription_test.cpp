@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 #include "unit/relay/relay_cluster.h"
 
 namespace privacy_relay::relay {

@@ -2,11 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
 #include "protocol/client.pb.h"
 #include "protocol/client_messages.h"
 #include "protocol/health.pb.h"
-#include "relay/audit_record.h"
+#include "relay/stream/audit_record.h"
 #include "unit/relay/relay_cluster.h"
 
 namespace privacy_relay::relay {

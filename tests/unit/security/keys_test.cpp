@@ -1,4 +1,4 @@
-#include "security/keys.h"
+#include "foundation/security/keys.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,8 +7,8 @@
 
 #include <fstream>
 
-#include "security/certificates.h"
-#include "security/tls_context.h"
+#include "foundation/security/certificates.h"
+#include "foundation/security/tls_context.h"
 #include "support/loopback.h"
 #include "support/temporary_directory.h"
 

@@ -1,11 +1,11 @@
-#include "security/tokens.h"
+#include "foundation/security/tokens.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <jwt/jwt.hpp>
 
-#include "security/keys.h"
+#include "foundation/security/keys.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {

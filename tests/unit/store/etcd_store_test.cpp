@@ -1,13 +1,13 @@
 // EtcdStore against three real members, with the in-memory store as the reference.
-#include "store/etcd_store.h"
+#include "store/client/etcd_store.h"
 
 #include <gmock/gmock.h>
 
 #include <csignal>
 #include <random>
 
-#include "cluster/cluster.h"
-#include "store_supervisor/member_client.h"
+#include "app/cluster/cluster.h"
+#include "store/supervisor/member_client.h"
 #include "support/memory_store.h"
 #include "support/temporary_directory.h"
 

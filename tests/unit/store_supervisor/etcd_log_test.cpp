@@ -1,4 +1,4 @@
-#include "store_supervisor/etcd_log.h"
+#include "store/supervisor/etcd_log.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <iterator>
 
-#include "store_supervisor/etcd_log_segment.h"
+#include "store/supervisor/etcd_log_segment.h"
 #include "support/temporary_directory.h"
 
 namespace privacy_relay::store_supervisor {

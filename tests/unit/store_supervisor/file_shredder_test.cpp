@@ -1,4 +1,4 @@
-#include "store_supervisor/file_shredder.h"
+#include "store/supervisor/file_shredder.h"
 
 #include <gtest/gtest.h>
 

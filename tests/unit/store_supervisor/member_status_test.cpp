@@ -1,4 +1,4 @@
-#include "store_supervisor/member_status.h"
+#include "store/supervisor/member_status.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "transform/stand_in.h"
+#include "content/transform/stand_in.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -7,10 +7,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
+#include "content/transform/known_frame.h"
+#include "content/transform/seeded_random.h"
 #include "support/temporary_directory.h"
-#include "transform/known_frame.h"
-#include "transform/seeded_random.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,12 +1,12 @@
-#include "transform/transform.h"
+#include "content/transform/transform.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "frame/frame.h"
+#include "content/frame/frame.h"
+#include "content/transform/known_frame.h"
+#include "content/transform/stand_in.h"
 #include "support/transform_names.h"
-#include "transform/known_frame.h"
-#include "transform/stand_in.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,7 +1,7 @@
 // `witness` with a transform that recognizes a face only from two tiles, one above the other.
-#include "transform/stand_in.h"
+#include "content/transform/stand_in.h"
+#include "content/verify/witness_verifier.h"
 #include "verifier_fixture.h"
-#include "verify/witness_verifier.h"
 
 namespace privacy_relay::verify {
 namespace {

@@ -1,8 +1,8 @@
-#include "verify/fault_monitor.h"
+#include "content/verify/fault_monitor.h"
 
 #include <gtest/gtest.h>
 
-#include "transform/seeded_random.h"
+#include "content/transform/seeded_random.h"
 
 namespace privacy_relay::verify {
 namespace {

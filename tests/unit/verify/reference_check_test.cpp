@@ -1,9 +1,9 @@
-#include "verify/reference_check.h"
+#include "content/verify/reference_check.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "transform/transform.h"
+#include "content/transform/transform.h"
 
 namespace privacy_relay::verify {
 namespace {

@@ -1,11 +1,11 @@
-#include "verify/region_verifier.h"
+#include "content/verify/region_verifier.h"
 
 #include <gmock/gmock.h>
 
-#include "conformance/detector_checks.h"
-#include "detect/decoy_band.h"
-#include "detect/portraits.h"
-#include "picture/drawing.h"
+#include "app/conformance/detector_checks.h"
+#include "content/detect/decoy_band.h"
+#include "content/detect/portraits.h"
+#include "content/picture/drawing.h"
 #include "worker/region_processor.h"
 
 namespace privacy_relay::verify {

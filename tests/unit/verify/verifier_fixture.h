@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "frame/frame.h"
-#include "frame/patch.h"
+#include "content/frame/frame.h"
+#include "content/frame/patch.h"
+#include "content/transform/known_frame.h"
+#include "content/verify/create_verifiers.h"
 #include "support/transform_names.h"
-#include "transform/known_frame.h"
-#include "verify/create_verifiers.h"
 #include "worker/tile_corrupter.h"
 
 namespace privacy_relay::verify {

@@ -1,7 +1,7 @@
 #include <set>
 
+#include "content/verify/decoys.h"
 #include "verifier_fixture.h"
-#include "verify/decoys.h"
 
 namespace privacy_relay::verify {
 namespace {

@@ -1,8 +1,8 @@
-#include "video/frame_pacer.h"
+#include "media/video/frame_pacer.h"
 
 #include <gtest/gtest.h>
 
-#include "picture/drawing.h"
+#include "content/picture/drawing.h"
 
 namespace privacy_relay {
 namespace {

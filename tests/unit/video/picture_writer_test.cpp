@@ -1,10 +1,10 @@
-#include "video/picture_writer.h"
+#include "media/video/picture_writer.h"
 
 #include <gmock/gmock.h>
 
 #include <sstream>
 
-#include "picture/drawing.h"
+#include "content/picture/drawing.h"
 
 namespace privacy_relay {
 namespace {

@@ -1,4 +1,4 @@
-#include "frame/patch.h"
+#include "content/frame/patch.h"
 #include "worker_fixture.h"
 
 namespace privacy_relay::worker {

@@ -2,7 +2,7 @@
 
 #include <latch>
 
-#include "transform/stand_in.h"
+#include "content/transform/stand_in.h"
 #include "worker_fixture.h"
 
 namespace privacy_relay::worker {

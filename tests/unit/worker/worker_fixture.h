@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "conformance/worker_probe.h"
+#include "app/conformance/worker_probe.h"
+#include "content/transform/known_frame.h"
 #include "protocol/health.pb.h"
 #include "support/recording_peer.h"
 #include "support/simulated_network.h"
-#include "transform/known_frame.h"
 #include "worker/worker.h"
 
 namespace privacy_relay::worker {

@@ -1,0 +1,196 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "app/cli/command.h"
+#include "app/node/node_flags.h"
+#include "controller/backup/revision_marker.h"
+#include "controller/backup/store_restore.h"
+#include "foundation/http/http_client.h"
+#include "foundation/security/keys.h"
+#include "foundation/security/tokens.h"
+#include "store/client/etcd_store.h"
+
+namespace privacy_relay {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStoreTimeout = 30s;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kProbeTimeout = 2s;
+
+struct BackupFlags {
+  fs::path config_path;
+  std::string backup_path;
+  std::vector<fs::path> record_directories;
+  bool accepts_incomplete_record = false;
+};
+
+// Blocking access to the store with a controller's keys.
+class StoreSession {
+ public:
+  explicit StoreSession(const Config& config)
+      : loop_(config.key_directory, Role::kController),
+        cipher_(loop_, load_face_key(config.key_directory)),
+        store_(store::create_etcd_store(loop_, config, metrics_)) {
+    spdlog::set_level(spdlog::level::warn);
+  }
+
+  [[nodiscard]] registry::RecordCipher& get_cipher() { return cipher_; }
+  [[nodiscard]] backup::TransactionExecutor get_executor() {
+    return [this](const store::StoreTransaction& transaction) { return execute_transaction(transaction); };
+  }
+
+ private:
+  store::StoreResult execute_transaction(const store::StoreTransaction& transaction) {
+    const TimePoint deadline = loop_.now() + kStoreTimeout;
+    while (true) {
+      std::optional<store::StoreResult> result;
+      store_->execute(transaction, [&result](store::StoreResult value) { result = std::move(value); });
+      loop_.run_until([&result] { return result.has_value(); });
+      if (result->error.empty() && result->revision >= revision_) {
+        revision_ = result->revision;
+        return std::move(*result);
+      }
+      if (loop_.now() > deadline) {
+        throw std::runtime_error(result->error.empty() ? "the store's revision went back" : result->error);
+      }
+      loop_.run_until([] { return false; }, kRetryDelay);
+    }
+  }
+
+  EventLoop loop_;
+  Metrics metrics_;
+  registry::RecordCipher cipher_;
+  std::unique_ptr<store::Store> store_;
+  std::int64_t revision_ = 0;
+};
+
+// Returns the positions in this host's revision markers and of the controllers that answer. Throws if one of
+// those has a registry alarm.
+std::vector<wire::LogPosition> list_known_positions(const Config& config) {
+  const std::string face_key = load_face_key(config.key_directory);
+  const std::string token =
+      TokenAuthority(config.key_directory, {Action::kAdmin}).issue_token(Action::kAdmin, std::nullopt);
+  BlockingHttpClient client(config.key_directory, Role::kClient, Role::kController);
+  std::vector<wire::LogPosition> positions;
+  for (std::size_t index = 0; index < config.controllers.size(); ++index) {
+    if (access(config.state_directory.c_str(), R_OK) == 0) {
+      positions.push_back(
+          backup::RevisionMarker(config.state_directory / backup::get_change_record_name(face_key, index))
+              .get_position());
+    }
+    const std::string& address = config.controllers[index].http_address;
+    const HttpResult result = client.send(
+        {.address = address, .target = "/v1/status", .bearer_token = token, .timeout = kProbeTimeout});
+    if (result.response.status != 200) {
+      continue;
+    }
+    const nlohmann::json status = nlohmann::json::parse(result.response.body).at("registry");
+    if (const std::string alarm = status.at("alarm"); !alarm.empty()) {
+      throw std::runtime_error(fmt::format(
+          "the controller at {} has a registry alarm, so no backup was written: {}", address, alarm));
+    }
+    positions.push_back(registry::make_position(std::stoull(status.at("revision").get<std::string>()), 0));
+  }
+  return positions;
+}
+
+void run_backup(const BackupFlags& flags) {
+  const Config config = load_config(flags.config_path);
+  StoreSession session(config);
+  const backup::BackupSummary summary = backup::write_backup(session.get_executor(), session.get_cipher(),
+                                                             flags.backup_path, list_known_positions(config));
+  fmt::print("{}\n", nlohmann::ordered_json{{"revision", std::to_string(summary.history.head.revision())},
+                                            {"record_count", summary.record_count}}
+                         .dump());
+}
+
+// A running controller has the later faces in its cache, and would add to its record during the restore.
+void require_stopped_controllers(const Config& config) {
+  BlockingHttpClient client(config.key_directory, Role::kClient, Role::kController);
+  for (const ControllerAddresses& controller : config.controllers) {
+    if (client.send({.address = controller.http_address, .target = "/healthz", .timeout = kProbeTimeout})
+            .error.empty()) {
+      throw std::runtime_error(fmt::format("the controller at {} is running; stop all controllers first",
+                                           controller.http_address));
+    }
+  }
+}
+
+backup::RecordPaths find_change_records(const Config& config, std::vector<fs::path> directories) {
+  if (fs::exists(config.state_directory)) {
+    directories.push_back(config.state_directory);
+  }
+  const std::string face_key = load_face_key(config.key_directory);
+  backup::RecordPaths paths(config.controllers.size());
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    for (const fs::path& directory : directories) {
+      if (const fs::path path = directory / backup::get_change_record_name(face_key, index);
+          fs::exists(path)) {
+        paths[index].push_back(path);
+      }
+    }
+  }
+  return paths;
+}
+
+void run_restore(const BackupFlags& flags) {
+  const Config config = load_config(flags.config_path);
+  require_stopped_controllers(config);
+  StoreSession session(config);
+  const backup::RestoreSummary summary =
+      backup::restore_store(session.get_executor(), session.get_cipher(),
+                            {.backup_path = flags.backup_path,
+                             .record_paths = find_change_records(config, flags.record_directories),
+                             .accepts_incomplete_record = flags.accepts_incomplete_record});
+  nlohmann::ordered_json lost_creator_ids = nlohmann::json::array();
+  for (const std::uint64_t creator_id : summary.lost_creator_ids) {
+    lost_creator_ids.push_back(std::to_string(creator_id));
+  }
+  if (!summary.incompleteness.empty()) {
+    fmt::print(stderr, "{}; repeat the later deletions and overrides from the application's records\n",
+               summary.incompleteness);
+  }
+  fmt::print("{}\n", nlohmann::ordered_json{{"restored_revision", std::to_string(summary.restored_revision)},
+                                            {"revision", std::to_string(summary.new_revision)},
+                                            {"term", summary.new_term},
+                                            {"replayed_deletion_count", summary.replayed_deletion_count},
+                                            {"lost_creator_ids", lost_creator_ids}}
+                         .dump());
+}
+
+void add_backup_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App& command = *app.add_subcommand("backup", "Copy the running store to a file");
+  add_config_flag(command, flags->config_path);
+  command.add_option("--output", flags->backup_path, "Replaced once the copy is complete")
+      ->type_name("FILE")
+      ->required();
+  command.callback([flags] { run_backup(*flags); });
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App& command =
+      *app.add_subcommand("restore", "Load a backup, and repeat the later deletions and overrides");
+  add_config_flag(command, flags->config_path);
+  command.add_option("--input", flags->backup_path, "A backup. Default: the store's present, older content")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--record", flags->record_directories,
+                  "A copy of another controller's state_directory; may be repeated")
+      ->check(CLI::ExistingDirectory);
+  command.add_flag("--accept-incomplete-record", flags->accepts_incomplete_record,
+                   "Continue although faces that were deleted after the backup may return");
+  command.callback([flags] { run_restore(*flags); });
+}
+
+const CommandRegistration kBackupRegistration("backup", add_backup_command);
+const CommandRegistration kRestoreRegistration("restore", add_restore_command);
+
+}  // namespace
+}  // namespace privacy_relay

@@ -1,0 +1,168 @@
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "app/cli/command.h"
+#include "app/node/node_flags.h"
+#include "client/api/face_client.h"
+#include "content/detect/detector.h"
+#include "foundation/base/read_file.h"
+#include "foundation/config/config.h"
+#include "foundation/security/tokens.h"
+#include "media/video/codec_process.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr int kConflictExitCode = 2;
+constexpr int kNoFaceExitCode = 3;
+
+struct FaceFlags {
+  std::filesystem::path config_path;
+  std::string creator;
+  std::string token;
+  double timeout_seconds = 30;
+  std::optional<std::string> expected_version;
+  std::string reference_path;
+};
+
+std::uint64_t parse_number(std::string_view flag, const std::string& text) {
+  const std::optional<CreatorId> number = parse_creator_id(text);
+  if (!number) {
+    throw std::invalid_argument(fmt::format("{} {:?} is not a decimal integer below 2^63", flag, text));
+  }
+  return to_integer(*number);
+}
+
+// Of a photograph, only the embedding leaves this process.
+std::string read_reference(const FaceFlags& flags) {
+  const std::string& path = flags.reference_path;
+  if (const Config config = load_config(flags.config_path); config.verifier == VerifierKind::kRegions) {
+    const Buffer photograph = decode_photograph(path);
+    return Detector(Detector::load_plugin(config.transforms.at(0)), config.video.model_directory)
+        .enroll_face(photograph.view());
+  }
+  std::string reference =
+      path == "-" ? read_standard_input(kMaxReferenceBytes) : read_file(path, kMaxReferenceBytes);
+  if (const std::optional<std::string> error = find_reference_error(reference)) {
+    throw std::invalid_argument(fmt::format("{:?}: {}", path, *error));
+  }
+  return reference;
+}
+
+// Reads the face if `new_reference` is nullopt, and writes it otherwise. Throws unless that succeeds.
+FaceResult execute_request(const FaceFlags& flags, std::optional<std::string> new_reference) {
+  const CreatorId creator{parse_number("--creator", flags.creator)};
+  std::optional<FaceVersion> expected_version;
+  if (flags.expected_version) {
+    expected_version = FaceVersion{parse_number("--expected-version", *flags.expected_version)};
+  }
+  const Config config = load_config(flags.config_path);
+  const std::string token =
+      flags.token.empty()
+          ? TokenAuthority(config.key_directory, {Action::kFace}).issue_token(Action::kFace, creator)
+          : flags.token;
+  std::vector<std::string> addresses;
+  for (const ControllerAddresses& controller : config.controllers) {
+    addresses.push_back(controller.http_address);
+  }
+  EventLoop loop(config.key_directory, Role::kClient);
+  FaceClient client(loop, addresses, from_seconds(flags.timeout_seconds));
+  FaceResult result;
+  const auto on_result = [&](FaceResult received) {
+    result = std::move(received);
+    loop.stop();
+  };
+  if (new_reference) {
+    client.write_face(token, creator, *new_reference, expected_version, on_result);
+  } else {
+    client.read_face(token, creator, on_result);
+  }
+  loop.run();
+  if (result.status == FaceStatus::kConflict) {
+    fmt::print(stderr, "privacy-relay: {}\n", result.error);
+    throw CLI::RuntimeError(kConflictExitCode);
+  }
+  if (result.status != FaceStatus::kOk) {
+    const bool is_undecided = new_reference && result.status == FaceStatus::kUnavailable;
+    throw std::runtime_error(result.error + (is_undecided ? "; the write may still take effect" : ""));
+  }
+  return result;
+}
+
+void print_result(const FaceFlags& flags, FaceVersion version, std::size_t reference_bytes) {
+  const nlohmann::ordered_json result = {{"creator_id", flags.creator},
+                                         {"version", std::to_string(to_integer(version))},
+                                         {"is_registered", reference_bytes > 0},
+                                         {"reference_bytes", reference_bytes}};
+  fmt::print("{}\n", result.dump());
+}
+
+void write_face(const FaceFlags& flags, const std::string& reference) {
+  print_result(flags, execute_request(flags, reference).version, reference.size());
+}
+
+void get_face(const FaceFlags& flags) {
+  const FaceResult result = execute_request(flags, std::nullopt);
+  if (!flags.reference_path.empty() && !result.reference.empty()) {
+    umask(S_IRWXG | S_IRWXO);
+    std::ofstream file(flags.reference_path, std::ios::binary);
+    if (!(file << result.reference).flush()) {
+      throw std::system_error(errno, std::generic_category(),
+                              fmt::format("cannot write {:?}", flags.reference_path));
+    }
+  }
+  print_result(flags, result.version, result.reference.size());
+  if (result.reference.empty()) {
+    throw CLI::RuntimeError(kNoFaceExitCode);
+  }
+}
+
+CLI::App& add_face_subcommand(CLI::App& parent, const char* name, const char* description, FaceFlags& flags) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_config_flag(command, flags.config_path);
+  command.add_option("--creator", flags.creator, "Creator ID")->required()->type_name("ID");
+  command.add_option("--token", flags.token, "A face token; by default one is issued from the key directory")
+      ->envname("PRIVACY_RELAY_TOKEN");
+  command.add_option("--timeout", flags.timeout_seconds, "Seconds to keep retrying")
+      ->capture_default_str()
+      ->check(CLI::Range(0.1, 86'400.0));
+  return command;
+}
+
+void add_face_command(CLI::App& app) {
+  const auto flags = std::make_shared<FaceFlags>();
+  CLI::App& face = *app.add_subcommand("face", "Register, read or delete a creator's reference face");
+  face.require_subcommand(1);
+
+  CLI::App& register_command = add_face_subcommand(face, "register", "Register or replace a face", *flags);
+  register_command
+      .add_option(
+          "file", flags->reference_path,
+          "The reference face, or a photograph for a cluster that carries video; '-' reads standard input")
+      ->required();
+  register_command.callback([flags] { write_face(*flags, read_reference(*flags)); });
+
+  CLI::App& get_command =
+      add_face_subcommand(face, "get", "Print a face's version; exit with 3 if there is no face", *flags);
+  get_command.add_option("--output", flags->reference_path, "Also write the reference face to this file");
+  get_command.callback([flags] { get_face(*flags); });
+
+  CLI::App& delete_command = add_face_subcommand(face, "delete", "Delete a face", *flags);
+  delete_command.callback([flags] { write_face(*flags, ""); });
+
+  for (CLI::App* command : {&register_command, &delete_command}) {
+    command
+        ->add_option("--expected-version", flags->expected_version,
+                     "Exit with 2 unless this is the current version; 0 means never written")
+        ->type_name("VERSION");
+  }
+}
+
+const CommandRegistration kRegistration("face", add_face_command);
+
+}  // namespace
+}  // namespace privacy_relay

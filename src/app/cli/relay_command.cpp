@@ -1,0 +1,187 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "app/cli/command.h"
+#include "app/node/node.h"
+#include "app/node/node_flags.h"
+#include "content/verify/create_verifiers.h"
+#include "foundation/base/address.h"
+#include "foundation/base/lock_file.h"
+#include "foundation/net/loop_core.h"
+#include "foundation/security/tokens.h"
+#include "protocol/zone.h"
+#include "relay/audit/recorder.h"
+#include "relay/audit/relay_announcer.h"
+#include "relay/stream/relay.h"
+
+namespace privacy_relay {
+namespace {
+
+// About 100 streams. From this share of a core, frames of one batch often go to the same worker.
+constexpr double kFullBatchUtilization = 0.2;
+// A loop that has not reported its readiness for this long is stalled, and the relay is not ready.
+constexpr Duration kReadinessLifetime = 2s;
+
+std::string offset_port(const std::string& address, std::uint32_t offset) {
+  HostPort result = parse_address(address);
+  if (result.port == 0 || result.port + offset > UINT16_MAX) {
+    throw std::invalid_argument(
+        fmt::format("the port of {} plus loop index {} is not between 1 and 65535", address, offset));
+  }
+  result.port = static_cast<std::uint16_t>(result.port + offset);
+  return format_address(result);
+}
+
+struct RelayFlags : PoolNodeFlags {
+  std::string zone;
+};
+
+// One Relay on its own thread. Buffers must not change threads, so the thread also creates and destroys it.
+class RelayThread {
+ public:
+  RelayThread(Node& node, const Config& config, const RelayFlags& flags, std::uint32_t loop_index,
+              const Authorizer& authorizer, audit::Recorder* recorder)
+      : loop_(node.create_loop()) {
+    loop_.set_coalescing_interval(config.relay.coalescing_interval, kFullBatchUtilization);
+    const std::uint32_t loop_count = config.relay.thread_count;
+    const Metrics metrics = loop_count == 1
+                                ? node.get_metrics()
+                                : node.get_metrics().with_label("loop", std::to_string(loop_index));
+    relay::RelayOptions options{.listen_address = offset_port(flags.listen_address, loop_index),
+                                .controller_addresses = config.get_controller_addresses(),
+                                .verifier = config.verifier,
+                                .masking_policy = config.video.policy,
+                                .config = config.relay};
+    options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
+    options.endpoint.set_node_name(flags.name);
+    options.endpoint.set_failure_domain(flags.failure_domain);
+    options.endpoint.set_zone(flags.zone);
+    options.state_directory = config.state_directory;
+    options.file_name = fmt::format("{}.{}", flags.name, loop_index);
+    std::ranges::replace(options.file_name, '/', '_');
+    options.state_file = directory::open_relay_state_file(
+        config.state_directory, options.file_name, options.endpoint.address(), loop_.generate_random());
+    options.max_connection_count = loop_.get_core().authenticated_clients.get_max_connection_count();
+    options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
+    result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
+      try {
+        relay::Relay relay(loop_, options,
+                           verify::create_verifiers(config.verifier, config.transforms, config.video),
+                           authorizer, metrics);
+        relay_ = &relay;
+        const PeriodicTimer readiness_timer(loop_, 50ms, [&] {
+          readiness_expiry_ = relay.is_ready() ? read_boot_clock() + kReadinessLifetime : TimePoint::min();
+          has_drain_override_ = relay.has_drain_override();
+        });
+        loop_.run();
+      } catch (...) {
+        node.stop();
+        throw;
+      }
+    });
+  }
+  RelayThread(const RelayThread&) = delete;
+  RelayThread& operator=(const RelayThread&) = delete;
+  ~RelayThread() { loop_.stop(); }
+
+  [[nodiscard]] bool is_ready() const { return read_boot_clock() < readiness_expiry_.load(); }
+  [[nodiscard]] bool has_drain_override() const { return has_drain_override_; }
+
+  // `on_drained` runs on the relay's thread.
+  void start_drain(const std::function<void()>& on_drained) {
+    loop_.post([this, on_drained] { relay_->start_drain(on_drained); });
+  }
+
+  // Rethrows the exception that ended the thread, if there is one.
+  void stop() {
+    loop_.stop();
+    result_.get();
+  }
+
+ private:
+  EventLoop& loop_;
+  relay::Relay* relay_ = nullptr;  // Valid on the thread while its loop runs.
+  std::atomic<TimePoint> readiness_expiry_ = TimePoint::min();
+  std::atomic<bool> has_drain_override_ = false;
+  std::future<void> result_;  // Its destructor joins the thread.
+};
+
+std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config& config,
+                                                       const RelayFlags& flags, audit::RelayAddress relay) {
+  if (config.relay.audit_max_bytes == 0) {
+    return nullptr;
+  }
+  HostPort http_address = parse_address(flags.http_listen_address);
+  if (http_address.host == "0.0.0.0" || http_address.host == "::") {
+    http_address.host = parse_address(flags.get_advertised_address()).host;
+  }
+  relay.set_failure_domain(flags.failure_domain);
+  relay.set_http_address(format_address(http_address));
+  return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
+                                           config, std::move(relay), node.get_metrics());
+}
+
+void run_relay(const RelayFlags& flags) {
+  const Config config = load_config(flags.config_path);
+  Node node({.role = Role::kRelay,
+             .name = flags.name,
+             .key_directory = config.key_directory,
+             .http_listen_address = flags.http_listen_address,
+             .is_fault_injection_enabled = flags.is_fault_injection_enabled});
+  TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
+  node.set_secret_reload([&authorizer] { authorizer.reload_keys(); });
+  std::string lock_name = fmt::format("relay-{}.lock", flags.name);
+  std::ranges::replace(lock_name, '/', '_');
+  const std::optional<LockFile> lock = try_acquire_lock_file(config.state_directory / lock_name);
+  audit::RelayAddress audit_identity;
+  audit_identity.set_name(flags.name);
+  audit_identity.set_disk_id(lock ? lock->get_disk_id() : node.get_loop().generate_random());
+  const std::unique_ptr<audit::Recorder> recorder =
+      create_audit_recorder(node, config, flags, audit_identity);
+  std::optional<audit::RelayAnnouncer> announcer;
+  if (!recorder) {
+    announcer.emplace(node.get_loop(), config, audit_identity);
+  }
+  std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
+  std::vector<std::unique_ptr<RelayThread>> threads;
+  for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
+    threads.push_back(std::make_unique<RelayThread>(node, config, flags, index, authorizer, recorder.get()));
+  }
+  node.set_readiness_check([&] {
+    return std::all_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_ready(); });
+  });
+  node.set_drain_check([&] { return threads.front()->has_drain_override(); });
+  node.run([&] {
+    for (const auto& thread : threads) {
+      thread->start_drain([&] {
+        if (--undrained_count == 0) {
+          node.stop();
+        }
+      });
+    }
+  });
+  for (const auto& thread : threads) {
+    thread->stop();
+  }
+}
+
+void add_relay_command(CLI::App& app) {
+  auto flags = std::make_shared<RelayFlags>();
+  CLI::App* command = app.add_subcommand("relay", "Run a relay between publishers, workers and subscribers");
+  add_node_flags(*command, *flags);
+  command->add_option("--zone", flags->zone, "The zone whose publishers this relay preferably serves")
+      ->check([](const std::string& zone) {
+        return zone.size() <= kMaxZoneBytes ? "" : fmt::format("it may have at most {} bytes", kMaxZoneBytes);
+      });
+  command->callback([flags] { run_relay(*flags); });
+}
+
+const CommandRegistration kRegistration("relay", add_relay_command);
+
+}  // namespace
+}  // namespace privacy_relay

@@ -1,0 +1,110 @@
+#include "app/node/node_flags.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <climits>
+#include <stdexcept>
+
+#include "foundation/base/address.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr std::size_t kMaxNameBytes = 128;
+
+std::string find_address_error(const std::string& address) {
+  try {
+    return parse_address(address).port == 0 ? "the port must not be 0" : "";
+  } catch (const std::invalid_argument& error) {
+    return error.what();
+  }
+}
+
+CLI::Option* add_address_flag(CLI::App& command, const std::string& flag, std::string& address,
+                              const std::string& description) {
+  return command.add_option(flag, address, description)->type_name("HOST:PORT")->check(find_address_error);
+}
+
+void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
+  command.add_flag("--enable-fault-injection", is_enabled, "Serve the /debug endpoints; for tests only");
+}
+
+}  // namespace
+
+// Names appear in URLs, logs and the status page.
+std::string find_name_error(const std::string& name) {
+  if (name == "." || name == "..") {
+    return "expected a name other than '.' and '..', which no URL can contain";
+  }
+  const bool is_valid = !name.empty() && name.size() <= kMaxNameBytes &&
+                        std::all_of(name.begin(), name.end(), [](unsigned char byte) {
+                          return std::isalnum(byte) != 0 || byte == '.' || byte == '-' || byte == '_';
+                        });
+  return is_valid ? ""
+                  : fmt::format("expected 1 to {} ASCII letters, digits, '.', '-' or '_'", kMaxNameBytes);
+}
+
+std::string PoolNodeFlags::get_advertised_address() const {
+  const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
+  const std::string host = parse_address(address).host;
+  if (host == "0.0.0.0" || host == "::") {
+    throw std::invalid_argument(
+        fmt::format("other nodes cannot connect to {}; pass --advertise HOST:PORT", address));
+  }
+  return address;
+}
+
+std::string IndexedNodeFlags::get_bind_address(const std::string& configured_address) const {
+  return bind_host.empty() ? configured_address
+                           : format_address({bind_host, parse_address(configured_address).port});
+}
+
+void IndexedNodeFlags::check_index(std::size_t entry_count, const std::string& table_name) const {
+  if (index >= entry_count) {
+    throw std::invalid_argument(
+        fmt::format("--index {} is out of range: {} has {} [[{}]] entries, numbered from 0", index,
+                    config_path.string(), entry_count, table_name));
+  }
+}
+
+void add_config_flag(CLI::App& command, std::filesystem::path& config_path) {
+  command
+      .add_option_function<std::string>(
+          "--config", [&config_path](const std::string& path) { config_path = path; },
+          "Cluster configuration (TOML)")
+      ->type_name("FILE")
+      ->envname("PRIVACY_RELAY_CONFIG")
+      ->required();
+}
+
+void add_node_flags(CLI::App& command, PoolNodeFlags& flags) {
+  add_config_flag(command, flags.config_path);
+  command.add_option("--name", flags.name, "Name of this node, unique in the cluster")
+      ->required()
+      ->check(find_name_error);
+  add_address_flag(command, "--listen", flags.listen_address, "Address for the wire protocol")->required();
+  add_address_flag(command, "--advertise", flags.advertise_address,
+                   "Address that others connect to (default: --listen)");
+  add_address_flag(command, "--http-listen", flags.http_listen_address,
+                   "Address for metrics and health checks")
+      ->required();
+  command
+      .add_option("--failure-domain", flags.failure_domain,
+                  "Group of nodes that may fail together, such as a rack")
+      ->required()
+      ->check(find_name_error);
+  add_fault_injection_flag(command, flags.is_fault_injection_enabled);
+}
+
+void add_node_flags(CLI::App& command, IndexedNodeFlags& flags) {
+  add_config_flag(command, flags.config_path);
+  command.add_option("--index", flags.index, "This node's entry in the configuration, from 0")
+      ->required()
+      ->check(CLI::Range(0, INT_MAX));
+  command.add_option("--bind", flags.bind_host, "Listen on this host instead of the configured one")
+      ->type_name("HOST");
+  add_fault_injection_flag(command, flags.is_fault_injection_enabled);
+}
+
+}  // namespace privacy_relay

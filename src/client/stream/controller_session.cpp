@@ -1,0 +1,210 @@
+#include "client/stream/controller_session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <stdexcept>
+#include <utility>
+
+#include "protocol/codec.h"
+
+namespace privacy_relay {
+namespace {
+
+// A request goes to the next controller after this much silence. A late answer is still accepted.
+constexpr Duration kAttemptTimeout = 500ms;
+// The pause after each round over all controllers doubles, so that retries cannot keep them overloaded.
+constexpr Duration kMinRoundDelay = 50ms;
+constexpr Duration kMaxRoundDelay = 1s;
+// A connection that answers nothing for this long is replaced, which also bounds its queue. A shorter time
+// would restart handshakes that an overloaded controller is about to complete.
+constexpr Duration kLinkTimeout = 10s;
+// A connection is closed this long after its last request, so that a running stream holds no controller
+// socket.
+constexpr Duration kIdleTimeout = 3s;
+
+}  // namespace
+
+class ControllerSession::Link : private ConnectionHandler {
+ public:
+  Link(ControllerSession& session, std::size_t index, std::string address)
+      : session_(session),
+        index_(index),
+        address_(std::move(address)),
+        idle_timer_(session.runtime_.create_timer([this] { close_if_idle(); })) {}
+
+  void send(MessageType type, const Buffer& body) {
+    const TimePoint now = session_.runtime_.now();
+    if (!connection_ || now - unanswered_since_.value_or(now) > kLinkTimeout) {
+      connection_ = session_.runtime_.connect(address_, Role::kController, *this);
+      unanswered_since_.reset();
+    }
+    unanswered_since_ = unanswered_since_.value_or(now);
+    connection_->send(type, {}, body);
+    idle_timer_->arm_at(now + kIdleTimeout);
+  }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+
+ private:
+  void close_if_idle() {
+    if (session_.requests_.empty()) {
+      connection_.reset();
+    } else {
+      idle_timer_->arm_at(session_.runtime_.now() + kIdleTimeout);
+    }
+  }
+
+  void on_message(Connection& connection, const Message& message) override;
+  void on_closed(Connection& connection, const std::string& reason) override;
+
+  ControllerSession& session_;
+  std::size_t index_;
+  std::string address_;
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Timer> idle_timer_;
+  std::optional<TimePoint> unanswered_since_;
+};
+
+class ControllerSession::PendingRequest : public PlacementRequest {
+ public:
+  PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id,
+                 RequestProvider get_request, Duration timeout, ResponseCallback on_response,
+                 ResponseCallback on_unavailable)
+      : session_(session),
+        type_(type),
+        request_id_(request_id),
+        get_request_(std::move(get_request)),
+        deadline_(session.runtime_.now() + timeout),
+        on_response_(std::move(on_response)),
+        on_unavailable_(std::move(on_unavailable)),
+        timer_(session.runtime_.create_timer([this] { on_timer(); })),
+        controller_index_(session.preferred_index_) {
+    session_.requests_[request_id_] = this;
+    send_attempt();
+  }
+  ~PendingRequest() override { session_.requests_.erase(request_id_); }
+
+  void handle_response(std::size_t controller_index, const wire::PlacementResponse& response) {
+    const wire::Error& error = response.error();
+    if (error.code() == wire::NOT_LEADER) {
+      fail_attempt(controller_index, error.description(), {});
+    } else if (error.code() == wire::UNAVAILABLE) {
+      leader_cause_ = error.description();
+      on_unavailable_(response);
+      fail_attempt(controller_index, error.description(), std::chrono::milliseconds(error.retry_after_ms()));
+    } else {
+      if (!response.has_error()) {
+        session_.preferred_index_ = controller_index;
+      }
+      complete(response);
+    }
+  }
+
+  void fail_attempt(std::size_t controller_index, const std::string& cause, Duration retry_delay) {
+    if (controller_index != controller_index_ || !is_waiting_) {
+      return;
+    }
+    is_waiting_ = false;
+    last_cause_ = fmt::format("{}: {}", session_.links_[controller_index]->get_address(), cause);
+    controller_index_ = (controller_index + 1) % session_.links_.size();
+    if (session_.preferred_index_ == controller_index && retry_delay == Duration{}) {
+      session_.preferred_index_ = controller_index_;
+    }
+    if (++failure_count_ % session_.links_.size() == 0) {
+      const Duration jitter(session_.runtime_.generate_random() % (round_delay_ / 2).count());
+      retry_delay = std::max(retry_delay, round_delay_ - jitter);
+      round_delay_ = std::min(2 * round_delay_, kMaxRoundDelay);
+    }
+    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + retry_delay));
+  }
+
+ private:
+  void send_attempt() {
+    is_waiting_ = true;
+    session_.links_[controller_index_]->send(type_, serialize_proto(get_request_()));
+    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
+  }
+
+  void on_timer() {
+    if (session_.runtime_.now() >= deadline_) {
+      wire::PlacementResponse response;
+      *response.mutable_error() =
+          make_error(wire::UNAVAILABLE, fmt::format("no leading controller accepted the request in time ({})",
+                                                    leader_cause_.empty() ? last_cause_ : leader_cause_));
+      complete(response);
+    } else if (is_waiting_) {
+      fail_attempt(controller_index_, "no response", {});
+    } else {
+      send_attempt();
+    }
+  }
+
+  void complete(const wire::PlacementResponse& response) {
+    session_.requests_.erase(request_id_);
+    timer_->cancel();
+    // The callback may destroy this object.
+    std::exchange(on_response_, nullptr)(response);
+  }
+
+  ControllerSession& session_;
+  MessageType type_;
+  std::uint64_t request_id_;
+  RequestProvider get_request_;
+  TimePoint deadline_;
+  ResponseCallback on_response_;
+  ResponseCallback on_unavailable_;
+  std::unique_ptr<Timer> timer_;
+  std::size_t controller_index_;
+  bool is_waiting_ = false;
+  std::size_t failure_count_ = 0;
+  Duration round_delay_ = kMinRoundDelay;
+  std::string last_cause_ = "no response";
+  std::string leader_cause_;
+};
+
+void ControllerSession::Link::on_message(Connection& connection, const Message& message) {
+  unanswered_since_.reset();
+  const auto response = message.type == MessageType::kPlacementResponse
+                            ? parse_proto<wire::PlacementResponse>(message)
+                            : std::nullopt;
+  if (!response) {
+    on_closed(connection, parse_error(message).description());
+  } else if (const auto entry = session_.requests_.find(response->request_id());
+             entry != session_.requests_.end()) {
+    entry->second->handle_response(index_, *response);
+  }
+}
+
+void ControllerSession::Link::on_closed(Connection& /*connection*/, const std::string& reason) {
+  for (const auto& [request_id, request] : session_.requests_) {
+    request->fail_attempt(index_, reason, {});
+  }
+  connection_.reset();
+}
+
+ControllerSession::ControllerSession(Runtime& runtime, const std::vector<std::string>& addresses,
+                                     std::optional<std::size_t> first_index)
+    : runtime_(runtime) {
+  if (addresses.empty()) {
+    throw std::invalid_argument("addresses is empty; a ControllerSession needs at least one controller");
+  }
+  for (const std::string& address : addresses) {
+    links_.push_back(std::make_unique<Link>(*this, links_.size(), address));
+  }
+  preferred_index_ = (first_index ? *first_index : runtime.generate_random()) % links_.size();
+}
+
+ControllerSession::~ControllerSession() = default;
+
+std::unique_ptr<PlacementRequest> ControllerSession::start_request(MessageType type, std::uint64_t request_id,
+                                                                   RequestProvider get_request,
+                                                                   Duration timeout,
+                                                                   ResponseCallback on_response,
+                                                                   ResponseCallback on_unavailable) {
+  return std::make_unique<PendingRequest>(*this, type, request_id, std::move(get_request), timeout,
+                                          std::move(on_response), std::move(on_unavailable));
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "client/stream/uplink_controller.h"
+#include "foundation/base/ring_queue.h"
+#include "protocol/client_messages.h"
+#include "protocol/runtime.h"
+
+namespace privacy_relay {
+
+// Numbers a publisher's frames and keeps those that no relay has acknowledged. Of a frame past its deadline
+// it keeps only the dimensions.
+class ResendQueue {
+ public:
+  // `bytes_per_second` is the declared rate, which determines the bound on a connection's send queue.
+  explicit ResendQueue(double bytes_per_second);
+
+  // Also sends the frame, unless `connection` is null.
+  SequenceNumber append_frame(Buffer frame, TimePoint now, Connection* connection);
+  // Forgets the frames below `sequence`.
+  void acknowledge(SequenceNumber sequence, TimePoint now);
+  // Forgets every frame, because a draining relay will finish them.
+  void forget_frames();
+  // While set, frames are sent as expired, so that a backlog of old frames does not follow an outage.
+  void set_is_offline(bool is_offline) { is_offline_ = is_offline; }
+  // While set, only headers are sent, several at a time. The frames are still kept for a move to another
+  // relay.
+  void set_omits_payloads(bool omits_payloads) { omits_payloads_ = omits_payloads; }
+  // Sends the frames that wait for a full batch.
+  void send_pending_frames(Connection& connection, TimePoint now);
+  void resend_frames(Connection& connection, TimePoint now);
+
+  [[nodiscard]] const UplinkController& get_uplink() const { return uplink_; }
+  // The number of payloads that were not sent because the uplink is too slow.
+  [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
+  [[nodiscard]] SequenceNumber get_first_sequence() const { return first_sequence_; }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return first_sequence_ + records_.size(); }
+
+ private:
+  struct Record {
+    TimePoint publish_time;
+    Dimensions dimensions;
+    Buffer frame;
+    std::optional<UplinkController::Transmission> transmission;  // Of the payload, on this connection.
+  };
+
+  void send_record(Connection& connection, std::size_t index, TimePoint now);
+  void pop_record();
+
+  std::size_t max_queued_bytes_;
+  UplinkController uplink_;
+  std::uint64_t dropped_count_ = 0;
+  RingQueue<Record> records_;
+  SequenceNumber first_sequence_{};
+  std::size_t expired_count_ = 0;
+  std::size_t unsent_count_ = 0;  // At the end of records_.
+  bool omits_payloads_ = false;
+  bool is_offline_ = false;
+};
+
+}  // namespace privacy_relay

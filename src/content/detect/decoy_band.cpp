@@ -1,0 +1,102 @@
+#include "content/detect/decoy_band.h"
+
+#include "content/detect/portraits.h"
+#include "content/picture/drawing.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr int kSlotCount = 6;
+// Its face has 80 pixels, the least that a detector must find, and six slots fit below a 640-pixel scene.
+constexpr int kSlotSide = 106;
+constexpr int kMinPayloadWidth = 3 * kSlotSide;
+// Between the scene and the band, so that the box of a decoy never starts in the scene.
+constexpr int kGapHeight = 14;
+
+int get_slots_per_row(int width) {
+  return std::max(width, kMinPayloadWidth) / kSlotSide;
+}
+
+int get_band_height(int width) {
+  return (kSlotCount + get_slots_per_row(width) - 1) / get_slots_per_row(width) * kSlotSide;
+}
+
+Box get_slot(PictureSize scene_size, int index) {
+  const int slots_per_row = get_slots_per_row(scene_size.width);
+  return {index % slots_per_row * kSlotSide,
+          scene_size.height + kGapHeight + index / slots_per_row * kSlotSide, kSlotSide, kSlotSide};
+}
+
+bool has_decoy(DecoyPattern pattern, int index) {
+  return (to_integer(pattern) >> index & 1U) != 0;
+}
+
+}  // namespace
+
+// kDecoyPeriod is prime, so every step visits all of its residues.
+DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber sequence) {
+  static_assert(kDecoyPeriod < 1U << kSlotCount);
+  const std::uint64_t step = 1 + (stream_secret >> 32U) % (kDecoyPeriod - 1);
+  const std::uint64_t position = stream_secret % kDecoyPeriod + to_integer(sequence) % kDecoyPeriod * step;
+  return static_cast<DecoyPattern>(1 + position % kDecoyPeriod);
+}
+
+PictureSize get_canvas_size(PictureSize input_size, int detection_height) {
+  constexpr int kMaxAspectRatio = 3;
+  const auto [width, height] = input_size;
+  return limit_picture_size({std::min(width, kMaxAspectRatio * height) * detection_height,
+                             std::min(height, kMaxAspectRatio * width) * detection_height},
+                            detection_height);
+}
+
+Buffer create_payload(PictureSize scene_size, DecoyPattern pattern, SearchMode mode,
+                      const std::function<void(const MutablePictureView&)>& draw_scene) {
+  const PictureSize size{std::max(scene_size.width, kMinPayloadWidth),
+                         scene_size.height + kGapHeight + get_band_height(scene_size.width)};
+  return create_picture({.size = size, .timestamp = std::chrono::microseconds(to_integer(mode))},
+                        [&](const MutablePictureView& payload) {
+                          fill_picture(payload, kGray);
+                          draw_scene(payload.crop({0, 0, scene_size.width, scene_size.height}));
+                          for (int index = 0; index < kSlotCount; ++index) {
+                            if (has_decoy(pattern, index)) {
+                              draw_portrait(static_cast<Portrait>(index % 2), payload,
+                                            get_slot(scene_size, index));
+                            }
+                          }
+                        });
+}
+
+SearchMode get_search_mode(ByteView payload) {
+  return static_cast<SearchMode>(parse_picture_header(payload).value().timestamp.count());
+}
+
+PictureView view_scene(ByteView payload) {
+  const PictureView picture = view_picture(payload);
+  const auto [width, height] = picture.get_size();
+  return picture.crop({0, 0, width, height - kGapHeight - get_band_height(width)});
+}
+
+bool is_in_decoy_band(const Box& face, PictureSize payload_size) {
+  return face.top + face.height / 2 >= payload_size.height - get_band_height(payload_size.width);
+}
+
+bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern) {
+  // A detector extends the box of a face that the scene's edge cuts. That box must not be taken for a decoy.
+  std::stable_partition(regions.faces.begin(), regions.faces.end(),
+                        [&](const Box& face) { return face.top >= scene_size.height; });
+  for (int index = 0; index < kSlotCount; ++index) {
+    const std::optional<std::size_t> match =
+        find_covering_face(regions, get_portrait_face(get_slot(scene_size, index)));
+    const bool is_correct = has_decoy(pattern, index)
+                                ? match && std::ranges::count(regions.candidates, regions.faces[*match],
+                                                              &FaceDescription::face) == 0
+                                : !match || regions.faces[*match].top < scene_size.height;
+    if (!is_correct) {
+      return false;
+    }
+  }
+  std::erase_if(regions.faces, [&](const Box& face) { return face.top >= scene_size.height; });
+  return true;
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,47 @@
+// What a worker receives is a scene with a band of six slots below it. A secret subset of the slots holds
+// portraits. A result counts only if it has exactly those, so it comes from a model that has read this
+// picture.
+#pragma once
+
+#include <functional>
+
+#include "content/detect/regions.h"
+#include "content/picture/picture_view.h"
+
+namespace privacy_relay {
+
+// Bit i is set if slot i holds a portrait. It is never 0.
+enum class DecoyPattern : std::uint8_t {};
+
+// The patterns of this many consecutive frames of a stream differ, so that stale regions are always wrong.
+inline constexpr std::uint64_t kDecoyPeriod = 61;
+
+[[nodiscard]] DecoyPattern select_decoy_pattern(std::uint64_t stream_secret, SequenceNumber sequence);
+
+// Returns the size above the band for an input of `input_size`. Its area depends only on `detection_height`,
+// so a small input takes a worker as long as a large one.
+[[nodiscard]] PictureSize get_canvas_size(PictureSize input_size, int detection_height);
+
+// What a worker searches for. A payload has it in its timestamp field.
+enum class SearchMode : std::uint8_t {
+  kUpright,
+  kAllOrientations,
+  kUprightWithoutCandidates,
+};
+
+[[nodiscard]] SearchMode get_search_mode(ByteView payload);
+
+// Returns a picture whose top left corner is the scene, of which `draw_scene` must write every sample.
+[[nodiscard]] Buffer create_payload(PictureSize scene_size, DecoyPattern pattern, SearchMode mode,
+                                    const std::function<void(const MutablePictureView&)>& draw_scene);
+
+// Returns the part of `payload` that is above the band and the gap.
+[[nodiscard]] PictureView view_scene(ByteView payload);
+
+[[nodiscard]] bool is_in_decoy_band(const Box& face, PictureSize payload_size);
+
+// Removes the decoys and other boxes below the scene from `regions`. Returns false if one is missing or is a
+// candidate, or if an empty slot has a face that does not start in the scene.
+[[nodiscard]] bool remove_decoys(Regions& regions, PictureSize scene_size, DecoyPattern pattern);
+
+}  // namespace privacy_relay

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "content/detect/detector_plugin.h"
+#include "content/detect/face_model.h"
+#include "content/picture/box.h"
+
+namespace privacy_relay {
+
+// A picture with this many faces is obscured completely.
+inline constexpr std::size_t kMaxFaceCount = 128;
+
+struct FaceDescription {
+  Box face;
+  Box outline;
+  Embedding embedding;
+};
+
+// One instance of a detector plugin. One thread at a time may use it. Every `picture` must be valid.
+class Detector {
+ public:
+  // `name` is "dlib", "yunet" or the path of a shared library, which is never unloaded. Throws
+  // std::runtime_error that names the cause.
+  [[nodiscard]] static const PrivacyRelayDetector& load_plugin(const std::string& name);
+
+  // Throws std::runtime_error if the plugin is invalid or cannot load its models.
+  Detector(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory);
+
+  [[nodiscard]] const PrivacyRelayDetector& get_plugin() const { return *plugin_; }
+  [[nodiscard]] const FaceModel& get_model() const { return model_; }
+
+  // Returns at most kMaxFaceCount boxes, the largest first, or nullopt if the plugin fails.
+  [[nodiscard]] std::optional<std::vector<Box>> detect_faces(ByteView picture);
+  // Requires get_model().embedding_length > 0.
+  [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
+
+  // Throws std::runtime_error unless the model can recognize faces, and finds exactly one in `picture`, of at
+  // least kMinEnrollmentQuality.
+  [[nodiscard]] FaceDescription describe_only_face(ByteView picture);
+  // Returns the reference face of the person in `picture`. Throws as describe_only_face() and
+  // require_main_face() do.
+  [[nodiscard]] std::string enroll_face(ByteView picture);
+  // Returns a slow detector for the profiles and partial faces that "dlib" misses, or nullopt for any other
+  // plugin. Throws as the constructor does.
+  [[nodiscard]] std::optional<Detector> create_enrollment_detector() const;
+
+ private:
+  const PrivacyRelayDetector* plugin_;
+  std::unique_ptr<void, void (*)(void*)> instance_;
+  std::filesystem::path model_directory_;
+  FaceModel model_;
+};
+
+}  // namespace privacy_relay

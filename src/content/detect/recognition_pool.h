@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "content/detect/detector.h"
+
+namespace privacy_relay {
+
+struct RecognitionJob {
+  std::vector<std::uint8_t> picture;
+  Box face;
+  std::optional<FaceDescription> result;  // Read it only once is_done is true.
+  std::atomic<bool> is_done = false;
+};
+
+// Runs Detector::describe_face() outside of a relay's event loop.
+class RecognitionPool {
+ public:
+  // Throws std::runtime_error if the plugin cannot load its models or a thread cannot be started.
+  RecognitionPool(const PrivacyRelayDetector& plugin, const std::filesystem::path& model_directory,
+                  std::size_t thread_count);
+
+  // A job that the caller has released before its start is skipped.
+  [[nodiscard]] std::shared_ptr<const RecognitionJob> start_job(ByteView picture, const Box& face);
+
+ private:
+  void run_jobs(const std::stop_token& stop_token, Detector& detector);
+
+  std::mutex mutex_;
+  std::condition_variable_any has_job_;
+  std::deque<std::weak_ptr<RecognitionJob>> jobs_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace privacy_relay

@@ -1,0 +1,132 @@
+#include "content/detect/region_history.h"
+
+#include <functional>
+#include <utility>
+
+namespace privacy_relay {
+namespace {
+
+// At the most pictures that one event loop can mask, this takes several seconds.
+constexpr std::size_t kPicturesPerGeneration = 16'384;
+// For each stream. It exceeds kHeldPictureCount by the pictures of a long burst.
+constexpr std::size_t kMaxPictureCount = 256;
+// Of two boxes of one face: in successive pictures, and from two workers for one picture.
+constexpr double kMinTrackOverlap = 0.5;
+constexpr double kMinDuplicateOverlap = 0.8;
+
+}  // namespace
+
+RegionHistory::Pictures& RegionHistory::get_pictures(StreamId stream) {
+  current_generation_.insert(previous_generation_.extract(stream));
+  return current_generation_[stream];
+}
+
+auto RegionHistory::find_held_pictures(StreamId stream, SequenceNumber sequence)
+    -> std::pair<Pictures::iterator, Pictures::iterator> {
+  Pictures& pictures = get_pictures(stream);
+  const SequenceNumber first{to_integer(sequence) - std::min(to_integer(sequence), kHeldPictureCount)};
+  const auto range = std::pair(pictures.lower_bound(first), pictures.upper_bound(sequence));
+  for (auto [entry, end] = range; entry != end; ++entry) {
+    if (entry->second.state == State::kPending && entry->second.pending_token.expired()) {
+      entry->second.state = State::kAbandoned;
+    }
+  }
+  return range;
+}
+
+std::shared_ptr<void> RegionHistory::expect_boxes(StreamId stream, SequenceNumber sequence) {
+  if (++picture_count_ % kPicturesPerGeneration == 0) {
+    previous_generation_ = std::exchange(current_generation_, {});
+  }
+  Pictures& pictures = get_pictures(stream);
+  auto token = std::make_shared<bool>();
+  Picture& picture = pictures[sequence];
+  picture.state = State::kPending;
+  picture.pending_token = token;
+  while (pictures.size() > kMaxPictureCount) {
+    pictures.erase(pictures.begin());
+  }
+  return token;
+}
+
+void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes,
+                                 bool is_confirmed) {
+  Picture& picture = get_pictures(stream)[sequence];
+  picture.state = is_confirmed ? State::kConfirmed : picture.state;
+  picture.boxes = std::move(boxes);
+  picture.has_quorum = true;
+}
+
+void RegionHistory::record_first_faces(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                       std::vector<Box> faces) {
+  if (Picture& picture = get_pictures(stream)[sequence]; !picture.has_quorum) {
+    picture.boxes = {.size = size, .strangers = std::move(faces)};
+  }
+}
+
+bool RegionHistory::has_pending_picture(StreamId stream, SequenceNumber sequence) {
+  const auto [begin, end] = find_held_pictures(stream, sequence);
+  return std::any_of(begin, end, [](const auto& entry) { return entry.second.state == State::kPending; });
+}
+
+void RegionHistory::abandon_pending_pictures(StreamId stream, SequenceNumber sequence) {
+  for (auto [entry, end] = find_held_pictures(stream, sequence); entry != end; ++entry) {
+    if (entry->second.state == State::kPending) {
+      entry->second.state = State::kAbandoned;
+    }
+  }
+}
+
+std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, SequenceNumber sequence,
+                                                               PictureSize size) {
+  const auto [begin, end] = find_held_pictures(stream, sequence);
+  if (std::distance(begin, end) != kHeldPictureCount + 1) {
+    return std::nullopt;
+  }
+  std::vector<Box> held_boxes;
+  for (auto entry = begin; entry != end; ++entry) {
+    const std::optional<PictureBoxes>& boxes = entry->second.boxes;
+    if (entry->second.state != State::kConfirmed || !boxes) {
+      return std::nullopt;
+    }
+    for (const Box& cover : boxes->covers) {
+      held_boxes.push_back(scale_box(cover, boxes->size, size));
+    }
+  }
+  return held_boxes;
+}
+
+std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNumber sequence,
+                                                    PictureSize size, const Box& creator_face) {
+  std::vector<Box> held_boxes;
+  // Backward, so that each picture is compared with the creator's next known position.
+  Box next_face = creator_face;
+  for (auto [begin, entry] = find_held_pictures(stream, sequence); entry != begin;) {
+    const std::optional<PictureBoxes>& boxes = (--entry)->second.boxes;
+    if (boxes && boxes->has_creator) {
+      next_face = scale_box(boxes->creator_face, boxes->size, size);
+    }
+    if (!boxes || boxes->strangers.empty()) {
+      continue;
+    }
+    const auto get_overlap = std::bind_front(compute_overlap, scale_box(next_face, size, boxes->size));
+    const Box nearest_face = std::ranges::max(boxes->strangers, {}, get_overlap);
+    const bool is_creator = !boxes->has_creator && get_overlap(nearest_face) >= kMinTrackOverlap;
+    for (const Box& face : boxes->strangers) {
+      if (!is_creator || compute_overlap(face, nearest_face) < kMinDuplicateOverlap) {
+        held_boxes.push_back(scale_box(face, boxes->size, size));
+      }
+    }
+  }
+  return held_boxes;
+}
+
+bool RegionHistory::has_unknown_strangers(StreamId stream, SequenceNumber sequence) {
+  const auto [begin, end] = find_held_pictures(stream, sequence);
+  const auto known_count = std::count_if(begin, end, [](const auto& entry) {
+    return entry.second.has_quorum || entry.second.state == State::kAbandoned;
+  });
+  return std::cmp_less_equal(known_count, std::min(to_integer(sequence), kHeldPictureCount));
+}
+
+}  // namespace privacy_relay

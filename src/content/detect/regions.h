@@ -1,0 +1,48 @@
+// A worker's result for one picture. Encoded, it is little-endian:
+//   u16 face_count | u16 candidate_count | face_count boxes | for each candidate: box, outline, f32 embedding
+// A box is i16 left, top, width and height, in the pixels of the picture that the worker received.
+#pragma once
+
+#include "content/detect/detector.h"
+#include "content/picture/picture_view.h"
+
+namespace privacy_relay {
+
+// Each embedding takes about as long as the detection, so only the largest faces can be the creator.
+inline constexpr std::size_t kMaxCandidateCount = 2;
+
+inline constexpr std::size_t kMaxRegionsBytes =
+    4 + 8 * kMaxFaceCount + kMaxCandidateCount * (16 + 4 * PRIVACY_RELAY_MAX_EMBEDDING_LENGTH);
+
+struct Regions {
+  std::vector<Box> faces;  // With decoys and candidates.
+  std::vector<FaceDescription> candidates;
+  bool is_truncated = false;  // Set by decode_regions() for kMaxFaceCount faces, because there may be more.
+};
+
+// `payload` is a picture with a decoy band. Returns nullopt if the detector fails. Its time does not depend
+// on what the picture shows, so the capacity that admission measures holds when faces appear.
+[[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload);
+
+// Returns the only candidate that matches `reference`, unless its face in `scene` is too small or too blurred
+// to tell people apart, or its outline is implausible. Only a relay calls it, because workers have no
+// reference.
+[[nodiscard]] std::optional<FaceDescription> identify_creator(const FaceModel& model, const Regions& regions,
+                                                              std::string_view reference,
+                                                              const PictureView& scene);
+
+[[nodiscard]] std::string encode_regions(const Regions& regions);
+
+// Returns nullopt if `bytes` is malformed, a box is empty, or a candidate's outline is not on one of the
+// faces.
+[[nodiscard]] std::optional<Regions> decode_regions(ByteView bytes, std::size_t embedding_length);
+
+// The area that is hidden for a detected face. It includes the hair and allows for the detector's error.
+[[nodiscard]] inline Box get_head_box(const Box& face) {
+  return add_margin(face, 0.4);
+}
+
+// Returns the index of a box that has about the position and size of `face` and whose head box contains it.
+[[nodiscard]] std::optional<std::size_t> find_covering_face(const Regions& regions, const Box& face);
+
+}  // namespace privacy_relay

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "controller/registry/registry.h"
+#include "foundation/http/http_server.h"
+#include "foundation/security/authorizer.h"
+
+namespace privacy_relay::registry {
+
+// Returns why a reference face of a valid size is refused, if it is.
+using ReferenceCheck = std::function<std::optional<std::string>(std::string_view)>;
+
+// Adds PUT, GET and DELETE /v1/faces/{creator} and POST /v1/faces/import (docs/registry.md).
+// `registry` and `runtime` must run on the server's thread. All arguments must outlive the server's loop.
+void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
+                     const ReferenceCheck& find_format_error);
+
+}  // namespace privacy_relay::registry

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "foundation/base/types.h"
+
+namespace privacy_relay {
+
+// One version of a creator's reference face.
+struct Face {
+  CreatorId creator{};
+  FaceVersion version{};
+  // Empty if the creator was never registered or the face is deleted: every face is then a stranger.
+  std::string reference;
+};
+
+using FacePointer = std::shared_ptr<const Face>;
+
+}  // namespace privacy_relay

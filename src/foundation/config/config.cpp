@@ -1,0 +1,193 @@
+#include "foundation/config/config.h"
+
+#include <cstdlib>
+#include <sstream>
+#include <utility>
+
+#include "foundation/base/read_file.h"
+#include "foundation/config/config_visitors.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
+constexpr std::size_t kMaxMemberCount = 9;
+// Six streams of 720p at 30 frames/s, which take about two thirds of a core. See journal/media.md.
+constexpr double kPictureIngressBytesPerSecond = 250e6;
+// What an event loop's recognition threads can process, whatever the size of the pictures.
+constexpr double kPictureFramesPerSecond = 200;
+constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
+
+// Every key and its range, for both reading and writing. docs/configuration.md describes them.
+void visit_config(auto& root, auto& config) {
+  root.visit_path("key_directory", config.key_directory);
+  root.visit_path("state_directory", config.state_directory);
+  root.visit_choice("verifier", config.verifier, kVerifierKindNames);
+  root.visit_strings("transforms", config.transforms);
+  root.visit_strings("relay_addresses", config.relay_addresses);
+  root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
+    table.visit_address("address", controller.address);
+    table.visit_address("http_address", controller.http_address);
+  });
+  root.visit_tables("stores", config.stores, [](auto& table, auto& store) {
+    table.visit_address("client_address", store.client_address);
+    table.visit_address("peer_address", store.peer_address);
+    table.visit_address("http_address", store.http_address);
+  });
+  root.visit_table("relay", [&relay = config.relay](auto& table) {
+    table.visit_number("thread_count", relay.thread_count, 1, 256);
+    table.visit_number("max_frames_per_second", relay.max_frames_per_second, 1, 1e7);
+    table.visit_number("max_ingress_bytes_per_second", relay.max_ingress_bytes_per_second, 1e3, 1e12);
+    table.visit_number("max_egress_bytes_per_second", relay.max_egress_bytes_per_second, 1e3, 1e12);
+    table.visit_number("max_subscriptions_per_token", relay.max_subscriptions_per_token, 4, 50'000);
+    table.visit_milliseconds("coalescing_interval_ms", relay.coalescing_interval, 0, 10);
+    table.visit_milliseconds("retention_ms", relay.retention, 0, 60'000);
+    table.visit_path("audit_directory", relay.audit_directory);
+    table.visit_number("audit_max_bytes", relay.audit_max_bytes, 0, 1e15);
+  });
+  root.visit_table("worker", [&worker = config.worker](auto& table) {
+    table.visit_number("slot_count", worker.slot_count, 1, 65'535);
+    table.visit_milliseconds("service_median_ms", worker.service_median, 0, 60'000);
+    table.visit_milliseconds("service_p99_ms", worker.service_p99, 0, 60'000);
+    table.visit_milliseconds("reference_load_ms", worker.reference_load, 0, 60'000);
+    table.visit_boolean("patch_results", worker.is_patching_enabled);
+  });
+  root.visit_table("registry", [&registry = config.registry](auto& table) {
+    table.visit_milliseconds("lease_ms", registry.lease, 500, 60'000);
+    table.visit_milliseconds("max_outage_ms", registry.max_outage, 0, 3'600'000);
+    table.visit_string("deployment_id", registry.deployment_id);
+  });
+  root.visit_table("video", [&video = config.video](auto& table) {
+    table.visit_choice("policy", video.policy, kPolicyNames);
+    table.visit_path("model_directory", video.model_directory);
+    table.visit_number("detection_height", video.detection_height, 180, 1080);
+  });
+}
+
+// Two entries for one process would let it count twice toward a majority.
+void reject_duplicate_addresses(const TableReader& root, const Config& config) {
+  std::set<std::string> addresses;
+  const auto check_address = [&](const std::string& key, const std::string& address) {
+    if (!addresses.insert(address).second) {
+      root.fail(key, fmt::format("repeats the address {}", address));
+    }
+  };
+  for (std::size_t index = 0; index < config.controllers.size(); ++index) {
+    check_address(fmt::format("controllers[{}].address", index), config.controllers[index].address);
+    check_address(fmt::format("controllers[{}].http_address", index), config.controllers[index].http_address);
+  }
+  for (std::size_t index = 0; index < config.stores.size(); ++index) {
+    check_address(fmt::format("stores[{}].client_address", index), config.stores[index].client_address);
+    check_address(fmt::format("stores[{}].peer_address", index), config.stores[index].peer_address);
+    check_address(fmt::format("stores[{}].http_address", index), config.stores[index].http_address);
+  }
+}
+
+void validate_deployment(const TableReader& root, const Config& config) {
+  if (config.key_directory.empty()) {
+    root.fail("key_directory", "is required");
+  }
+  if (config.controllers.empty() || config.controllers.size() > kMaxMemberCount) {
+    root.fail("controllers", fmt::format("must have 1 to {} entries", kMaxMemberCount));
+  }
+  if (config.stores.size() > kMaxMemberCount) {
+    root.fail("stores", fmt::format("must have at most {} entries", kMaxMemberCount));
+  }
+  reject_duplicate_addresses(root, config);
+}
+
+Config read_settings(const toml::table& table, const std::filesystem::path& path) {
+  const TableReader root(table, path);
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  ConfigReader reader(root, directory);
+  Config config;
+  visit_config(reader, config);
+  reader.finish();
+  if (config.state_directory.empty()) {
+    const char* service_directory = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+    config.state_directory = directory / (service_directory != nullptr ? service_directory : "data");
+  }
+  if (config.verifier == VerifierKind::kRegions && !root.has_key("transforms")) {
+    config.transforms = {"dlib"};
+  }
+  if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_ingress_bytes_per_second")) {
+    config.relay.max_ingress_bytes_per_second = kPictureIngressBytesPerSecond;
+  }
+  if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_frames_per_second")) {
+    config.relay.max_frames_per_second = kPictureFramesPerSecond;
+  }
+  for (std::string& transform : config.transforms) {
+    if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
+      transform = directory / transform;
+    }
+  }
+  if (config.worker.service_p99 < config.worker.service_median) {
+    root.fail("worker.service_median_ms", "must not exceed worker.service_p99_ms");
+  }
+  return config;
+}
+
+void erase_equal_values(toml::table& table, const toml::table& defaults) {  // NOLINT(misc-no-recursion)
+  for (const auto& [key, default_value] : defaults) {
+    toml::table* child = table[key].as_table();
+    if (child != nullptr) {
+      erase_equal_values(*child, *default_value.as_table());
+    }
+    if (child != nullptr ? child->empty() : std::as_const(table)[key] == defaults[key]) {
+      table.erase(key);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> Config::get_controller_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(controllers.size());
+  for (const ControllerAddresses& controller : controllers) {
+    addresses.push_back(controller.address);
+  }
+  return addresses;
+}
+
+Config parse_config(std::string_view text, const std::filesystem::path& path) {
+  const toml::table table = parse_toml(text, path);
+  Config config = read_settings(table, path);
+  validate_deployment(TableReader(table, path), config);
+  return config;
+}
+
+Config load_config(const std::filesystem::path& path) {
+  return parse_config(read_file(path, kMaxFileBytes), path);
+}
+
+Config load_settings(const std::filesystem::path& path) {
+  return read_settings(parse_toml(read_file(path, kMaxFileBytes), path), path);
+}
+
+std::string format_config(const Config& config) {
+  ConfigWriter root;
+  visit_config(root, config);
+  std::ostringstream text;
+  text << root.table << '\n';
+  return text.str();
+}
+
+std::string format_config_without_defaults(const Config& config, const std::filesystem::path& path) {
+  ConfigWriter root;
+  visit_config(root, config);
+  const Config default_config = read_settings({}, path);
+  ConfigWriter defaults;
+  visit_config(defaults, default_config);
+  // These defaults depend on the verifier and on the release.
+  defaults.table.erase("transforms");
+  if (config.verifier == VerifierKind::kRegions) {
+    defaults.table["relay"].as_table()->erase("max_ingress_bytes_per_second");
+  }
+  erase_equal_values(root.table, defaults.table);
+  std::ostringstream text;
+  text << root.table << '\n';
+  return text.str();
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,120 @@
+// The TOML configuration that all nodes and command-line clients of a cluster share.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "foundation/base/frame_format.h"
+#include "foundation/base/types.h"
+
+namespace privacy_relay {
+
+enum class VerifierKind : std::uint8_t { kChecker, kWitness, kRegions };
+inline constexpr auto kVerifierKindNames = std::to_array<std::string_view>({"checker", "witness", "regions"});
+
+// The format of every stream in a cluster with this verifier.
+[[nodiscard]] constexpr FrameFormat get_frame_format(VerifierKind kind) {
+  return kind == VerifierKind::kRegions ? FrameFormat::kPicture : FrameFormat::kSynthetic;
+}
+
+enum class MaskingPolicy : std::uint8_t {
+  kCreatorOnly,  // Obscures everything except the creator's face.
+  kStrangers,    // Obscures the detected faces except the creator's.
+};
+
+// [[controllers]]
+struct ControllerAddresses {
+  std::string address;       // Wire protocol.
+  std::string http_address;  // HTTPS API, status page, metrics and health checks.
+};
+
+// [[stores]]
+struct StoreAddresses {
+  std::string client_address;  // etcd client port.
+  std::string peer_address;    // etcd peer port.
+  std::string http_address;    // Supervisor: metrics, health checks and recovery.
+};
+
+// [relay]
+struct RelayConfig {
+  // Event loops. Loop i listens on the node's port + i.
+  std::uint32_t thread_count = 1;
+  // Capacity of each event loop.
+  double max_frames_per_second = 12'000;
+  double max_ingress_bytes_per_second = 200e6;
+  double max_egress_bytes_per_second = 600e6;
+  // Subscriptions and watches of one stream that one token may hold on each event loop.
+  std::uint32_t max_subscriptions_per_token = 10'000;
+  // See EventLoop::set_coalescing_interval() (coalescing_interval_ms).
+  Duration coalescing_interval = 750us;
+  // How long verified output is kept for subscribers that resume (retention_ms).
+  Duration retention = 500ms;
+  // Empty selects "audit" in the state directory.
+  std::filesystem::path audit_directory;
+  std::uint64_t audit_max_bytes = std::uint64_t{8} << 30U;  // 0 disables the audit log.
+};
+
+// [worker]
+struct WorkerConfig {
+  std::uint32_t slot_count = 8;
+  // Synthetic log-normal service time that occupies a slot in addition to the transform (keys end in _ms).
+  Duration service_median{};
+  Duration service_p99{};
+  Duration reference_load{};
+  bool is_patching_enabled = true;  // patch_results
+};
+
+// [registry]
+struct RegistryConfig {
+  Duration lease = 4s;         // lease_ms
+  Duration max_outage = 180s;  // max_outage_ms
+  std::string deployment_id;
+};
+
+// [video], for VerifierKind::kRegions.
+struct VideoConfig {
+  MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
+  // The detector's model files. Empty makes the dlib detector run without recognition.
+  std::filesystem::path model_directory;
+  // Workers receive pictures with at most the area of a 16:9 picture of this height.
+  std::uint32_t detection_height = 360;
+};
+
+struct Config {
+  // Relative paths in the file are resolved against the file's directory.
+  std::filesystem::path key_directory;
+  // For controllers' change records and relays' audit logs. The default is systemd's $STATE_DIRECTORY, or
+  // "data".
+  std::filesystem::path state_directory;
+  VerifierKind verifier = VerifierKind::kChecker;
+  // Built-in names or plugin paths. A worker runs the first; a relay verifies all of them.
+  std::vector<std::string> transforms = {"stand-in"};
+  std::vector<ControllerAddresses> controllers;
+  std::vector<StoreAddresses> stores;
+  // Any relays, for `admin force-black` while no controller answers.
+  std::vector<std::string> relay_addresses;
+  RelayConfig relay;
+  WorkerConfig worker;
+  RegistryConfig registry;
+  VideoConfig video;
+
+  [[nodiscard]] std::vector<std::string> get_controller_addresses() const;
+};
+
+// Throws std::runtime_error that names the file, line and key of an unknown key or an invalid value.
+[[nodiscard]] Config load_config(const std::filesystem::path& path);
+// Like load_config(), but the file need not have key_directory or controllers.
+[[nodiscard]] Config load_settings(const std::filesystem::path& path);
+// Like load_config(), for the content of the file at `path`.
+[[nodiscard]] Config parse_config(std::string_view text, const std::filesystem::path& path);
+
+// Returns TOML that load_config() reads as an equal Config.
+[[nodiscard]] std::string format_config(const Config& config);
+// For the file at `path`. A program of an earlier release refuses a key that it does not know.
+[[nodiscard]] std::string format_config_without_defaults(const Config& config,
+                                                         const std::filesystem::path& path);
+
+}  // namespace privacy_relay

@@ -1,0 +1,49 @@
+#include "foundation/net/send_queue.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace privacy_relay {
+
+void SendQueue::push_message(MessageType type, ByteView head, const Buffer& payload) {
+  const MessageHeader header{.body_bytes = static_cast<std::uint32_t>(head.size() + payload.size()),
+                             .type = type};
+  Buffer prefix = Buffer::allocate(sizeof(header) + head.size());
+  std::memcpy(prefix.mutable_view().data(), &header, sizeof(header));
+  std::copy(head.begin(), head.end(), prefix.mutable_view().begin() + sizeof(header));
+  push_bytes(std::move(prefix));
+  push_bytes(payload);
+}
+
+void SendQueue::push_bytes(Buffer bytes) {
+  if (!bytes.empty()) {
+    byte_count_ += bytes.size();
+    segments_.push_back(std::move(bytes));
+  }
+}
+
+void SendQueue::move_bytes(MutableByteView destination) {
+  while (!destination.empty()) {
+    const ByteView fragment = get_front().first(std::min(get_front().size(), destination.size()));
+    std::memcpy(destination.data(), fragment.data(), fragment.size());
+    destination = destination.subspan(fragment.size());
+    consume(fragment.size());
+  }
+}
+
+void SendQueue::consume(std::size_t byte_count) {
+  byte_count_ -= byte_count;
+  first_offset_ += byte_count;
+  if (first_offset_ < segments_[first_index_].size()) {
+    return;
+  }
+  segments_[first_index_++] = {};
+  first_offset_ = 0;
+  // Compacting at half keeps the cost constant per segment, and the capacity is reused.
+  if (2 * first_index_ >= segments_.size()) {
+    segments_.erase(segments_.begin(), segments_.begin() + static_cast<std::ptrdiff_t>(first_index_));
+    first_index_ = 0;
+  }
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,169 @@
+#include "foundation/net/tls_session.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "foundation/security/openssl_support.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr std::size_t kMaxContentBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// Full content, in records of the smallest size that a client can request, and a KeyUpdate.
+constexpr std::size_t kMinFreeBytes = kMaxContentBytes + 1024;
+
+}  // namespace
+
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "memory cursor");
+    BIO_meth_set_read_ex(result, [](BIO* bio, char* data, std::size_t size, std::size_t* byte_count) {
+      ByteView* input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input->empty()) {
+        BIO_set_retry_read(bio);
+        return 0;
+      }
+      *byte_count = std::min(size, input->size());
+      std::memcpy(data, input->data(), *byte_count);
+      *input = input->subspan(*byte_count);
+      return 1;
+    });
+    BIO_meth_set_write_ex(result, [](BIO* bio, const char* data, std::size_t size, std::size_t* byte_count) {
+      OutputCursor* output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+      if (size > output->get_free_space().size()) {
+        return 0;
+      }
+      std::memcpy(output->get_free_space().data(), data, size);
+      output->size += size;
+      *byte_count = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(result,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return result;
+  }();
+  return method;
+}
+
+TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
+    : session_(std::move(session)), max_records_per_key_(max_records_per_key) {
+  BIO* bio = BIO_new(get_bio_method());
+  check_openssl(bio != nullptr, "create a BIO");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  // SSL_read() then returns after each KeyUpdate, so the caller can limit the time that a peer's input takes.
+  SSL_clear_mode(session_.get(), SSL_MODE_AUTO_RETRY);
+}
+
+int TlsSession::call_library(ByteView& input, OutputCursor& output, const auto& function) {
+  input_ = &input;
+  output_ = &output;
+  const int result = function(session_.get());
+  input_ = nullptr;
+  output_ = nullptr;
+  return result;
+}
+
+TlsStatus TlsSession::continue_handshake(ByteView& input, OutputCursor& output) {
+  ERR_clear_error();
+  const std::size_t input_bytes = input.size();
+  const int result = call_library(input, output, SSL_do_handshake);
+  if (result == 1) {
+    return TlsStatus::kOk;
+  }
+  if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
+    const auto verification = SSL_get_verify_result(session_.get());
+    const TlsStatus status = fail();
+    if (verification == X509_V_ERR_APPLICATION_VERIFICATION) {
+      error_ = "the peer's certificate does not have the expected role";
+    } else if (verification != X509_V_OK) {
+      error_ += fmt::format(": {}", X509_verify_cert_error_string(verification));
+    }
+    return status;
+  }
+  handshake_bytes_ += input_bytes - input.size();
+  if (handshake_bytes_ > kMaxHandshakeBytes) {
+    error_ = fmt::format("the handshake exceeds {} bytes", kMaxHandshakeBytes);
+    return TlsStatus::kFailed;
+  }
+  return TlsStatus::kNeedsInput;
+}
+
+TlsStatus TlsSession::open_record(ByteView& input, Buffer& plaintext, OutputCursor& output) {
+  if (input.empty()) {
+    return TlsStatus::kNeedsInput;
+  }
+  // It holds the whole record, so libssl keeps no plaintext for a later call.
+  const std::size_t available_bytes = partial_record_bytes_ + input.size();
+  Buffer record = Buffer::allocate(std::min(available_bytes, kMaxContentBytes));
+  std::size_t content_bytes = 0;
+  const int result = call_library(input, output, [&](SSL* session) {
+    return SSL_read_ex(session, record.mutable_view().data(), record.size(), &content_bytes);
+  });
+  if (result != 1) {
+    if ((SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0 && ERR_peek_error() == 0) {
+      return TlsStatus::kClosed;
+    }
+    if (SSL_want(session_.get()) != SSL_READING || partial_record_bytes_ + input.size() == available_bytes) {
+      return fail();
+    }
+    if (input.empty()) {
+      partial_record_bytes_ = available_bytes;
+      return TlsStatus::kNeedsInput;
+    }
+  }
+  partial_record_bytes_ = 0;
+  plaintext = record.slice(0, content_bytes);
+  return update_keys_if_due(output) ? TlsStatus::kOk : fail();
+}
+
+bool TlsSession::seal_records(SendQueue& queue, OutputCursor& output) {
+  // Joins a message's header and payload, and small messages, in one record.
+  thread_local std::array<std::uint8_t, kMaxContentBytes> staging;
+  while (queue.get_byte_count() > 0 && output.get_free_space().size() >= kMinFreeBytes) {
+    const std::size_t content_bytes = std::min(queue.get_byte_count(), kMaxContentBytes);
+    queue.move_bytes(MutableByteView(staging).first(content_bytes));
+    ByteView no_input;
+    const int result = call_library(no_input, output, [&](SSL* session) {
+      return SSL_write(session, staging.data(), static_cast<int>(content_bytes));
+    });
+    if (result <= 0 || !update_keys_if_due(output)) {
+      static_cast<void>(fail());
+      return false;
+    }
+  }
+  return true;
+}
+
+// The peer is asked to update its key too, because many implementations never do so by themselves.
+bool TlsSession::update_keys_if_due(OutputCursor& output) {
+  // libssl refuses an update while it has read only a part of a handshake message.
+  if (++record_count_ < max_records_per_key_ || SSL_is_init_finished(session_.get()) != 1) {
+    return true;
+  }
+  record_count_ = 0;
+  ByteView no_input;
+  return SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED) == 1 &&
+         call_library(no_input, output, SSL_do_handshake) == 1;
+}
+
+void TlsSession::seal_close_notification(OutputCursor& output) {
+  ByteView no_input;
+  if (call_library(no_input, output, SSL_shutdown) < 0) {
+    ERR_clear_error();
+  }
+}
+
+TlsStatus TlsSession::fail() {
+  error_ = take_openssl_error();
+  return TlsStatus::kFailed;
+}
+
+}  // namespace privacy_relay

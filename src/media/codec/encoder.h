@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+
+#include "content/frame/picture.h"
+#include "media/codec/endpoint.h"
+
+namespace privacy_relay {
+
+// Writes H.264 of one size, in the container that the URL's protocol or extension implies. A picture of
+// another size is scaled to fit, with black bars. RTMP also gets a silent audio track, which platforms
+// require. All methods throw std::runtime_error if the output fails.
+class Encoder {
+ public:
+  // `header` supplies the size and the nominal frame duration. `ca_path` is that of Endpoint.
+  Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path = {},
+          bool is_audio_omitted = false);
+
+  // `picture` must be valid, with a timestamp at least 1 ms after the previous one.
+  void encode_picture(ByteView picture);
+  void finish();
+
+ private:
+  struct Track {
+    CodecContext encoder;
+    LibavFrame frame{av_frame_alloc()};
+    AVStream* stream = nullptr;
+  };
+
+  void add_video_track(const PictureHeader& header, bool is_bit_rate_limited);
+  void add_audio_track();
+  // Opens the configured encoder of `track`, allocates its configured frame, and adds its stream.
+  void open_track(Track& track, LibavOptions options);
+  void encode_silence_until(std::chrono::microseconds timestamp);
+  // Null flushes the encoder.
+  void encode_frame(const Track& track, const AVFrame* frame);
+
+  Endpoint endpoint_;
+  std::unique_ptr<AVFormatContext, void (*)(AVFormatContext*)> output_{nullptr, avformat_free_context};
+  Track video_;
+  Track audio_;
+  std::chrono::microseconds next_key_frame_time_{};
+  LibavPacket packet_{av_packet_alloc()};
+};
+
+}  // namespace privacy_relay

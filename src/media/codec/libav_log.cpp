@@ -1,0 +1,110 @@
+#include "media/codec/libav_log.h"
+
+#include <poll.h>
+#include <srt/srt.h>
+
+#include <algorithm>
+#include <atomic>
+#include <sstream>
+
+#include "media/codec/libav.h"
+
+namespace privacy_relay {
+namespace {
+
+// A message may truncate or escape a secret, so a word is redacted if it shares this many characters with
+// one.
+constexpr std::size_t kSecretSubstringLength = 4;
+// The losses that libav logs below the error level: of MPEG-TS packets, RTP packets, H.264 frames and H.265
+// slices.
+constexpr auto kLossMessages = std::to_array<std::string_view>(
+    {"Continuity check failed", "Packet corrupt", "RTP: missed", "Frame num gap", "Error parsing NAL unit"});
+// Errors in metadata leave the pixels intact, and some cameras cause one in every frame.
+constexpr auto kMetadataNames = std::to_array<std::string_view>({"SEI", "APP fields", "EXIF", "Exif"});
+
+// libav's callback has no context parameter.
+std::string secret_text;
+std::atomic<bool> has_damage_report = false;
+std::atomic<bool> is_file_truncated = false;
+std::atomic<bool> is_inside_chunked_response = false;
+
+// Returns all of `url` but its scheme, host and port.
+std::string get_secret_text(std::string url) {
+  url.erase(0, url.find_first_not_of(":/", url.find(':')));
+  const std::size_t host_start = url.rfind('@') + 1;
+  const std::size_t path_start = url.find_first_of("/?");
+  // An '@' after path_start is in the query or ends a password with a '/', so the host is ambiguous.
+  return host_start > path_start ? url : url.erase(host_start, path_start - host_start);
+}
+
+bool is_secret(std::string_view word) {
+  for (std::size_t index = 0; index + kSecretSubstringLength <= word.size(); ++index) {
+    if (secret_text.find(word.substr(index, kSecretSubstringLength)) != std::string::npos) {
+      return true;
+    }
+  }
+  return word.find("://") != std::string_view::npos;  // A redirection has secrets of its own.
+}
+
+void write_redacted_line(std::string line, const char* message) {
+  std::istringstream words(message);
+  for (std::string word; words >> word;) {
+    line += " " + (is_secret(word) ? "[redacted]" : word);
+  }
+  write_log_line(line);
+}
+
+void handle_srt_message(void* /*context*/, int /*level*/, const char* /*file*/, int /*line*/,
+                        const char* /*area*/, const char* message) {
+  write_redacted_line("libsrt:", message);
+}
+
+void handle_message(void* /*context*/, int level, const char* format, va_list arguments) {
+  const auto is_in_format = [text = std::string_view(format)](std::string_view part) {
+    return text.find(part) != std::string_view::npos;
+  };
+  if (level == AV_LOG_TRACE && is_in_format("Chunked encoding data size")) {
+    is_inside_chunked_response = va_arg(arguments, std::uint64_t) != 0;
+  } else if (is_in_format("File ended prematurely")) {
+    is_file_truncated = true;
+  }
+  const bool is_error = level <= AV_LOG_ERROR;
+  if (is_error ? std::ranges::none_of(kMetadataNames, is_in_format)
+               : std::ranges::any_of(kLossMessages, is_in_format)) {
+    has_damage_report = true;
+  }
+  if (is_error) {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    write_redacted_line("libav:", message.data());
+  }
+}
+
+}  // namespace
+
+void install_log_handler(const std::string& url) {
+  secret_text = is_network_url(url) ? get_secret_text(url) : "";
+  av_log_set_callback(handle_message);
+  srt_setloghandler(nullptr, handle_srt_message);
+}
+
+bool take_damage_report() {
+  return has_damage_report.exchange(false);
+}
+
+bool has_truncation_report() {
+  return is_file_truncated;
+}
+
+bool is_last_chunk_outstanding() {
+  return is_inside_chunked_response;
+}
+
+void write_log_line(std::string_view line, std::chrono::milliseconds timeout) {
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&request, 1, static_cast<int>(timeout.count())) == 1) {
+    std::fputs(fmt::format("{}\n", line).c_str(), stderr);
+  }
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "media/inference/network.h"
+
+namespace privacy_relay {
+
+struct YunetModel {
+  std::vector<Layer> layers;
+  // By ONNX name. The outputs keep their rows and columns, and lack the final sigmoid.
+  std::map<std::string, std::size_t> tensor_indices;
+};
+
+// Throws std::runtime_error unless `path` has the SHA-256 that docs/video.md gives for yunet_n_dynamic.onnx.
+[[nodiscard]] YunetModel read_yunet_model(const std::filesystem::path& path);
+
+}  // namespace privacy_relay

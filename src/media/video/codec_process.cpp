@@ -1,0 +1,77 @@
+#include "media/video/codec_process.h"
+
+#include <poll.h>
+
+#include "client/stream/frame_reader.h"
+#include "foundation/base/component_path.h"
+
+namespace privacy_relay {
+namespace {
+
+// The most that Linux allows by default. The default of 64 KiB would cost 21 wake-ups for each 720p picture.
+constexpr int kPipeBytes = 1 << 20;
+// Longer than the codec's own timeout for a network peer.
+constexpr Duration kExitTimeout = 15s;
+constexpr int kPhotographHeight = 1080;
+
+}  // namespace
+
+std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url, int max_height,
+                                                          double max_frames_per_second,
+                                                          const std::string& ca_path) {
+  auto codec = std::make_unique<CodecProcess>();
+  codec->start_process(url,
+                       {"decode", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(max_height),
+                        std::to_string(max_frames_per_second), ca_path},
+                       true);
+  return codec;
+}
+
+std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url, const std::string& ca_path,
+                                                          bool is_audio_omitted) {
+  auto codec = std::make_unique<CodecProcess>();
+  codec->start_process(
+      url, {"encode", "env:PRIVACY_RELAY_CODEC_URL", ca_path, is_audio_omitted ? "no-audio" : ""}, false);
+  return codec;
+}
+
+void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments,
+                                 bool is_decoder) {
+  Pipe pipe;
+  // A smaller pipe still works, so a failure is ignored.
+  fcntl(pipe.reader.get(), F_SETPIPE_SZ, kPipeBytes);
+  process_.emplace(ChildProcessOptions{
+      .executable = get_component_path("privacy-relay-codec"),
+      .arguments = std::move(arguments),
+      .output_descriptor = is_decoder ? pipe.writer.get() : -1,
+      .is_error_output_inherited = true,
+      .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
+      // libavfilter links OpenBLAS, which would start a thread for each core.
+      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + url}});
+  descriptor_ = std::move(is_decoder ? pipe.reader : pipe.writer);
+}
+
+std::filesystem::path CodecProcess::get_pipe_path() const {
+  return fmt::format("/proc/self/fd/{}", descriptor_.get());
+}
+
+bool CodecProcess::finish() {
+  descriptor_ = {};
+  return process_->wait_for_exit(kExitTimeout) == 0;
+}
+
+Buffer decode_photograph(const std::string& location) {
+  const auto decoder =
+      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, kPhotographHeight, 1, {});
+  FrameReader reader(decoder->get_pipe_path());
+  while (!reader.is_at_end()) {
+    pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
+    poll(&request, 1, -1);
+    if (std::optional<Buffer> picture = reader.read_frame()) {
+      return std::move(*picture);
+    }
+  }
+  throw std::runtime_error("cannot decode the photograph");
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "foundation/base/buffer.h"
+#include "foundation/process/child_process.h"
+#include "foundation/process/pipe.h"
+
+namespace privacy_relay {
+
+[[nodiscard]] inline bool is_codec_url(const std::string& location) {
+  return location.find("://") != std::string::npos || location.starts_with("pipe:");
+}
+
+// True if the protocol's sender sets the pace. A pipe or a download may hold a recording.
+[[nodiscard]] inline bool is_live_url(const std::string& location) {
+  return is_codec_url(location) &&
+         std::ranges::any_of(std::array{"rtmp", "rtsp", "rtp", "srt", "udp", "rist"},
+                             [&](const char* scheme) { return location.starts_with(scheme); });
+}
+
+// The prefix keeps libav from reading a colon in a file name as a protocol.
+[[nodiscard]] inline std::string to_codec_url(const std::string& location) {
+  return is_codec_url(location) ? location : "file:" + location;
+}
+
+// A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
+class CodecProcess {
+ public:
+  // Both throw std::runtime_error if the process cannot be started. An empty `ca_path` selects the system's
+  // certificate authorities.
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_decoder(const std::string& url, int max_height,
+                                                                   double max_frames_per_second,
+                                                                   const std::string& ca_path);
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url,
+                                                                   const std::string& ca_path,
+                                                                   bool is_audio_omitted);
+
+  // Opening this path gives the decoder's output or the encoder's input.
+  [[nodiscard]] std::filesystem::path get_pipe_path() const;
+  // Closes the pipe, which the caller must have closed too, and waits for the exit. Returns true for success.
+  [[nodiscard]] bool finish();
+
+ private:
+  // `url` may hold a password, so it is passed in the environment.
+  void start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder);
+
+  FileDescriptor descriptor_;
+  std::optional<ChildProcess> process_;
+};
+
+// Returns the image or the first frame at `location` as a picture. Throws std::runtime_error if it has none.
+[[nodiscard]] Buffer decode_photograph(const std::string& location);
+
+}  // namespace privacy_relay

@@ -1,0 +1,85 @@
+#include "relay/audit/evidence.h"
+
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include "foundation/base/types.h"
+#include "foundation/security/openssl_support.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr std::size_t kKeyIdBytes = 4;
+constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
+
+std::string compute_hmac(std::string_view key, std::string_view message) {
+  std::string code(kHashBytes, '\0');
+  check_openssl(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), to_bytes(message).data(),
+                     message.size(), reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
+                "compute an HMAC");
+  return code;
+}
+
+}  // namespace
+
+std::string compute_sha256(std::string_view bytes) {
+  std::string hash(kHashBytes, '\0');
+  SHA256(to_bytes(bytes).data(), bytes.size(), reinterpret_cast<unsigned char*>(hash.data()));
+  return hash;
+}
+
+// A derived key, so that a relay cannot obtain the signature of a token by asking for a seal.
+SealKey::SealKey(std::string_view secret) : key_(compute_hmac(secret, "audit seal")) {}
+
+Seal SealKey::create_seal(std::string_view block_hash, std::uint64_t unix_seconds) const {
+  Seal seal;
+  seal.set_unix_seconds(unix_seconds);
+  seal.set_key_id(compute_sha256(key_).substr(0, kKeyIdBytes));
+  seal.set_signature(compute_hmac(key_, fmt::format("{} {}", unix_seconds, block_hash)));
+  return seal;
+}
+
+Integrity check_evidence(const Evidence& evidence, const SealKey* key) {
+  BlockHeader header;
+  if (!header.ParseFromString(evidence.block().header()) ||
+      header.records_hash() != compute_sha256(evidence.block().records())) {
+    return Integrity::kAltered;
+  }
+  std::string hash = compute_sha256(evidence.block().header());
+  for (const std::string& bytes : evidence.later_headers()) {
+    if (BlockHeader later; !later.ParseFromString(bytes) || later.previous_hash() != hash) {
+      return Integrity::kAltered;
+    }
+    hash = compute_sha256(bytes);
+  }
+  if (key == nullptr) {
+    return Integrity::kUnsealed;
+  }
+  const Seal& seal = evidence.seal();
+  const Seal expected = key->create_seal(hash, seal.unix_seconds());
+  if (seal.key_id() != expected.key_id()) {
+    return Integrity::kUnsealed;
+  }
+  if (seal.signature() != expected.signature()) {
+    return Integrity::kAltered;
+  }
+  // The records' own times count, because a forged header could claim a recent one.
+  Records records;
+  const auto is_recent = [&seal](const Record& record) {
+    return seal.unix_seconds() <= record.unix_nanoseconds() / kNanosecondsPerSecond + kMaxSealDelaySeconds;
+  };
+  const bool is_timely = records.ParseFromString(evidence.block().records()) &&
+                         std::ranges::all_of(records.records(), is_recent) &&
+                         std::ranges::all_of(records.events(), is_recent);
+  return is_timely ? Integrity::kSealed : Integrity::kUnsealed;
+}
+
+bool matches_query(const Record& record, const Query& query) {
+  return (query.has_stream_id() ? record.stream_id() == query.stream_id()
+                                : record.creator_id() == query.creator_id()) &&
+         record.unix_nanoseconds() >= query.first_unix_nanoseconds() &&
+         record.unix_nanoseconds() <= query.last_unix_nanoseconds();
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,186 @@
+#include "relay/audit/sources.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "client/api/failover_http_client.h"
+#include "foundation/http/send_calls.h"
+#include "relay/audit/archive.h"
+#include "relay/audit/http_messages.h"
+#include "relay/audit/segment_reader.h"
+
+namespace privacy_relay::audit {
+namespace {
+
+constexpr Duration kControllerTimeout = 2s;
+constexpr Duration kRelayTimeout = 10s;
+// A relay that has not contacted a controller for this long counts as removed from then on.
+constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
+
+// The union of the controllers' lists.
+struct KnownRelays {
+  std::map<std::string, RelayAddress> relays;   // By name.
+  std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
+  std::vector<RelayList> lists;
+};
+
+KnownRelays list_relays(EventLoop& loop, const Config& config) {
+  std::vector<HttpCall> calls;
+  for (const ControllerAddresses& controller : config.controllers) {
+    calls.push_back(make_call(controller.http_address, kRelaysPath, RelayList(), kControllerTimeout));
+  }
+  HttpClient client(loop, Role::kController);
+  KnownRelays known;
+  std::string error = "the controllers know no relay";
+  for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
+    RelayList list;
+    if (!parse_response(result, list)) {
+      error = describe_http_error(result);
+    } else if (list.start_unix_nanoseconds() > 0) {
+      known.list_start_times.push_back(list.start_unix_nanoseconds());
+    }
+    for (const RelayAddress& relay : list.relays()) {
+      RelayAddress& merged = known.relays.try_emplace(relay.name(), relay).first->second;
+      const std::uint64_t start_time =
+          std::min(merged.start_unix_nanoseconds(), relay.start_unix_nanoseconds());
+      // A controller that has had no seal request from the relay does not know its address.
+      const std::string any_address = std::max(merged.http_address(), relay.http_address());
+      if (relay.contact_unix_nanoseconds() > merged.contact_unix_nanoseconds()) {
+        merged = relay;
+      }
+      if (merged.http_address().empty()) {
+        merged.set_http_address(any_address);
+      }
+      merged.set_start_unix_nanoseconds(start_time);
+    }
+    known.lists.push_back(std::move(list));
+  }
+  if (known.relays.empty()) {
+    throw std::runtime_error(fmt::format("cannot list the relays: {}; --directory needs no cluster", error));
+  }
+  return known;
+}
+
+// Whether `intervals` include every time of the period of `query` at which `relay` may have emitted a frame.
+bool covers_period(std::vector<Interval> intervals, const RelayAddress& relay, const Query& query) {
+  std::ranges::sort(intervals, {}, &Interval::first_unix_nanoseconds);
+  std::uint64_t uncovered_time = std::max(query.first_unix_nanoseconds(), relay.start_unix_nanoseconds());
+  for (const Interval& interval : intervals) {
+    if (interval.first_unix_nanoseconds() <= uncovered_time) {
+      uncovered_time = std::max(uncovered_time, interval.last_unix_nanoseconds() + 1);
+    }
+  }
+  return uncovered_time > query.last_unix_nanoseconds();
+}
+
+// `coverage` is by the name of the relay that emitted the frames.
+std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
+                                                std::map<std::string, std::vector<Interval>> coverage,
+                                                const Query& query) {
+  std::map<std::string, std::size_t> confirming_counts;  // The controllers whose downtimes fill every gap.
+  std::set<std::string> shared_names;
+  const auto intersects_period = [&query](const Interval& interval) {
+    return interval.first_unix_nanoseconds() <= query.last_unix_nanoseconds() &&
+           interval.last_unix_nanoseconds() >= query.first_unix_nanoseconds();
+  };
+  for (const RelayList& list : known.lists) {
+    for (const RelayAddress& relay : list.relays()) {
+      if (std::ranges::any_of(relay.overlaps(), intersects_period)) {
+        shared_names.insert(relay.name());
+      }
+      std::vector<Interval> intervals = coverage[relay.name()];
+      std::ranges::copy(relay.downtimes(), std::back_inserter(intervals));
+      const auto merged = known.relays.find(relay.name());
+      if (merged != known.relays.end() && covers_period(std::move(intervals), merged->second, query)) {
+        ++confirming_counts[relay.name()];
+      }
+    }
+  }
+  std::vector<std::string> sources;
+  for (const auto& [name, relay] : known.relays) {
+    // Without the leases of a majority, a relay emits only black.
+    if (2 * confirming_counts[name] < known.lists.size() && !covers_period(coverage[name], relay, query)) {
+      sources.push_back(fmt::format("relay {:?}", name));
+    } else if (shared_names.contains(name)) {
+      sources.push_back(fmt::format("an earlier relay {:?} with another state_directory", name));
+    }
+  }
+  return sources;
+}
+
+}  // namespace
+
+SourceErrors query_cluster(const Config& config, Report& report) {
+  EventLoop loop(config.key_directory, Role::kAdmin);
+  KnownRelays known = list_relays(loop, config);
+  std::erase_if(known.relays, [&report](const auto& entry) {
+    const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
+    return contact_time > 0 &&
+           contact_time + kMaxSilenceNanoseconds < report.get_query().first_unix_nanoseconds();
+  });
+  std::vector<HttpCall> calls;
+  calls.reserve(known.relays.size());
+  for (const auto& [name, relay] : known.relays) {
+    calls.push_back(make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
+  }
+  HttpClient client(loop, Role::kRelay);
+  SourceErrors errors;
+  std::map<std::string, std::vector<Interval>> coverage;  // By the name of the relay that emitted the frames.
+  auto entry = known.relays.begin();
+  for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
+    const RelayAddress& relay = entry++->second;
+    const std::string holder = fmt::format("relay {:?}", relay.name());
+    EvidenceList list;
+    if (relay.http_address().empty()) {
+      errors.failures.push_back(holder + " has no audit log, or cannot reach the controllers' HTTP ports");
+    } else if (!parse_response(result, list)) {
+      errors.failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
+    }
+    // Another relay may have taken over the address, so the answer's name counts.
+    std::ranges::copy(list.coverage(), std::back_inserter(coverage[list.relay_name()]));
+    for (const Interval& interval : list.copy_coverage()) {
+      coverage[interval.relay_name()].push_back(interval);
+    }
+    for (const Evidence& evidence : list.items()) {
+      report.add_evidence(evidence, holder);
+    }
+  }
+  errors.incomplete_sources = list_incomplete_relays(known, std::move(coverage), report.get_query());
+  // The period itself may begin before the cluster's first start.
+  const std::uint64_t first_time =
+      std::max(report.get_first_record_time(), report.get_query().first_unix_nanoseconds());
+  const auto list_count =
+      std::ranges::count_if(known.list_start_times, [&](std::uint64_t time) { return time <= first_time; });
+  if (std::cmp_less_equal(2 * list_count, config.controllers.size())) {
+    errors.incomplete_sources.emplace_back("the list of relays on a majority of the controllers");
+  }
+  return errors;
+}
+
+std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report) {
+  std::vector<std::string> failures;
+  for (const std::filesystem::path& path : std::filesystem::recursive_directory_iterator(directory)) {
+    try {
+      if (path.extension() == kArchiveExtension) {
+        Database archive(path, Database::Access::kReadOnly);
+        find_evidence(archive, report.get_context_query(),
+                      [&](const Evidence& evidence) { report.add_evidence(evidence, path); });
+      } else if (path.extension() == kSegmentExtension) {
+        const std::string log_name = path.parent_path().filename();
+        const std::uint64_t damaged_count =
+            read_segment(path, [&](const Record& record) { report.add_segment_record(record, log_name); });
+        if (damaged_count > 0) {
+          failures.push_back(fmt::format("skipped {} damaged records in {}", damaged_count, path.string()));
+        }
+      }
+    } catch (const std::runtime_error& error) {
+      failures.emplace_back(error.what());
+    }
+  }
+  return failures;
+}
+
+}  // namespace privacy_relay::audit

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "protocol/admission.pb.h"
+#include "relay/dispatch/worker_meter.h"
+
+namespace privacy_relay::dispatch {
+
+// The workers of the whole pool, not only of this relay's subset, that may receive frames.
+struct PoolSize {
+  std::uint32_t worker_count = 0;
+  std::uint32_t slot_count = 0;
+};
+
+// Sums over results.
+struct PoolLoad {
+  double result_count = 0;
+  double utilization = 0;      // The share of its worker's slots that each result left busy.
+  double own_utilization = 0;  // The part of `utilization` that this relay's attempts caused.
+  Duration queue_wait{};
+};
+
+// Sums the rates of one relay's workers. PoolCapacity combines the relays' reports. See
+// journal/capacity-of-each-worker.md.
+class PoolMeter {
+ public:
+  // `needs_own_canaries` is Demand::needs_own_canary for the first frames of an idle relay.
+  explicit PoolMeter(bool needs_own_canaries = false) : needs_own_canaries_(needs_own_canaries) {}
+
+  // Returns WorkerMeter::record_result().
+  Duration record_result(WorkerMeter& worker, const ResultSample& sample);
+  void record_quorum(std::uint32_t quorum_size) {
+    demand_.quorum_size_sum += quorum_size;
+    ++demand_.quorum_count;
+  }
+  void record_frame() { ++demand_.frame_count; }
+  void record_own_canary() { ++demand_.own_canary_count; }
+  // As of the last report.
+  [[nodiscard]] bool has_recent_frame(TimePoint now) const;
+  // Returns the sums since the previous call. If a frame `needs_two_domains`, the least busy one is left out:
+  // it cannot take load off the others.
+  [[nodiscard]] PoolLoad take_load(bool needs_two_domains);
+
+  // Sets the interval and the sums of the healthy `workers` since the previous report. An early call leaves
+  // `report` unchanged: the leader applies a report's rates until the next one, so a burst in 1 ms would
+  // count 200 times.
+  void fill_report(TimePoint now, std::span<WorkerMeter* const> workers, wire::PoolReport& report);
+
+ private:
+  struct DemandSums {
+    std::uint32_t quorum_size_sum = 0;
+    std::uint32_t quorum_count = 0;
+    std::uint32_t frame_count = 0;
+    std::uint32_t own_canary_count = 0;
+  };
+
+  [[nodiscard]] std::uint32_t compute_dispatches_per_frame(const DemandSums& sums) const;
+
+  bool needs_own_canaries_;
+  DemandSums demand_;
+  std::map<std::uint64_t, PoolLoad> domain_loads_;
+  TimePoint report_time_;
+  TimePoint frame_time_ = TimePoint::min();  // Of the last report that had a frame.
+};
+
+}  // namespace privacy_relay::dispatch

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "foundation/base/types.h"
+
+namespace privacy_relay::relay {
+
+// A shorter delay cannot hide enough of a frame's age to matter.
+inline constexpr Duration kMinStall = kFrameDeadline / 3;
+
+// Derives, from a periodic timer, the last time at which the relay is known to have read its connections.
+// A late timer proves no read: the process may have stalled between its poll and its timers.
+class PollTracker {
+ public:
+  explicit PollTracker(TimePoint now) : poll_time_(now), tick_time_(now) {}
+
+  // `idle_time` is Runtime::get_idle_time().
+  void record_tick(TimePoint now, Duration idle_time) {
+    const TimePoint previous_tick_time = std::exchange(tick_time_, now);
+    const bool was_idle = std::exchange(idle_time_, idle_time) < idle_time;
+    if (now - previous_tick_time <= kMinStall) {
+      poll_time_ = now;
+    } else if (was_idle) {
+      poll_time_ = previous_tick_time;
+    }
+  }
+
+  [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+
+ private:
+  TimePoint poll_time_;
+  TimePoint tick_time_;
+  Duration idle_time_{};
+};
+
+// Estimates when each frame of one stream reached this host, or would have if the relay had kept reading.
+//
+// Message::arrival_time alone makes a backlog look young: the frames of one read share the time of the
+// newest, and those that waited at the publisher behind a full window arrive late. The frames of a backlog
+// that a stall of this relay caused are therefore spaced at the declared frame rate.
+class ArrivalEstimator {
+ public:
+  explicit ArrivalEstimator(double frames_per_second)
+      : frame_interval_(from_seconds(1 / frames_per_second)) {}
+
+  // `poll_time` is the last time at which the relay is known to have read its connections.
+  // A frame that `has_expired` at the publisher may be from before that time, so it takes no interval.
+  [[nodiscard]] TimePoint estimate_arrival(TimePoint receive_time, TimePoint poll_time, TimePoint now,
+                                           bool has_expired = false) {
+    const bool continues_backlog = receive_time - std::exchange(read_time_, now) < frame_interval_ / 2;
+    const TimePoint scheduled_time = estimate_ + (has_expired ? Duration{} : frame_interval_);
+    if (continues_backlog) {
+      estimate_ = std::min(scheduled_time, receive_time);
+    } else if (receive_time - poll_time > kMinStall) {
+      estimate_ = std::clamp(scheduled_time, poll_time, receive_time);
+    } else {
+      estimate_ = receive_time;
+    }
+    return estimate_;
+  }
+
+ private:
+  static constexpr TimePoint kNever{-std::chrono::hours(24)};
+
+  Duration frame_interval_;
+  TimePoint read_time_ = kNever;
+  TimePoint estimate_ = kNever;
+};
+
+}  // namespace privacy_relay::relay

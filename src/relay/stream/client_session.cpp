@@ -1,0 +1,298 @@
+#include "relay/stream/client_session.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "protocol/codec.h"
+#include "protocol/stream_token.h"
+
+namespace privacy_relay::relay {
+namespace {
+
+// Acknowledgments are sent when a frame arrives, so they need no timer and are spread like the frames.
+// The interval is just under three frames at 30 frames/s.
+constexpr Duration kAcknowledgmentInterval = 90ms;
+// Closes a connection whose publisher is silent, or that has neither a publisher nor a subscription.
+constexpr Duration kIdleTimeout = 10s;
+// Closes a failed connection whose queue does not shrink. The kernel takes data from the queue in large
+// steps, so a slow reader needs this long to show progress.
+constexpr Duration kFailedTimeout = 60s;
+// Rate-limited frames still cost the relay their decryption, so it reads at most this multiple of the
+// declared rates. A message without a frame counts as a fraction of a frame.
+constexpr double kReadRateFactor = 2;
+constexpr double kEmptyMessageCost = 0.1;
+constexpr double kControlFramesPerSecond = 5;
+constexpr double kControlBytesPerSecond = 16 << 10;
+// The limits of a connection without a publisher, for pings and refused requests.
+constexpr double kRequestsPerSecond = 50;
+// Replies are dropped for a client that does not read them.
+constexpr std::size_t kMaxReplyQueueBytes = std::size_t{64} << 10U;
+
+}  // namespace
+
+ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
+                             std::unique_ptr<Connection> connection)
+    : context_(context),
+      streams_(streams),
+      connection_(std::move(connection)),
+      read_limiter_(kRequestsPerSecond * kEmptyMessageCost, kControlBytesPerSecond, kBurstAllowance,
+                    context.runtime.now()) {
+  connection_->set_handler(*this);
+  subscriptions_.emplace(context, streams, *connection_);
+}
+
+ClientSession::~ClientSession() {
+  detach_publisher(false);
+  context_.authenticated_connection_count -= is_authenticated_ ? 1 : 0;
+}
+
+void ClientSession::mark_authenticated() {
+  if (!std::exchange(is_authenticated_, true)) {
+    ++context_.authenticated_connection_count;
+    connection_->mark_authenticated();
+  }
+}
+
+void ClientSession::on_message(Connection& /*connection*/, const Message& message) {
+  if (has_failed_ || is_closing_) {
+    // A refused publisher must not keep the relay decrypting frames. A slow subscriber is read on, so that
+    // the relay notices when it closes the connection.
+    connection_->set_reading_enabled(subscriptions_->is_slow());
+    return;
+  }
+  const TimePoint now = context_.runtime.now();
+  if (published_stream_ != nullptr) {
+    idle_duration_ = {};
+  }
+  if (message.type != MessageType::kSubscribe && message.type != MessageType::kUnsubscribe) {
+    limit_read_rate(message, now);
+  }
+  const bool is_valid = message.type == MessageType::kInputFrame ? handle_input_frame(message, now)
+                                                                 : handle_control_message(message);
+  if (!is_valid) {
+    fail_on_error(make_malformed_error(message));
+  }
+}
+
+void ClientSession::on_closed(Connection& /*connection*/, const std::string& /*reason*/) {
+  close();
+}
+
+void ClientSession::list_working_set(WorkingSet& working_set) const {
+  working_set.add_object(*this);
+  if (published_stream_ != nullptr) {
+    published_stream_->list_working_set(working_set);
+  }
+}
+
+bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
+  const auto header = parse_header<InputFrameHeader>(message);
+  if (!header || published_stream_ == nullptr) {
+    return false;
+  }
+  fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)),
+                                                message.arrival_time, now));
+  if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
+    // Only here: if a Pong postponed the next acknowledgment, each Ping could cause another.
+    acknowledgment_time_ = now;
+    send_acknowledgment();
+  }
+  return true;
+}
+
+bool ClientSession::handle_control_message(const Message& message) {
+  const bool is_publishing = published_stream_ != nullptr;
+  switch (message.type) {
+    case MessageType::kPing:
+      return handle_proto<wire::Ping>(message, [&](const auto& ping) { answer_ping(ping); });
+    case MessageType::kPublishOpen:
+      return !is_publishing &&
+             handle_proto<wire::PublishOpen>(message, [&](const auto& open) { open_publisher(open); });
+    case MessageType::kPublishEnd:
+      return is_publishing && handle_proto<wire::PublishEnd>(message, [&](const auto& end) {
+               fail_on_error(published_stream_->end_publishing(SequenceNumber{end.end_sequence()}));
+             });
+    case MessageType::kPublishMoved:
+      detach_publisher(true);
+      close();
+      return true;
+    case MessageType::kSubscribe:
+      return handle_proto<wire::Subscribe>(message, [&](const auto& request) {
+        if (!subscriptions_->subscribe(request)) {
+          limit_read_rate(message, context_.runtime.now());
+        }
+        if (!subscriptions_->empty()) {
+          mark_authenticated();
+        }
+      });
+    case MessageType::kUnsubscribe:
+      return handle_proto<wire::Unsubscribe>(message, [&](const auto& request) {
+        if (!subscriptions_->unsubscribe(request.subscription_id())) {
+          limit_read_rate(message, context_.runtime.now());
+        }
+      });
+    default:
+      return false;
+  }
+}
+
+void ClientSession::answer_ping(const wire::Ping& ping) {
+  if (connection_->get_queued_bytes() > kMaxReplyQueueBytes) {
+    return;
+  }
+  Stream* stream = streams_.find_stream(StreamId{ping.stream_id()});
+  if (stream != nullptr && !ping.token().empty() && standby_stream_ != StreamId{ping.stream_id()} &&
+      !find_publish_denial(ping.token(), ping.stream_token(),
+                           CreatorId{stream->get_assignment().placement().creator_id()}, stream)) {
+    standby_connection_number_ = stream->add_standby_connection();
+    standby_stream_ = StreamId{ping.stream_id()};
+    mark_authenticated();
+  }
+  if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()} &&
+      stream->keeps_standby_connection(standby_connection_number_)) {
+    idle_duration_ = {};
+  }
+  wire::Pong pong;
+  pong.set_is_ready(context_.accepts_moves && (stream == nullptr || stream->has_face()));
+  pong.set_has_stream(stream != nullptr && stream->can_open());
+  send_proto(*connection_, MessageType::kPong, pong);
+  send_acknowledgment();
+}
+
+// A stream token can be checked only against its stream. Without that, the answer is UNKNOWN_STREAM.
+std::optional<std::string> ClientSession::find_publish_denial(const std::string& token,
+                                                              const std::string& stream_token,
+                                                              CreatorId creator, const Stream* stream) const {
+  if (stream == nullptr ? !stream_token.empty()
+                        : is_same_stream_token(stream->get_assignment().publish_token(), stream_token)) {
+    return std::nullopt;
+  }
+  return context_.authorizer.find_denial(token, Action::kPublish, creator);
+}
+
+void ClientSession::open_publisher(const wire::PublishOpen& open) {
+  Stream* stream = streams_.find_stream(StreamId{open.stream_id()});
+  if (const auto denial =
+          find_publish_denial(open.token(), open.stream_token(), CreatorId{open.creator_id()}, stream)) {
+    fail_on_error(make_error(wire::UNAUTHORIZED, *denial));
+    return;
+  }
+  if (stream == nullptr || stream->get_assignment().placement().creator_id() != open.creator_id()) {
+    fail_on_error(make_unknown_stream_error(open.stream_id(), open.creator_id()));
+    return;
+  }
+  if (const auto error = stream->open_publisher(*this, open)) {
+    fail_on_error(error);
+    return;
+  }
+  published_stream_ = stream;
+  idle_duration_ = {};
+  acknowledgment_time_ = context_.runtime.now();
+  const wire::Assignment& assignment = stream->get_assignment();
+  read_limiter_ = RateLimiter(kReadRateFactor * assignment.frames_per_second() + kControlFramesPerSecond,
+                              kReadRateFactor * assignment.bytes_per_second() + kControlBytesPerSecond,
+                              kBurstAllowance, acknowledgment_time_);
+  mark_authenticated();
+  connection_->set_max_message_bytes(kMaxMessageBytes);
+}
+
+void ClientSession::send_publish_update(const wire::PublishUpdate& update) {
+  if (connection_->get_queued_bytes() <= kMaxReplyQueueBytes) {
+    send_proto(*connection_, MessageType::kPublishUpdate, update);
+  }
+}
+
+void ClientSession::send_acknowledgment() {
+  if (published_stream_ != nullptr && connection_->get_queued_bytes() <= kMaxReplyQueueBytes) {
+    send_header(*connection_, MessageType::kAcknowledgment,
+                AcknowledgmentHeader{published_stream_->get_emitted_end()});
+  }
+}
+
+void ClientSession::limit_read_rate(const Message& message, TimePoint now) {
+  const bool has_frame =
+      message.type == MessageType::kInputFrame && message.body.size() > sizeof(InputFrameHeader);
+  // A message that arrives while tokens remain is within the limit, even if it uses up the last of them.
+  if (!read_limiter_.has_tokens(now) && !std::exchange(is_throttled_, true)) {
+    context_.metrics.throttled_connections.Increment();
+    connection_->set_reading_enabled(false);
+  }
+  read_limiter_.consume_tokens(has_frame ? 1 : kEmptyMessageCost, message.body.size());
+}
+
+void ClientSession::evict_publisher(const wire::Error& error) {
+  published_stream_ = nullptr;
+  fail_on_error(error);
+}
+
+// This may run inside a Stream method, so it leaves the subscriptions for sweep() to remove.
+void ClientSession::fail_on_error(const std::optional<wire::Error>& error) {
+  if (!error || std::exchange(has_failed_, true)) {
+    return;
+  }
+  context_.metrics.count_client_error(error->code());
+  spdlog::info("client {} failed with {}: {}", connection_->get_peer_address(),
+               wire::ErrorCode_Name(error->code()), error->description());
+  detach_publisher(false);
+  send_proto(*connection_, MessageType::kError, *error);
+  idle_duration_ = {};
+}
+
+void ClientSession::sweep(TimePoint now) {
+  if (is_closed()) {
+    return;
+  }
+  if (is_closing_) {
+    close();
+    return;
+  }
+  subscriptions_->sweep();
+  if (subscriptions_->is_slow() && !has_failed_) {
+    fail_on_error(
+        make_error(wire::SLOW_SUBSCRIBER,
+                   fmt::format("the subscriber is too far behind, with {} bytes queued at the relay",
+                               connection_->get_queued_bytes())));
+  }
+  idle_duration_ += kSweepPeriod;
+  Duration timeout = kIdleTimeout;
+  if (has_failed_) {
+    const std::size_t queued_bytes = connection_->get_queued_bytes();
+    if (subscriptions_->is_slow() && queued_bytes < std::exchange(last_queued_bytes_, queued_bytes)) {
+      idle_duration_ = {};
+    }
+    // A slow subscriber keeps its reservation while its queue occupies memory.
+    timeout = subscriptions_->is_slow() ? kFailedTimeout : 1s;
+  } else {
+    if (published_stream_ != nullptr ? is_throttled_ : !subscriptions_->empty()) {
+      idle_duration_ = {};
+    }
+    if (is_throttled_) {
+      send_acknowledgment();  // Otherwise a publisher would take the pause for a relay failure.
+      is_throttled_ = !read_limiter_.has_tokens(now);
+      connection_->set_reading_enabled(!is_throttled_);
+    }
+  }
+  if (idle_duration_ > timeout) {
+    close();
+  }
+}
+
+void ClientSession::detach_publisher(bool has_moved) {
+  if (published_stream_ != nullptr) {
+    std::exchange(published_stream_, nullptr)->detach_publisher(has_moved);
+  }
+}
+
+void ClientSession::close() {
+  detach_publisher(false);
+  is_closing_ = true;
+  subscriptions_->tear_down();
+  if (subscriptions_->empty()) {
+    subscriptions_.reset();
+    connection_.reset();
+  }
+}
+
+}  // namespace privacy_relay::relay

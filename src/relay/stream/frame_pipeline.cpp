@@ -1,0 +1,209 @@
+#include "relay/stream/frame_pipeline.h"
+
+#include <utility>
+
+#include "content/frame/picture.h"
+#include "relay/stream/audit_record.h"
+
+namespace privacy_relay::relay {
+namespace {
+
+// Headroom over the declared rates for clock drift and encoder variance.
+constexpr double kFrameRateTolerance = 1.02;
+constexpr double kByteRateTolerance = 1.1;
+
+Dimensions get_input_dimensions(FrameFormat format, const InputFrameHeader& header, const Buffer& input) {
+  if (!input.empty() || format == FrameFormat::kPicture) {
+    return parse_dimensions(format, input.view()).value_or(Dimensions{});
+  }
+  const std::size_t tile_count = get_tile_count(header.dimensions);
+  return tile_count > 0 && tile_count <= kMaxTileCount ? header.dimensions : Dimensions{};
+}
+
+}  // namespace
+
+FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assignment, Delegate& delegate)
+    : context_(context),
+      stream_(StreamId{assignment.placement().stream_id()}),
+      creator_(CreatorId{assignment.placement().creator_id()}),
+      frames_per_second_(assignment.frames_per_second()),
+      delegate_(delegate),
+      rate_limiter_(assignment.frames_per_second() * kFrameRateTolerance,
+                    assignment.bytes_per_second() * kByteRateTolerance, kBurstAllowance,
+                    context.runtime.now()),
+      arrival_estimator_(frames_per_second_) {}
+
+void FramePipeline::open_route() {
+  if (route_) {
+    return;
+  }
+  route_ = context_.dispatcher.open_route(stream_, creator_, frames_per_second_, *this);
+  face_subscription_ = context_.faces.subscribe(creator_, [this](FacePointer face) {
+    const bool had_face = std::exchange(has_face_, face != nullptr);
+    route_->set_face(std::move(face));
+    if (has_face_ != had_face && face_subscription_) {
+      delegate_.on_face_change();
+    }
+  });
+}
+
+void FramePipeline::close_route() {
+  face_subscription_.reset();
+  route_.reset();
+  has_face_ = false;
+  while (const OutputSlot* head = window_.get_head_slot()) {
+    on_frame_failed(head->sequence, BlackReason::kNoWorker);
+  }
+}
+
+void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time,
+                                 TimePoint now) {
+  if (header.sequence < window_.get_next_sequence()) {
+    context_.metrics.duplicate_frames.Increment();
+    return;
+  }
+  const Duration age = std::chrono::microseconds(header.age_microseconds);
+  const TimePoint arrival_time = arrival_estimator_.estimate_arrival(
+      receive_time, context_.polls.get_poll_time(), now, age >= kFrameDeadline);
+  // The estimate and the age may both include the wait at the publisher, so they are not added.
+  const TimePoint deadline = std::min(arrival_time, receive_time - age) + kFrameDeadline;
+  OutputSlot slot{
+      .sequence = header.sequence,
+      .dimensions = get_input_dimensions(get_frame_format(context_.options.verifier), header, input),
+      .arrival_time = arrival_time,
+      .deadline = deadline};
+  const std::optional<BlackReason> black_reason =
+      age >= kFrameDeadline ? BlackReason::kExpired : find_black_reason(slot, input, now);
+  if (black_reason) {
+    slot.output = verify::BlackFrame{slot.dimensions, *black_reason};
+  }
+  if (!window_.append_slot(std::move(slot))) {
+    context_.metrics.skipped_frames.Increment();
+  } else if (!black_reason) {
+    route_->submit_frame(header.sequence, std::move(input), deadline);
+  }
+  emit_resolved_slots(now);
+}
+
+void FramePipeline::list_working_set(WorkingSet& working_set) const {
+  window_.list_append_working_set(working_set);
+  if (route_) {
+    route_->list_working_set(working_set);
+  }
+}
+
+void FramePipeline::list_outcome_working_set(WorkingSet& working_set) const {
+  delegate_.list_output_working_set(working_set);
+  working_set.add_object(window_.get_last_slot());
+}
+
+std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& slot, const Buffer& input,
+                                                            TimePoint now) {
+  if (is_shed_ || (may_omit_payloads_ && input.empty())) {
+    return BlackReason::kShed;
+  }
+  if (slot.deadline <= now) {
+    return BlackReason::kDeadline;
+  }
+  if (!rate_limiter_.has_tokens(now)) {
+    return BlackReason::kRateLimited;
+  }
+  if (!is_valid_frame(get_frame_format(context_.options.verifier), input.view())) {
+    return BlackReason::kInvalidInput;
+  }
+  rate_limiter_.consume_tokens(1, input.size());
+  if (is_forced_black_) {
+    return BlackReason::kForced;
+  }
+  if (!context_.faces.has_quorum_lease(now)) {
+    return BlackReason::kNoLease;
+  }
+  return route_ ? std::nullopt : std::optional(BlackReason::kNoWorker);
+}
+
+void FramePipeline::skip_to(SequenceNumber sequence) {
+  window_.skip_to(sequence);
+  emit_resolved_slots(context_.runtime.now());
+}
+
+void FramePipeline::apply_overrides() {
+  is_forced_black_ = context_.faces.get_overrides().is_forced_black(creator_);
+  if (is_forced_black_) {
+    window_.discard_output(BlackReason::kForced);
+    emit_resolved_slots(context_.runtime.now());
+  }
+}
+
+void FramePipeline::discard_unleased_output() {
+  if (const TimePoint now = context_.runtime.now(); !context_.faces.has_quorum_lease(now)) {
+    window_.discard_output(BlackReason::kNoLease);
+    emit_resolved_slots(now);
+  }
+}
+
+void FramePipeline::evict_output(SequenceNumber sent_end, TimePoint now) {
+  window_.evict_emitted_before(now - context_.options.config.retention, sent_end);
+}
+
+void FramePipeline::sweep(TimePoint now) {
+  // The Route reports every frame by its deadline. This keeps P2 even if it does not.
+  for (const OutputSlot* head = window_.get_head_slot();
+       head != nullptr && head->deadline + kSweepPeriod < now; head = window_.get_head_slot()) {
+    on_frame_failed(head->sequence, BlackReason::kDeadline);
+  }
+}
+
+void FramePipeline::on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) {
+  const Binding& binding = frame.get_binding();
+  OutputSlot* slot = binding.stream == stream_ ? window_.find_unresolved_slot(binding.sequence) : nullptr;
+  if (slot == nullptr) {
+    context_.metrics.discarded_outcomes.Increment();
+    return;
+  }
+  const TimePoint now = context_.runtime.now();
+  if (now > slot->deadline) {
+    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kDeadline};
+  } else {
+    slot->output = std::move(frame);
+    if (context_.options.audit_sink != nullptr) {
+      slot->worker_names = worker_names;
+    }
+  }
+  emit_resolved_slots(now);
+}
+
+void FramePipeline::on_frame_failed(SequenceNumber sequence, BlackReason reason) {
+  OutputSlot* slot = window_.find_unresolved_slot(sequence);
+  if (slot == nullptr) {
+    context_.metrics.discarded_outcomes.Increment();
+    return;
+  }
+  slot->output = verify::BlackFrame{slot->dimensions, reason};
+  emit_resolved_slots(context_.runtime.now());
+}
+
+void FramePipeline::emit_resolved_slots(TimePoint now) {
+  while (OutputSlot* slot = window_.emit_head_slot(now)) {
+    if (std::holds_alternative<verify::VerifiedFrame>(slot->output) &&
+        !context_.faces.has_quorum_lease(now)) {
+      // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
+      slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
+    }
+    record_emission(*slot);
+  }
+  if (window_.get_emitted_end() != announced_end_) {
+    announced_end_ = window_.get_emitted_end();
+    delegate_.on_output();
+  }
+}
+
+void FramePipeline::record_emission(const OutputSlot& slot) {
+  const auto* black = std::get_if<verify::BlackFrame>(&slot.output);
+  const Duration delay = slot.emission_time - slot.arrival_time;
+  context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt, delay);
+  if (context_.options.audit_sink != nullptr) {
+    append_audit_record(*context_.options.audit_sink, stream_, creator_, slot);
+  }
+}
+
+}  // namespace privacy_relay::relay

@@ -1,0 +1,197 @@
+#include "relay/stream/stream_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "protocol/codec.h"
+
+namespace privacy_relay::relay {
+namespace {
+
+std::optional<EndFile> create_end_file(const RelayOptions& options) {
+  if (options.state_directory.empty()) {
+    return std::nullopt;
+  }
+  return EndFile(options.state_directory / "stream-ends" / options.file_name);
+}
+
+bool is_valid_rate(double rate) {
+  return std::isfinite(rate) && rate > 0;
+}
+
+}  // namespace
+
+wire::Error make_unknown_stream_error(std::uint64_t stream_id, std::uint64_t creator_id) {
+  return make_error(wire::UNKNOWN_STREAM,
+                    fmt::format("stream {} of creator {} is not on this relay", stream_id, creator_id));
+}
+
+StreamTable::StreamTable(RelayContext& context, ControllerLinks& links, AnnouncementCallback on_announcement)
+    : context_(context),
+      links_(links),
+      on_announcement_(std::move(on_announcement)),
+      pending_ends_(context.runtime, links, create_end_file(context.options), [this](StreamId id) {
+        if (Stream* stream = find_stream(id)) {
+          stream->confirm_end();
+        }
+      }) {
+  links_.add_observer(*this);
+  context_.faces.get_overrides().add_observer([this] {
+    for (auto& [id, stream] : streams_) {
+      stream.apply_overrides();
+    }
+  });
+}
+
+Stream* StreamTable::find_stream(StreamId stream) {
+  const auto entry = streams_.find(stream);
+  return entry == streams_.end() ? nullptr : &entry->second;
+}
+
+void StreamTable::update_publishers() {
+  for (auto& [id, stream] : streams_) {
+    stream.update_publisher();
+  }
+}
+
+void StreamTable::sweep() {
+  const TimePoint now = context_.runtime.now();
+  double active_count = 0;
+  double reserved_count = 0;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    Stream& stream = entry->second;
+    stream.sweep(now);
+    if (!stream.is_released()) {
+      active_count += stream.get_state() == wire::STREAM_ACTIVE ? 1 : 0;
+      reserved_count += stream.get_state() == wire::STREAM_RESERVED ? 1 : 0;
+    }
+    entry = stream.can_destroy() ? streams_.erase(entry) : std::next(entry);
+  }
+  context_.metrics.active_streams.Set(active_count);
+  context_.metrics.reserved_streams.Set(reserved_count);
+}
+
+LoadLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second, StreamId cutoff) {
+  LoadLimiter::StreamRates rates;
+  for (auto& [id, stream] : streams_) {
+    if (stream.has_publisher()) {
+      rates.offered_frames_per_second += stream.get_assignment().frames_per_second();
+    }
+    const bool is_over_limit =
+        rates.offered_frames_per_second > frames_per_second && rates.kept_frames_per_second > 0;
+    const bool is_shed = is_over_limit || (cutoff != StreamId{} && id >= cutoff);
+    // Omitted payloads save CPU time, but delay a stream's return.
+    stream.set_shed(is_shed, /*omits_payloads=*/is_over_limit);
+    if (!is_shed) {
+      rates.kept_frames_per_second = rates.offered_frames_per_second;
+    } else if (stream.has_publisher() && ++rates.shed_count == 1) {
+      rates.first_shed_id = id;
+    }
+  }
+  return rates;
+}
+
+void StreamTable::list_streams(wire::RelayLoad& load) const {
+  for (const auto& [id, stream] : streams_) {
+    if (!stream.is_released()) {
+      load.add_stream_ids(to_integer(id));
+      load.add_creator_ids(stream.get_assignment().placement().creator_id());
+    }
+  }
+}
+
+bool StreamTable::is_drained() const {
+  return std::all_of(streams_.begin(), streams_.end(),
+                     [](const auto& entry) { return entry.second.is_drained(); });
+}
+
+void StreamTable::on_link_down(std::size_t controller_index) {
+  if (leader_index_ == controller_index) {
+    leader_index_.reset();
+  }
+}
+
+void StreamTable::on_link_message(std::size_t controller_index, const Message& message) {
+  if (message.type == MessageType::kLeaderAnnouncement) {
+    if (const auto announcement =
+            accept_leader_message<wire::LeaderAnnouncement>(controller_index, message)) {
+      on_announcement_(*announcement);
+    }
+  } else if (message.type == MessageType::kAssignStream) {
+    if (const auto request = accept_leader_message<wire::AssignStream>(controller_index, message)) {
+      assign_stream(*request);
+    }
+  } else if (message.type == MessageType::kReleaseStream) {
+    // A replacement is final, so any controller may report it.
+    auto release = parse_proto<wire::ReleaseStream>(message);
+    if (!release || release->term() != 0 || release->reason() != wire::RELEASE_REPLACED) {
+      release = accept_leader_message<wire::ReleaseStream>(controller_index, message);
+    }
+    if (Stream* stream = release ? find_stream(StreamId{release->stream_id()}) : nullptr) {
+      stream->release(*release);
+    }
+  }
+}
+
+template <typename Proto>
+std::optional<Proto> StreamTable::accept_leader_message(std::size_t controller_index,
+                                                        const Message& message) {
+  std::optional<Proto> proto = parse_proto<Proto>(message);
+  if (!proto) {
+    context_.metrics.malformed_controller_messages.Increment();
+    return std::nullopt;
+  }
+  if (proto->term() < term_) {
+    context_.metrics.stale_term_messages.Increment();
+    wire::RelayInventory refusal;
+    refusal.set_term(term_);
+    links_.send(controller_index, MessageType::kRelayInventory, refusal);
+    return std::nullopt;
+  }
+  if (proto->term() > term_ || leader_index_ != controller_index) {
+    term_ = proto->term();
+    leader_index_ = controller_index;
+    send_inventory(controller_index);
+  }
+  return proto;
+}
+
+void StreamTable::assign_stream(const wire::AssignStream& request) {
+  const wire::Assignment& assignment = request.assignment();
+  if (!is_valid_rate(assignment.frames_per_second()) || !is_valid_rate(assignment.bytes_per_second())) {
+    context_.metrics.malformed_controller_messages.Increment();
+    return;
+  }
+  const auto [entry, is_new] = streams_.try_emplace(StreamId{assignment.placement().stream_id()}, context_,
+                                                    assignment, static_cast<Stream::Delegate&>(*this));
+  if (!is_new) {
+    entry->second.assign(assignment);
+  }
+  if (request.hand_over()) {
+    entry->second.hand_over();
+  }
+  on_status_change(entry->second);
+}
+
+void StreamTable::send_inventory(std::size_t controller_index) {
+  wire::RelayInventory inventory;
+  inventory.set_term(term_);
+  for (const auto& [id, stream] : streams_) {
+    if (!stream.is_released()) {
+      *inventory.add_streams() = stream.get_status();
+    }
+  }
+  links_.send(controller_index, MessageType::kRelayInventory, inventory);
+}
+
+// Without a leader the change is not lost: the next inventory contains it.
+void StreamTable::on_status_change(const Stream& stream) {
+  if (leader_index_) {
+    links_.send(*leader_index_, MessageType::kStreamStatus, stream.get_status());
+  }
+}
+
+}  // namespace privacy_relay::relay
