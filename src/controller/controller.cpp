@@ -136,7 +136,8 @@ class Controller::Implementation {
             .can_lead = [this] { return !health_.is_isolated() && !registry_.has_local_alarm(); },
             .has_relay = [this] { return health_.has_contact(); },
             .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
-            .get_admitted_frames_per_second = [this] { return leader_->get_installed_frames_per_second(); }};
+            .get_admitted_frames_per_second =
+                [this] { return leader_->get_pool().get_installed_frames_per_second(); }};
   }
 
   void run_housekeeping() {

@@ -2,8 +2,8 @@
 
 namespace privacy_relay::controller {
 
-StreamRecord& AdmittedStreams::insert(const wire::Assignment& assignment) {
-  StreamRecord& stream = streams_[StreamId{assignment.placement().stream_id()}];
+AdmittedStream& AdmittedStreams::insert(const wire::Assignment& assignment) {
+  AdmittedStream& stream = streams_[StreamId{assignment.placement().stream_id()}];
   stream.assignment = assignment;
   CreatorStreams& streams = streams_by_creator_[stream.get_creator()];
   const bool is_successor = streams.current != nullptr && streams.current->get_id() < stream.get_id();
@@ -13,7 +13,7 @@ StreamRecord& AdmittedStreams::insert(const wire::Assignment& assignment) {
   return stream;
 }
 
-void AdmittedStreams::erase(StreamRecord& stream) {
+void AdmittedStreams::erase(AdmittedStream& stream) {
   set_pool_load(stream, {});
   CreatorStreams& streams = streams_by_creator_.at(stream.get_creator());
   if (streams.successor == nullptr) {
@@ -28,7 +28,7 @@ void AdmittedStreams::erase(StreamRecord& stream) {
   }
 }
 
-StreamRecord* AdmittedStreams::find_stream(StreamId id) {
+AdmittedStream* AdmittedStreams::find_stream(StreamId id) {
   const auto entry = streams_.find(id);
   return entry == streams_.end() ? nullptr : &entry->second;
 }
@@ -46,7 +46,7 @@ void AdmittedStreams::update_pool_loads(CreatorStreams streams) {
   }
 }
 
-void AdmittedStreams::set_pool_load(StreamRecord& stream, const StreamLoad& load) {
+void AdmittedStreams::set_pool_load(AdmittedStream& stream, const StreamLoad& load) {
   const StreamLoad difference = load + -stream.pool_load;
   stream.pool_load = load;
   total_load_ += difference;

@@ -17,7 +17,7 @@ inline constexpr unsigned kTermShift = 40;
   return to_integer(stream) >> kTermShift;
 }
 
-struct StreamRecord {
+struct AdmittedStream {
   // What one relay of the pair knows of the stream.
   struct Installation {
     std::uint64_t sent_generation = 0;
@@ -72,8 +72,8 @@ struct StreamRecord {
 // An AdmitRequest may arrive long after its sender has abandoned it, so a grant replaces nothing. It is the
 // successor of the creator's stream until a publisher opens it.
 struct CreatorStreams {
-  StreamRecord* current = nullptr;
-  StreamRecord* successor = nullptr;  // It has the higher ID.
+  AdmittedStream* current = nullptr;
+  AdmittedStream* successor = nullptr;  // It has the higher ID.
 
   // Only one of the two carries frames, so the pool counts the higher rate.
   [[nodiscard]] double get_frames_per_second() const {
@@ -81,8 +81,8 @@ struct CreatorStreams {
                     successor != nullptr ? successor->assignment.frames_per_second() : 0);
   }
   template <typename Predicate>
-  [[nodiscard]] StreamRecord* find_stream(const Predicate& predicate) const {
-    for (StreamRecord* stream : {current, successor}) {
+  [[nodiscard]] AdmittedStream* find_stream(const Predicate& predicate) const {
+    for (AdmittedStream* stream : {current, successor}) {
       if (stream != nullptr && predicate(*stream)) {
         return stream;
       }
@@ -95,13 +95,13 @@ struct CreatorStreams {
 class AdmittedStreams {
  public:
   // Requires an unused ID, and a creator without a successor. The record has no relays yet.
-  StreamRecord& insert(const wire::Assignment& assignment);
-  void erase(StreamRecord& stream);
+  AdmittedStream& insert(const wire::Assignment& assignment);
+  void erase(AdmittedStream& stream);
 
-  [[nodiscard]] StreamRecord* find_stream(StreamId id);
+  [[nodiscard]] AdmittedStream* find_stream(StreamId id);
   [[nodiscard]] CreatorStreams get_creator_streams(CreatorId creator) const;
-  [[nodiscard]] const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
-  [[nodiscard]] std::map<StreamId, StreamRecord>& get_mutable_streams() { return streams_; }
+  [[nodiscard]] const std::map<StreamId, AdmittedStream>& get_streams() const { return streams_; }
+  [[nodiscard]] std::map<StreamId, AdmittedStream>& get_mutable_streams() { return streams_; }
 
   [[nodiscard]] const StreamLoad& get_total_load() const { return total_load_; }
   [[nodiscard]] const StreamLoad& get_shed_load() const { return shed_load_; }
@@ -115,9 +115,9 @@ class AdmittedStreams {
 
  private:
   void update_pool_loads(CreatorStreams streams);
-  void set_pool_load(StreamRecord& stream, const StreamLoad& load);
+  void set_pool_load(AdmittedStream& stream, const StreamLoad& load);
 
-  std::map<StreamId, StreamRecord> streams_;
+  std::map<StreamId, AdmittedStream> streams_;
   absl::btree_map<CreatorId, CreatorStreams> streams_by_creator_;
   StreamLoad total_load_;
   StreamLoad shed_load_;

@@ -36,18 +36,18 @@ bool can_replace(const RelayAllocation* relay, const RelayAllocation* replacemen
   return replacement != nullptr && (replacement->is_stable() || !is_live(relay));
 }
 
-bool is_face_overdue(const StreamRecord& stream, const RelayAllocation* standby) {
+bool is_face_overdue(const AdmittedStream& stream, const RelayAllocation* standby) {
   return standby != nullptr && standby == stream.relays.standby && !stream.on_standby.has_face &&
          stream.on_standby.faceless_check_count > 1;
 }
 
-bool has_viewer_room(const StreamRecord& stream, const RelayAllocation& standby) {
+bool has_viewer_room(const AdmittedStream& stream, const RelayAllocation& standby) {
   return stream.viewer_standby_index == standby.index ||
          standby.can_take_over_viewers(*stream.relays.primary, stream.get_viewer_load());
 }
 
 // Counts the stream's viewers toward the takeover by `standby`, if they fit.
-void reserve_viewer_room(StreamRecord& stream, const RelayAllocation& standby) {
+void reserve_viewer_room(AdmittedStream& stream, const RelayAllocation& standby) {
   if (stream.viewer_standby_index != standby.index && has_viewer_room(stream, standby)) {
     stream.viewer_standby_index = standby.index;
     ViewerLoad& total = stream.relays.primary->standby_viewer_loads[standby.index];
@@ -60,7 +60,7 @@ void reserve_viewer_room(StreamRecord& stream, const RelayAllocation& standby) {
 using StandbyQuality = std::tuple<bool, bool, bool, bool, bool>;
 constexpr StandbyQuality kBestQuality{true, true, true, true, true};
 
-StandbyQuality get_standby_quality(const StreamRecord& stream, const RelayAllocation* standby) {
+StandbyQuality get_standby_quality(const AdmittedStream& stream, const RelayAllocation* standby) {
   if (!is_available(standby)) {
     return {};
   }
@@ -69,18 +69,18 @@ StandbyQuality get_standby_quality(const StreamRecord& stream, const RelayAlloca
 }
 
 // The publisher of an unavailable primary may be moving to the standby now.
-bool should_keep_standby(const StreamRecord& stream) {
+bool should_keep_standby(const AdmittedStream& stream) {
   return get_standby_quality(stream, stream.relays.standby) == kBestQuality ||
          (is_available(stream.relays.standby) && stream.can_use_relay(*stream.relays.standby) &&
           !is_face_overdue(stream, stream.relays.standby) && !is_available(stream.relays.primary));
 }
 
 // True if `relay`, which is outside the placement, has a face that neither relay in it has or can get.
-bool is_only_face_holder(const RelayAllocation& relay, const StreamRecord& stream,
+bool is_only_face_holder(const RelayAllocation& relay, const AdmittedStream& stream,
                          const wire::StreamStatus& status) {
   const RelayPair& pair = stream.relays;
   const auto cannot_get_face = [](const RelayAllocation* other,
-                                  const StreamRecord::Installation& installation) {
+                                  const AdmittedStream::Installation& installation) {
     return is_live(other) && installation.confirmed_generation != 0 && !installation.has_face &&
            !other->can_load_faces();
   };
@@ -127,7 +127,7 @@ void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::R
     repair_queue_.insert(id);
   }
   for (const wire::StreamStatus& status : inventory.streams()) {
-    StreamRecord* stream = table_.find_stream(StreamId{status.assignment().placement().stream_id()});
+    AdmittedStream* stream = table_.find_stream(StreamId{status.assignment().placement().stream_id()});
     if (stream == nullptr) {
       stream = adopt_stream(relay, status);
     }
@@ -139,7 +139,7 @@ void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::R
 }
 
 void PlacementReconciler::handle_status(RelayAllocation& relay, const wire::StreamStatus& status) {
-  StreamRecord* stream = table_.find_stream(StreamId{status.assignment().placement().stream_id()});
+  AdmittedStream* stream = table_.find_stream(StreamId{status.assignment().placement().stream_id()});
   // A primary may report a stream abandoned whose publisher has moved to a standby that was out of reach.
   // Any other status of an unknown stream has crossed its release.
   if (stream == nullptr && status.state() == wire::STREAM_ACTIVE) {
@@ -156,12 +156,12 @@ void PlacementReconciler::handle_connection(const RelayMember& node) {
   // The relay may have restarted with another name or failure domain, which key the takeover loads.
   const absl::btree_set<StreamId> streams = relay.streams;
   for (const StreamId id : streams) {
-    const StreamRecord& stream = *table_.find_stream(id);
+    const AdmittedStream& stream = *table_.find_stream(id);
     RelayAllocations::account_stream(id, stream.relays, -stream.get_load());
   }
   allocations_.get_allocation(node.hello.endpoint()).node = &node;
   for (const StreamId id : streams) {
-    const StreamRecord& stream = *table_.find_stream(id);
+    const AdmittedStream& stream = *table_.find_stream(id);
     RelayAllocations::account_stream(id, stream.relays, stream.get_load());
   }
 }
@@ -177,7 +177,7 @@ void PlacementReconciler::handle_disconnection(RelayAllocation& relay) {
 void PlacementReconciler::withdraw_candidates(const RelayAllocation& relay) {
   for (const absl::btree_set<StreamId>& ids : {relay.candidate_streams, relay.streams}) {
     for (const StreamId id : ids) {
-      StreamRecord& stream = *table_.find_stream(id);
+      AdmittedStream& stream = *table_.find_stream(id);
       if (stream.candidate != nullptr && (stream.candidate == &relay || stream.relays.primary == &relay)) {
         installer_.withdraw_candidate(stream);
         repair_queue_.insert(id);
@@ -211,7 +211,7 @@ void PlacementReconciler::check_standbys() {
 void PlacementReconciler::repair_streams() {
   detect_availability_changes();
   for (std::size_t count = 0; count < kMaxRepairCount && !repair_queue_.empty(); ++count) {
-    if (StreamRecord* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value())) {
+    if (AdmittedStream* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value())) {
       repair_stream(*stream);
     }
   }
@@ -220,7 +220,7 @@ void PlacementReconciler::repair_streams() {
 void PlacementReconciler::expire_orphans() {
   std::erase_if(orphaned_loads_, [this](const auto& entry) { return entry.second.expiry < runtime_.now(); });
   for (auto entry = orphaned_since_.begin(); entry != orphaned_since_.end();) {
-    StreamRecord* stream = table_.find_stream(entry->first);
+    AdmittedStream* stream = table_.find_stream(entry->first);
     const bool is_orphan = stream != nullptr && stream->relays.primary->node == nullptr;
     if (is_orphan && (runtime_.now() - entry->second < kOrphanTimeout ||
                       lease_holders_.may_hold_lease(stream->relays.primary->endpoint.address()))) {
@@ -262,7 +262,7 @@ void PlacementReconciler::expire_removed_streams() {
   ledger_.expire_streams({is_reachable, !addresses || !std::ranges::all_of(*addresses, is_reachable)});
 }
 
-void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
+void PlacementReconciler::remove_stream(AdmittedStream& stream, Cause cause) {
   const wire::Placement& placement = stream.assignment.placement();
   ended_streams_.add_stream(runtime_.now(), placement);
   std::vector<std::string> unreachable_relays;
@@ -282,13 +282,13 @@ void PlacementReconciler::remove_stream(StreamRecord& stream, Cause cause) {
   installer_.remove_stream(stream, cause == Cause::kReplaced ? wire::RELEASE_REPLACED : reason);
 }
 
-void PlacementReconciler::remove_duplicate_grant(StreamRecord& stream) {
+void PlacementReconciler::remove_duplicate_grant(AdmittedStream& stream) {
   ledger_.record_end(stream.assignment.placement());
   installer_.remove_stream(stream, wire::RELEASE_UNUSED);
 }
 
 void PlacementReconciler::release_successor(CreatorId creator) {
-  if (StreamRecord* successor = table_.get_creator_streams(creator).successor) {
+  if (AdmittedStream* successor = table_.get_creator_streams(creator).successor) {
     remove_stream(*successor, Cause::kTimedOut);
   }
 }
@@ -297,10 +297,10 @@ void PlacementReconciler::record_opening(const wire::Placement& placement) {
   ends_.add_replacement(StreamId{placement.stream_id()}, CreatorId{placement.creator_id()});
 }
 
-void PlacementReconciler::remove_replaced_stream(const StreamRecord& opened) {
+void PlacementReconciler::remove_replaced_stream(const AdmittedStream& opened) {
   record_opening(opened.assignment.placement());
-  StreamRecord* other =
-      table_.get_creator_streams(opened.get_creator()).find_stream([&](const StreamRecord& stream) {
+  AdmittedStream* other =
+      table_.get_creator_streams(opened.get_creator()).find_stream([&](const AdmittedStream& stream) {
         return &stream != &opened;
       });
   if (other != nullptr && other->is_grant_of(opened.assignment.request_id()) && other->epoch == 0) {
@@ -310,7 +310,7 @@ void PlacementReconciler::remove_replaced_stream(const StreamRecord& opened) {
   }
 }
 
-void PlacementReconciler::resume_stream(StreamRecord& stream) {
+void PlacementReconciler::resume_stream(AdmittedStream& stream) {
   orphaned_since_[stream.get_id()] = runtime_.now();
   if (is_available(stream.relays.primary) || is_available(stream.relays.standby)) {
     // The repeated assignment restarts the primary's timeout for an absent publisher, and creates the
@@ -334,7 +334,7 @@ void PlacementReconciler::resume_stream(StreamRecord& stream) {
   }
 }
 
-void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& stream,
+void PlacementReconciler::apply_status(RelayAllocation& relay, AdmittedStream& stream,
                                        const wire::StreamStatus& status) {
   const std::uint64_t generation = status.assignment().placement().generation();
   if (generation > stream.get_generation() && is_valid(status.assignment()) &&
@@ -355,7 +355,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
     }
     return;
   }
-  StreamRecord::Installation* installation = stream.find_installation(relay);
+  AdmittedStream::Installation* installation = stream.find_installation(relay);
   if (installation == nullptr && is_only_face_holder(relay, stream, status)) {
     replace_standby(stream, relay);
     return;
@@ -404,7 +404,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, StreamRecord& str
   installer_.notify_if_installed(stream);
 }
 
-StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status) {
+AdmittedStream* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status) {
   const wire::Placement& placement = status.assignment().placement();
   const StreamId id{placement.stream_id()};
   const CreatorId creator{placement.creator_id()};
@@ -431,21 +431,21 @@ StreamRecord* PlacementReconciler::adopt_stream(RelayAllocation& relay, const wi
                             ends_.contains(id) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED);
     return nullptr;
   }
-  const StreamRecord* replacement = table_.get_creator_streams(creator).find_stream(
-      [id](const StreamRecord& other) { return other.get_id() > id && other.epoch > 0; });
+  const AdmittedStream* replacement = table_.get_creator_streams(creator).find_stream(
+      [id](const AdmittedStream& other) { return other.get_id() > id && other.epoch > 0; });
   if (is_replaced || replacement != nullptr) {
     installer_.send_release(relay, placement, wire::RELEASE_REPLACED);
     return nullptr;
   }
   release_successor(creator);
-  StreamRecord& stream = table_.insert(status.assignment());
+  AdmittedStream& stream = table_.insert(status.assignment());
   ledger_.record_admission(placement);
   adopted_frames_per_second_ += stream.pool_load.frames_per_second;
   adopt_placement(stream, placement);
   return &stream;
 }
 
-void PlacementReconciler::adopt_placement(StreamRecord& stream, const wire::Placement& placement) {
+void PlacementReconciler::adopt_placement(AdmittedStream& stream, const wire::Placement& placement) {
   installer_.adopt_placement(
       stream, placement,
       {&allocations_.get_allocation(placement.primary()),
@@ -474,7 +474,7 @@ void PlacementReconciler::detect_availability_changes() {
   }
 }
 
-void PlacementReconciler::repair_stream(StreamRecord& stream) {
+void PlacementReconciler::repair_stream(AdmittedStream& stream) {
   if (stream.is_disclosed || can_start_stream(*stream.relays.primary)) {
     // A failed primary stays in the placement: only the publisher can move a stream, and it may be moving to
     // the standby now.
@@ -490,7 +490,7 @@ void PlacementReconciler::repair_stream(StreamRecord& stream) {
   }
 }
 
-void PlacementReconciler::repair_standby(StreamRecord& stream) {
+void PlacementReconciler::repair_standby(AdmittedStream& stream) {
   if (should_keep_standby(stream)) {
     installer_.withdraw_candidate(stream);
     return;
@@ -518,7 +518,7 @@ void PlacementReconciler::repair_standby(StreamRecord& stream) {
   }
 }
 
-void PlacementReconciler::replace_standby(StreamRecord& stream, RelayAllocation& replacement) {
+void PlacementReconciler::replace_standby(AdmittedStream& stream, RelayAllocation& replacement) {
   standby_replacement_counter_.Increment();
   installer_.place_stream(stream, {stream.relays.primary, &replacement});
 }

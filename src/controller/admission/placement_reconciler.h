@@ -38,13 +38,13 @@ class PlacementReconciler {
   void expire_orphans();
   // Forgets the removed streams that cannot resume and that no relay can have.
   void expire_removed_streams();
-  void remove_stream(StreamRecord& stream, Cause cause);
+  void remove_stream(AdmittedStream& stream, Cause cause);
   // Two leaders have granted one request, and the publisher uses the other grant.
-  void remove_duplicate_grant(StreamRecord& stream);
+  void remove_duplicate_grant(AdmittedStream& stream);
   // Makes room for another stream of `creator`. A publisher that has the released grant can resume it.
   void release_successor(CreatorId creator);
   // Gives a stream whose publisher is still there a new primary if both relays are lost.
-  void resume_stream(StreamRecord& stream);
+  void resume_stream(AdmittedStream& stream);
 
   [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
   // True if a relay that has sent no inventory may be serving streams of an earlier term.
@@ -63,20 +63,20 @@ class PlacementReconciler {
     TimePoint expiry;
   };
 
-  void apply_status(RelayAllocation& relay, StreamRecord& stream, const wire::StreamStatus& status);
+  void apply_status(RelayAllocation& relay, AdmittedStream& stream, const wire::StreamStatus& status);
   [[nodiscard]] bool is_relay_reachable(const std::string& address) const;
   // Makes the end of the creator's older streams final, also of those that are not admitted at the moment.
   // It is also the only lasting record of a stream that gets no end.
   void record_opening(const wire::Placement& placement);
   // Removes the creator's other stream if it is older than `opened`, or a second grant of the same request.
-  void remove_replaced_stream(const StreamRecord& opened);
+  void remove_replaced_stream(const AdmittedStream& opened);
   // Returns null, and releases the stream on `relay`, if it is known to have ended.
-  StreamRecord* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);
-  void adopt_placement(StreamRecord& stream, const wire::Placement& placement);
+  AdmittedStream* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);
+  void adopt_placement(AdmittedStream& stream, const wire::Placement& placement);
   void detect_availability_changes();
-  void repair_stream(StreamRecord& stream);
-  void repair_standby(StreamRecord& stream);
-  void replace_standby(StreamRecord& stream, RelayAllocation& replacement);
+  void repair_stream(AdmittedStream& stream);
+  void repair_standby(AdmittedStream& stream);
+  void replace_standby(AdmittedStream& stream, RelayAllocation& replacement);
   // Withdraws the candidates that are on `relay`, or were selected for it as the primary.
   void withdraw_candidates(const RelayAllocation& relay);
 

@@ -91,10 +91,6 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
   return content;
 }
 
-void send_refusal(const Leader::Reply& reply, const wire::Error& error) {
-  reply(nullptr, &error);
-}
-
 }  // namespace
 
 PlacementService::PlacementService(const Runtime& runtime, const Election& election,
@@ -225,7 +221,7 @@ void PlacementService::resume_stream(const wire::TicketContent& ticket, const wi
     return;
   }
   if (!request.has_end_sequence() && !ends_.contains(StreamId{ticket.stream_id()})) {
-    leader_->record_unusable_relays(StreamId{ticket.stream_id()}, request);
+    leader_->record_unusable_relays(ticket, request);
     leader_->resume_stream(ticket, credential, reply);
     return;
   }

@@ -35,7 +35,7 @@ bool Rebalancer::Candidate::can_accept_move() const {
          move_count < kMaxMoveCountPerRelay;
 }
 
-bool Rebalancer::Candidate::has_capacity(const StreamRecord& stream) const {
+bool Rebalancer::Candidate::has_capacity(const AdmittedStream& stream) const {
   return RelayAllocations::has_capacity({relay}, load + -relay->primary_load + stream.get_load());
 }
 
@@ -64,7 +64,7 @@ void Rebalancer::run_round(bool may_spread_load) {
 void Rebalancer::start_moves(bool may_spread_load) {
   LoadChanges planned_changes;
   for (const Move& move : moves_) {
-    if (const StreamRecord* stream = find_moving_stream(move)) {
+    if (const AdmittedStream* stream = find_moving_stream(move)) {
       planned_changes[stream->relays.primary->index] += -stream->get_load();
       planned_changes[move.target_index] += stream->get_load();
     }
@@ -107,7 +107,7 @@ void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& ch
     return target.get_utilization(target.primary_load + changes[target.index] + added_load);
   };
   for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && get_utilization(relay, {}) > 1; ++id) {
-    StreamRecord& stream = *table_.find_stream(*id);
+    AdmittedStream& stream = *table_.find_stream(*id);
     const RelayAllocation* standby = stream.relays.standby;
     if (stream.relays.primary != &relay || stream.epoch == 0) {
       continue;
@@ -128,7 +128,7 @@ void Rebalancer::drain_gray_relay(RelayAllocation& source, std::vector<Candidate
                                   std::size_t max_move_count) {
   for (Candidate& target : targets) {
     while (moves_.size() < max_move_count && target.can_accept_move()) {
-      StreamRecord* stream = select_stream(source, *target.relay);
+      AdmittedStream* stream = select_stream(source, *target.relay);
       if (stream == nullptr || !target.has_capacity(*stream)) {
         break;
       }
@@ -178,7 +178,7 @@ void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t ma
       candidates.erase(target);
       continue;
     }
-    StreamRecord* stream = select_stream(*source->relay, *target->relay);
+    AdmittedStream* stream = select_stream(*source->relay, *target->relay);
     // A stream larger than half of the difference would only reverse the imbalance.
     if (stream == nullptr || 2 * target->relay->get_utilization(stream->get_load()) > difference) {
       candidates.erase(source);
@@ -189,7 +189,7 @@ void Rebalancer::balance_zone(std::vector<Candidate>& candidates, std::size_t ma
   }
 }
 
-void Rebalancer::start_move(StreamRecord& stream, Candidate& target) {
+void Rebalancer::start_move(AdmittedStream& stream, Candidate& target) {
   if (stream.relays.standby != target.relay) {
     installer_.propose_standby(stream, *target.relay);
   }
@@ -203,7 +203,7 @@ void Rebalancer::finish_moves() {
   while (!moves_.empty() && runtime_.now() - moves_.front().start_time >= kWarmUpDuration) {
     const Move move = moves_.front();
     moves_.pop_front();
-    StreamRecord* stream = table_.find_stream(move.stream);
+    AdmittedStream* stream = table_.find_stream(move.stream);
     if (stream == nullptr || stream->epoch != move.epoch) {
       continue;
     }
@@ -220,7 +220,7 @@ void Rebalancer::finish_moves() {
   }
 }
 
-bool Rebalancer::can_serve(const RelayAllocation& target, const StreamRecord& stream) const {
+bool Rebalancer::can_serve(const RelayAllocation& target, const AdmittedStream& stream) const {
   if (!target.is_available() || target.node->load.is_readiness_unstable() || target.lacks_workers() ||
       !stream.can_use_relay(target) || (&target != stream.relays.standby && !target.can_load_faces())) {
     return false;
@@ -235,7 +235,7 @@ bool Rebalancer::can_serve(const RelayAllocation& target, const StreamRecord& st
   return target.has_viewer_room(viewers, 1);
 }
 
-bool Rebalancer::try_hand_over(StreamRecord& stream) {
+bool Rebalancer::try_hand_over(AdmittedStream& stream) {
   if (stream.on_standby.confirmed_generation != stream.get_generation() || !stream.on_standby.has_face ||
       !can_serve(*stream.relays.standby, stream)) {
     return false;
@@ -249,8 +249,8 @@ bool Rebalancer::try_hand_over(StreamRecord& stream) {
   return true;
 }
 
-StreamRecord* Rebalancer::find_moving_stream(const Move& move) {
-  StreamRecord* stream = table_.find_stream(move.stream);
+AdmittedStream* Rebalancer::find_moving_stream(const Move& move) {
+  AdmittedStream* stream = table_.find_stream(move.stream);
   return stream != nullptr && stream->epoch == move.epoch &&
                  (has_index(stream->relays.standby, move.target_index) ||
                   has_index(stream->candidate, move.target_index))
@@ -258,12 +258,12 @@ StreamRecord* Rebalancer::find_moving_stream(const Move& move) {
              : nullptr;
 }
 
-StreamRecord* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation& target) {
+AdmittedStream* Rebalancer::select_stream(RelayAllocation& source, RelayAllocation& target) {
   if (source.node_index == target.node_index) {
     return nullptr;
   }
   for (const StreamId id : source.streams) {
-    StreamRecord& stream = *table_.find_stream(id);
+    AdmittedStream& stream = *table_.find_stream(id);
     const RelayAllocation* standby = stream.relays.standby;
     const bool loses_separation = source.domain_index == target.domain_index && standby != nullptr &&
                                   standby->domain_index != source.domain_index;

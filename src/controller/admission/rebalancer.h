@@ -21,7 +21,7 @@ class Rebalancer {
   // Unless `may_spread_load`, those are only for streams that their relay sheds.
   void run_round(bool may_spread_load);
   // Returns false, and does nothing, unless the standby can serve the stream and has its face.
-  [[nodiscard]] bool try_hand_over(StreamRecord& stream);
+  [[nodiscard]] bool try_hand_over(AdmittedStream& stream);
 
  private:
   struct Move {
@@ -44,7 +44,7 @@ class Rebalancer {
     [[nodiscard]] double get_utilization() const { return relay->get_utilization(load); }
     [[nodiscard]] bool can_accept_move() const;
     // True if the relay keeps its failover reserve with `stream` and the planned moves.
-    [[nodiscard]] bool has_capacity(const StreamRecord& stream) const;
+    [[nodiscard]] bool has_capacity(const AdmittedStream& stream) const;
   };
   using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
   using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
@@ -55,14 +55,14 @@ class Rebalancer {
   void drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets, std::size_t max_move_count);
   void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
-  void start_move(StreamRecord& stream, Candidate& target);
+  void start_move(AdmittedStream& stream, Candidate& target);
   void finish_moves();
   // True if `target` has said that it has workers, and room for the viewers of `stream`.
-  [[nodiscard]] bool can_serve(const RelayAllocation& target, const StreamRecord& stream) const;
+  [[nodiscard]] bool can_serve(const RelayAllocation& target, const AdmittedStream& stream) const;
   // Returns null if the stream has ended or moved, or the target is no longer its candidate or standby.
-  [[nodiscard]] StreamRecord* find_moving_stream(const Move& move);
+  [[nodiscard]] AdmittedStream* find_moving_stream(const Move& move);
   // Returns an active stream of `source` that `target` can become the standby of, or null.
-  [[nodiscard]] StreamRecord* select_stream(RelayAllocation& source, RelayAllocation& target);
+  [[nodiscard]] AdmittedStream* select_stream(RelayAllocation& source, RelayAllocation& target);
 
   Runtime& runtime_;
   AdmittedStreams& table_;

@@ -53,7 +53,7 @@ struct RelayAllocation {
   EjectionState ejection;
 
   absl::btree_set<StreamId> streams;            // As primary or standby.
-  absl::btree_set<StreamId> candidate_streams;  // See StreamRecord::candidate.
+  absl::btree_set<StreamId> candidate_streams;  // See AdmittedStream::candidate.
   StreamLoad primary_load;
   StreamLoad standby_load;  // Includes candidate_streams, as do the next two.
   // The standby load that arrives if one failure domain, or one process of this relay's own domain, is lost.

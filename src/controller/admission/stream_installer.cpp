@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kInstallationTimeout = GrantPacer::kMaxDelay + 1s;
 constexpr std::size_t kMaxWaiterCount = 8;
 
-RelayAllocation* take_candidate(StreamRecord& stream) {
+RelayAllocation* take_candidate(AdmittedStream& stream) {
   if (stream.candidate != nullptr) {
     RelayAllocations::account_candidate(stream.get_id(), *stream.relays.primary, *stream.candidate,
                                         -stream.get_load());
@@ -24,7 +24,7 @@ RelayAllocation* take_candidate(StreamRecord& stream) {
 StreamInstaller::StreamInstaller(Runtime& runtime, std::uint64_t term, AdmittedStreams& table)
     : runtime_(runtime), term_(term), last_generation_(term << kTermShift), table_(table) {}
 
-void StreamInstaller::place_stream(StreamRecord& stream, RelayPair pair) {
+void StreamInstaller::place_stream(AdmittedStream& stream, RelayPair pair) {
   wire::Placement& placement = *stream.assignment.mutable_placement();
   placement.set_generation(++last_generation_);
   *placement.mutable_primary() = pair.primary->endpoint;
@@ -36,7 +36,7 @@ void StreamInstaller::place_stream(StreamRecord& stream, RelayPair pair) {
   send_assignments(stream);
 }
 
-void StreamInstaller::propose_standby(StreamRecord& stream, RelayAllocation& relay) const {
+void StreamInstaller::propose_standby(AdmittedStream& stream, RelayAllocation& relay) const {
   if (stream.candidate == &relay) {
     return;
   }
@@ -46,26 +46,26 @@ void StreamInstaller::propose_standby(StreamRecord& stream, RelayAllocation& rel
   send_assignment(relay, stream, false);
 }
 
-void StreamInstaller::withdraw_candidate(StreamRecord& stream) const {
+void StreamInstaller::withdraw_candidate(AdmittedStream& stream) const {
   if (const RelayAllocation* candidate = take_candidate(stream)) {
     send_release(*candidate, stream.assignment.placement(), wire::RELEASE_MOVED);
   }
 }
 
-void StreamInstaller::renew_generation(StreamRecord& stream) {
+void StreamInstaller::renew_generation(AdmittedStream& stream) {
   if (stream.get_generation() >> kTermShift < term_) {
     place_stream(stream, stream.relays);
   }
 }
 
-void StreamInstaller::adopt_placement(StreamRecord& stream, const wire::Placement& placement,
+void StreamInstaller::adopt_placement(AdmittedStream& stream, const wire::Placement& placement,
                                       RelayPair pair) {
   *stream.assignment.mutable_placement() = placement;
   stream.is_disclosed = true;
   set_relays(stream, pair);
 }
 
-void StreamInstaller::send_assignments(StreamRecord& stream) const {
+void StreamInstaller::send_assignments(AdmittedStream& stream) const {
   for (RelayAllocation* relay : {stream.relays.standby, stream.relays.primary}) {
     if (relay != nullptr && relay->is_synchronized() && !stream.is_deferred &&
         std::exchange(stream.find_installation(*relay)->sent_generation, stream.get_generation()) !=
@@ -75,11 +75,11 @@ void StreamInstaller::send_assignments(StreamRecord& stream) const {
   }
 }
 
-void StreamInstaller::request_hand_over(const StreamRecord& stream) const {
+void StreamInstaller::request_hand_over(const AdmittedStream& stream) const {
   send_assignment(*stream.relays.primary, stream, true);
 }
 
-void StreamInstaller::remove_stream(StreamRecord& stream, wire::ReleaseReason reason) {
+void StreamInstaller::remove_stream(AdmittedStream& stream, wire::ReleaseReason reason) {
   for (const RelayAllocation* relay :
        {stream.relays.primary, stream.relays.standby, take_candidate(stream)}) {
     if (relay != nullptr) {
@@ -108,7 +108,7 @@ void StreamInstaller::send_release(const RelayAllocation& relay, const wire::Pla
   relay.node->peer->send_proto(MessageType::kReleaseStream, release);
 }
 
-void StreamInstaller::await_installation(StreamRecord& stream, InstalledCallback on_installed) {
+void StreamInstaller::await_installation(AdmittedStream& stream, InstalledCallback on_installed) {
   Waiters& waiters =
       waiters_.try_emplace(stream.get_id(), Waiters{runtime_.now() + kInstallationTimeout}).first->second;
   if (waiters.callbacks.size() >= kMaxWaiterCount) {
@@ -119,7 +119,7 @@ void StreamInstaller::await_installation(StreamRecord& stream, InstalledCallback
   notify_if_installed(stream);
 }
 
-void StreamInstaller::notify_if_installed(StreamRecord& stream) {
+void StreamInstaller::notify_if_installed(AdmittedStream& stream) {
   if (!waiters_.contains(stream.get_id())) {
     return;
   }
@@ -153,7 +153,7 @@ void StreamInstaller::expire_waiters(TimePoint now) {
   }
 }
 
-void StreamInstaller::set_relays(StreamRecord& stream, RelayPair pair) const {
+void StreamInstaller::set_relays(AdmittedStream& stream, RelayPair pair) const {
   // A new generation of the same pair must not cancel the replacement of its standby, which nothing repeats.
   const bool is_same_pair = pair.primary == stream.relays.primary && pair.standby == stream.relays.standby;
   RelayAllocation* const candidate = is_same_pair ? nullptr : take_candidate(stream);
@@ -169,7 +169,7 @@ void StreamInstaller::set_relays(StreamRecord& stream, RelayPair pair) const {
   stream.on_standby = {};
 }
 
-void StreamInstaller::send_assignment(const RelayAllocation& relay, const StreamRecord& stream,
+void StreamInstaller::send_assignment(const RelayAllocation& relay, const AdmittedStream& stream,
                                       bool hand_over) const {
   wire::AssignStream message;
   message.set_term(term_);
@@ -178,7 +178,7 @@ void StreamInstaller::send_assignment(const RelayAllocation& relay, const Stream
   relay.node->peer->send_proto(MessageType::kAssignStream, message);
 }
 
-void StreamInstaller::notify_waiters(StreamId id, const StreamRecord* stream) {
+void StreamInstaller::notify_waiters(StreamId id, const AdmittedStream* stream) {
   const auto entry = waiters_.extract(id);
   if (!entry.empty()) {
     for (const InstalledCallback& callback : entry.mapped().callbacks) {

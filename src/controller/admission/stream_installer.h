@@ -13,30 +13,30 @@ namespace privacy_relay::controller {
 class StreamInstaller {
  public:
   // Receives null if the stream was removed or its relays did not confirm in time.
-  using InstalledCallback = std::function<void(const StreamRecord*)>;
+  using InstalledCallback = std::function<void(const AdmittedStream*)>;
 
   StreamInstaller(Runtime& runtime, std::uint64_t term, AdmittedStreams& table);
 
   // Issues a placement with a new generation. Requires a primary.
-  void place_stream(StreamRecord& stream, RelayPair pair);
+  void place_stream(AdmittedStream& stream, RelayPair pair);
   // Installs the stream on `relay`, which must be available and outside the placement, as its candidate.
-  void propose_standby(StreamRecord& stream, RelayAllocation& relay) const;
+  void propose_standby(AdmittedStream& stream, RelayAllocation& relay) const;
   // Releases the candidate, if there is one. So does every change of the relays.
-  void withdraw_candidate(StreamRecord& stream) const;
+  void withdraw_candidate(AdmittedStream& stream) const;
   // Gives a placement of an earlier term a generation of this one. The relays that knew a later placement
   // may be lost, and a client that has it would ignore this one forever.
-  void renew_generation(StreamRecord& stream);
+  void renew_generation(AdmittedStream& stream);
   // Takes over a placement that an earlier leader issued. It is sent only by send_assignments().
-  void adopt_placement(StreamRecord& stream, const wire::Placement& placement, RelayPair pair);
+  void adopt_placement(AdmittedStream& stream, const wire::Placement& placement, RelayPair pair);
   // Sends the assignment to each relay of the pair that has not been sent this generation.
-  void send_assignments(StreamRecord& stream) const;
-  void request_hand_over(const StreamRecord& stream) const;
-  void remove_stream(StreamRecord& stream, wire::ReleaseReason reason);
+  void send_assignments(AdmittedStream& stream) const;
+  void request_hand_over(const AdmittedStream& stream) const;
+  void remove_stream(AdmittedStream& stream, wire::ReleaseReason reason);
   void send_release(const RelayAllocation& relay, const wire::Placement& placement,
                     wire::ReleaseReason reason) const;
 
-  void await_installation(StreamRecord& stream, InstalledCallback on_installed);
-  void notify_if_installed(StreamRecord& stream);
+  void await_installation(AdmittedStream& stream, InstalledCallback on_installed);
+  void notify_if_installed(AdmittedStream& stream);
   // Fails the callbacks whose deadline is before `now`.
   void expire_waiters(TimePoint now);
 
@@ -46,9 +46,9 @@ class StreamInstaller {
     std::vector<InstalledCallback> callbacks;
   };
 
-  void set_relays(StreamRecord& stream, RelayPair pair) const;
-  void send_assignment(const RelayAllocation& relay, const StreamRecord& stream, bool hand_over) const;
-  void notify_waiters(StreamId id, const StreamRecord* stream);
+  void set_relays(AdmittedStream& stream, RelayPair pair) const;
+  void send_assignment(const RelayAllocation& relay, const AdmittedStream& stream, bool hand_over) const;
+  void notify_waiters(StreamId id, const AdmittedStream* stream);
 
   Runtime& runtime_;
   std::uint64_t term_;

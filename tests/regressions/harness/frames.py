@@ -40,7 +40,7 @@ class Write:
     version: int | None = None
 
 
-class StreamRecord:
+class AdmittedStream:
     """One stream. outcomes[i] is "ok", a black reason in lower case, "LEAK", "STALE_FACE" or "WRONG"."""
 
     def __init__(self, creator, writes):

@@ -6,7 +6,7 @@ import random
 from .clock import get_time
 from .environment import client
 from .faces import create_identity, create_reference
-from .frames import StreamRecord, Write, create_frame
+from .frames import AdmittedStream, Write, create_frame
 from .outcome import require_condition
 from .processes import FORK, start_process
 from .summaries import format_summary, list_errors
@@ -116,7 +116,7 @@ class Load:
 
         writer = asyncio.create_task(run_writer()) if self.write_interval else None
         while not self.is_stopping:
-            records.append(StreamRecord(creator, writes))
+            records.append(AdmittedStream(creator, writes))
             await self.run_stream(records[-1])
             self.started.add(creator)
             if not self.session_seconds:

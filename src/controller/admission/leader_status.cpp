@@ -1,0 +1,63 @@
+// What the leader contributes to the status of its controller.
+#include "controller/admission/leader.h"
+
+namespace privacy_relay::controller {
+namespace {
+
+// Stands for the mean stream while there is none.
+constexpr StreamLoad kTypicalLoad{30, 375'000, 1};
+
+}  // namespace
+
+StreamRoom Leader::estimate_room() const {
+  const StreamLoad& total = table_.get_total_load().stream_count > 0 ? table_.get_total_load() : kTypicalLoad;
+  const auto count = static_cast<double>(total.stream_count);
+  const StreamLoad mean{total.frames_per_second / count, total.bytes_per_second / count, 1};
+  const StreamRoom pool_room{std::max(pool_.get_frame_limit() - pool_.get_admitted_frames_per_second(), 0.0) /
+                                 mean.frames_per_second,
+                             "workers"};
+  const StreamRoom relay_room = allocations_.estimate_room(mean);
+  return relay_room.stream_count <= pool_room.stream_count ? relay_room : pool_room;
+}
+
+void Leader::fill_status(ControllerStatus& status) const {
+  status.is_leader = true;
+  status.stream_count = table_.get_streams().size();
+  for (const auto& [address, relay] : health_.get_membership().relays) {
+    status.shed_stream_count += relay.is_live ? relay.load.shed_stream_count() : 0;
+  }
+  status.shed_stream_count =
+      std::max(status.shed_stream_count, static_cast<std::size_t>(table_.get_shed_load().stream_count));
+  status.admitted_load = pool_.get_admitted_frames_per_second() * pool_.get_mean_quorum_size();
+  StreamRoom room{0, "election"};
+  if (is_rebuilt_) {
+    room = health_.has_contact() ? estimate_room() : StreamRoom{0, "relay_count"};
+  }
+  status.room_stream_count = static_cast<std::size_t>(room.stream_count);
+  status.binding_limit = room.binding_limit;
+  status.is_admitting = status.room_stream_count > 0;
+}
+
+void Leader::fill_status(RelaySummary& status) {
+  const RelayAllocation& allocation = allocations_.get_allocation(status.endpoint);
+  status.primary_stream_count = static_cast<std::size_t>(allocation.primary_load.stream_count);
+  status.ejection_reason = movement_.describe_ejection(allocation);
+  status.standby_stream_count =
+      static_cast<std::size_t>(allocation.standby_load.stream_count) - allocation.candidate_streams.size();
+}
+
+std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limit) const {
+  std::vector<StreamSummary> streams;
+  const auto& records = table_.get_streams();
+  for (auto entry = records.upper_bound(after); entry != records.end() && streams.size() < limit; ++entry) {
+    const auto& [id, stream] = *entry;
+    const RelayMember* primary = stream.relays.primary->node;
+    const StreamId first_shed_id{primary != nullptr ? primary->load.first_shed_stream_id() : 0};
+    streams.push_back({stream.assignment, stream.epoch > 0,
+                       table_.is_shed(id) || (first_shed_id != StreamId{} && id >= first_shed_id)});
+    streams.back().has_live_relay = primary != nullptr && primary->is_live && health_.has_contact();
+  }
+  return streams;
+}
+
+}  // namespace privacy_relay::controller

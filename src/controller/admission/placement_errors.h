@@ -1,0 +1,50 @@
+// The errors with which controllers refuse placement requests.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <string>
+
+#include "foundation/base/types.h"
+#include "protocol/admission.pb.h"
+#include "protocol/codec.h"
+
+namespace privacy_relay::controller {
+
+// Exactly one of the two arguments is not null.
+using PlacementReply = std::function<void(const wire::Assignment*, const wire::Error*)>;
+
+inline void send_refusal(const PlacementReply& reply, const wire::Error& error) {
+  reply(nullptr, &error);
+}
+
+// `code` is NO_CAPACITY or UNAVAILABLE.
+[[nodiscard]] inline wire::Error make_retry_error(wire::ErrorCode code, const std::string& description) {
+  constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;
+  constexpr std::uint32_t kNoCapacityRetryMilliseconds = 5000;
+  wire::Error error = make_error(code, description);
+  error.set_retry_after_ms(code == wire::NO_CAPACITY ? kNoCapacityRetryMilliseconds
+                                                     : kUnavailableRetryMilliseconds);
+  return error;
+}
+
+[[nodiscard]] inline wire::Error make_rebuilding_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the leader is collecting the relays' stream inventories");
+}
+
+[[nodiscard]] inline wire::Error make_outdated_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the leader has no ready relay, or has been replaced");
+}
+
+[[nodiscard]] inline wire::Error make_replaced_error() {
+  return make_error(wire::STREAM_REPLACED, "the creator has started a newer stream");
+}
+
+[[nodiscard]] inline wire::Error make_unknown_stream_error(CreatorId creator, StreamId id) {
+  return make_error(wire::UNKNOWN_STREAM,
+                    id == StreamId{} ? fmt::format("creator {} has no live stream", to_integer(creator))
+                                     : fmt::format("stream {} has ended or expired", to_integer(id)));
+}
+
+}  // namespace privacy_relay::controller

@@ -1,0 +1,91 @@
+#include "controller/admission/stream_movement.h"
+
+namespace privacy_relay::controller {
+namespace {
+
+constexpr std::size_t kMaxUnusableRelayCount = 32;
+constexpr Duration kMaxUnusableListDuration = 1h;
+// Relays learn the peers' delay again once it has changed by this much.
+constexpr Duration kPeerDelayTolerance = 5ms;
+
+}  // namespace
+
+StreamMovement::StreamMovement(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
+                               StreamInstaller& installer, Announce announce, const Metrics& metrics)
+    : runtime_(runtime),
+      table_(table),
+      allocations_(allocations),
+      announce_(std::move(announce)),
+      rebalancer_(runtime_, table_, allocations_, installer, metrics),
+      outliers_(allocations_, announce_, metrics),
+      outlier_timer_(runtime_, OutlierDetector::kRoundPeriod, [this] {
+        if (is_rebuilt_) {
+          outliers_.run_round(runtime_.now());
+        }
+      }) {}
+
+void StreamMovement::add_relay(const RelayMember& node) {
+  if (node.load.is_ejected()) {
+    allocations_.get_allocation(node.hello.endpoint()).ejection.set_ejected(runtime_.now(), true);
+  }
+}
+
+void StreamMovement::handle_load(const RelayMember& node) {
+  if (node.load.is_suspect() || node.load.is_ejected()) {
+    announce_(node);
+  }
+}
+
+void StreamMovement::fill_announcement(const RelayMember& node, wire::LeaderAnnouncement& announcement) {
+  announcement.set_peer_delay_microseconds(to_wire_microseconds(outliers_.get_peer_delay()));
+  announcement.set_is_ejected(allocations_.get_allocation(node.hello.endpoint()).ejection.is_ejected());
+}
+
+bool StreamMovement::is_announcement_outdated() const {
+  return std::chrono::abs(outliers_.get_peer_delay() - announced_peer_delay_) > kPeerDelayTolerance;
+}
+
+void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeRequest& request,
+                                            RateLimiter& quota) {
+  AdmittedStream* stream = table_.find_stream(id);
+  if (stream == nullptr) {
+    return;
+  }
+  std::vector<std::uint32_t> indexes = stream->unusable_relay_indexes;
+  bool is_primary_listed = false;
+  for (const std::string& address : request.unusable_relays()) {
+    const auto relay = allocations_.get_all().find(address);
+    if (relay == allocations_.get_all().end()) {
+      continue;
+    }
+    is_primary_listed = is_primary_listed || &relay->second == stream->relays.primary;
+    if (std::ranges::count(indexes, relay->second.index) == 0 && indexes.size() < kMaxUnusableRelayCount) {
+      indexes.push_back(relay->second.index);
+    }
+  }
+  // Like a grant, a new standby or a move costs face loads.
+  if ((indexes == stream->unusable_relay_indexes && !is_primary_listed) ||
+      !quota.has_tokens(runtime_.now())) {
+    return;
+  }
+  quota.consume_tokens(1, 0);
+  if (stream->unusable_relay_indexes.empty()) {
+    unusable_list_expiries_.emplace(runtime_.now() + stream->unusable_list_duration, id);
+  }
+  stream->unusable_relay_indexes = std::move(indexes);
+  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_available()) {
+    std::ignore = rebalancer_.try_hand_over(*stream);  // Otherwise the publisher repeats its request.
+  }
+}
+
+void StreamMovement::expire_unusable_lists() {
+  while (!unusable_list_expiries_.empty() && unusable_list_expiries_.begin()->first <= runtime_.now()) {
+    const StreamId id = unusable_list_expiries_.extract(unusable_list_expiries_.begin()).value().second;
+    if (AdmittedStream* stream = table_.find_stream(id)) {
+      stream->unusable_relay_indexes.clear();
+      stream->unusable_list_duration = std::min(2 * stream->unusable_list_duration, kMaxUnusableListDuration);
+    }
+  }
+}
+
+}  // namespace privacy_relay::controller
