@@ -48,12 +48,13 @@ HostsByRole collect_hosts(const Config& config, const KeysFlags& flags) {
     if (separator == std::string::npos) {
       add_host(Role::kRelay, entry);
       add_host(Role::kWorker, entry);
+      add_host(Role::kGateway, entry);
     } else if (const Role role = parse_role(entry.substr(0, separator)).value_or(Role::kClient);
                role != Role::kClient) {
       add_host(role, entry.substr(separator + 1));
     } else {
-      throw std::invalid_argument(
-          fmt::format("--host {:?}: the role must be relay, worker, controller, store or admin", entry));
+      throw std::invalid_argument(fmt::format(
+          "--host {:?}: the role must be relay, worker, gateway, controller, store or admin", entry));
     }
   }
   return hosts;
@@ -100,7 +101,7 @@ void add_keys_command(CLI::App& app) {
   }
   export_role->add_option("--role", flags->role_name, "Role of the receiving host")
       ->required()
-      ->check(CLI::IsMember({"client", "relay", "worker", "controller", "store", "admin"}));
+      ->check(CLI::IsMember({"client", "relay", "worker", "gateway", "controller", "store", "admin"}));
   export_role->add_option("--output-directory", flags->output_directory, "Destination")->required();
   CLI::Option* node_option =
       export_role

@@ -86,7 +86,7 @@ std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, 
   std::vector<Box> held_boxes;
   for (auto entry = begin; entry != end; ++entry) {
     const std::optional<PictureBoxes>& boxes = entry->second.boxes;
-    if (entry->second.state != State::kConfirmed || !boxes) {
+    if (entry->second.state != State::kConfirmed || !boxes || !boxes->has_all_covers) {
       return std::nullopt;
     }
     for (const Box& cover : boxes->covers) {

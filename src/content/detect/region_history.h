@@ -24,6 +24,7 @@ class RegionHistory {
     std::vector<Box> strangers;  // The faces that may be in front of the creator's.
     bool has_creator = false;    // If false, one of `strangers` may be the creator's own face.
     Box creator_face;
+    bool has_all_covers = false;  // The picture was searched as `strangers` requires.
   };
 
   // Marks the picture as pending, at most until the result is destroyed.

@@ -9,6 +9,7 @@ namespace {
 
 // About 9 years. Sums of timestamps cannot overflow.
 constexpr std::uint64_t kTimestampLimitMicroseconds = std::uint64_t{1} << 48U;
+constexpr std::uint64_t kCreatorOnlyBit = std::uint64_t{1} << 63U;
 
 // The first kFrameHeaderBytes have the same layout in both formats.
 struct EncodedHeader {
@@ -53,13 +54,14 @@ bool is_valid_picture_size(PictureSize size) {
 std::optional<PictureHeader> parse_picture_header(ByteView picture) {
   const std::optional<PictureSize> size = parse_picture_size(picture);
   const EncodedHeader header = read_encoded_header(picture);
-  if (!size || picture.size() != get_picture_bytes(*size) ||
-      header.timestamp_microseconds >= kTimestampLimitMicroseconds) {
+  const std::uint64_t timestamp = header.timestamp_microseconds & ~kCreatorOnlyBit;
+  if (!size || picture.size() != get_picture_bytes(*size) || timestamp >= kTimestampLimitMicroseconds) {
     return std::nullopt;
   }
   return PictureHeader{.size = *size,
-                       .timestamp = std::chrono::microseconds(header.timestamp_microseconds),
-                       .duration = std::chrono::microseconds(header.duration_microseconds)};
+                       .timestamp = std::chrono::microseconds(timestamp),
+                       .duration = std::chrono::microseconds(header.duration_microseconds),
+                       .is_creator_only = (header.timestamp_microseconds & kCreatorOnlyBit) != 0};
 }
 
 std::optional<PictureHeader> validate_picture(ByteView picture) {
@@ -71,7 +73,8 @@ std::optional<PictureHeader> validate_picture(ByteView picture) {
 void write_picture_header(MutableByteView picture, const PictureHeader& header) {
   EncodedHeader encoded{.dimensions = to_dimensions(header.size),
                         .duration_microseconds = to_wire_microseconds(header.duration),
-                        .timestamp_microseconds = static_cast<std::uint64_t>(header.timestamp.count())};
+                        .timestamp_microseconds = static_cast<std::uint64_t>(header.timestamp.count()) |
+                                                  (header.is_creator_only ? kCreatorOnlyBit : 0)};
   std::ranges::copy(kPictureMagic, encoded.magic.begin());
   // The checksum covers the later fields, so they are written first.
   std::memcpy(picture.data(), &encoded, sizeof(encoded));

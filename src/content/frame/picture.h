@@ -1,6 +1,7 @@
 // The picture format. All fields are little-endian, and the samples are 8-bit BT.709 with limited range:
 //   "PIC1" | u32 CRC-32 of all later bytes | u16 width | u16 height | u32 duration_microseconds |
 //   u64 timestamp_microseconds | Y plane | U plane | V plane, with 4:2:0 subsampling and without padding
+// Bit 63 of the timestamp field is PictureHeader::is_creator_only.
 #pragma once
 
 #include <optional>
@@ -24,6 +25,8 @@ struct PictureHeader {
   PictureSize size;
   std::chrono::microseconds timestamp{};  // The presentation time, from the start of the stream.
   std::chrono::microseconds duration{};   // The reciprocal of the stream's nominal frame rate.
+  // Masks this picture with `creator_only`, whatever video.policy permits. No output picture has it.
+  bool is_creator_only = false;
 };
 
 [[nodiscard]] constexpr std::size_t get_picture_bytes(PictureSize size) {

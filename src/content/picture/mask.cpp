@@ -92,7 +92,9 @@ void draw_creator(const PictureView& input, const MutablePictureView& output,
 
 Buffer apply_mask(ByteView input, const Mask& mask) {
   const PictureView source = view_picture(input);
-  return create_picture(parse_picture_header(input).value(), [&](const MutablePictureView& output) {
+  PictureHeader header = parse_picture_header(input).value();
+  header.is_creator_only = false;
+  return create_picture(header, [&](const MutablePictureView& output) {
     // The pooled block may hold an unprocessed picture, which a sample that libyuv skipped would expose.
     fill_picture(output, kBlack);
     if (mask.shows_scene) {

@@ -23,6 +23,10 @@ bool has_quorum(const Verification& verification) {
   });
 }
 
+SearchMode select_search_mode(MaskingPolicy policy) {
+  return policy == MaskingPolicy::kStrangers ? SearchMode::kAllOrientations : SearchMode::kUpright;
+}
+
 bool has_own_canary(const Verification& verification) {
   return std::ranges::any_of(verification.votes, &Vote::has_canary);
 }
@@ -69,8 +73,6 @@ RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config,
     : model_(detector.get_model()),
       version_(model_.get_version()),
       policy_(config.policy),
-      search_mode_(policy_ == MaskingPolicy::kStrangers ? SearchMode::kAllOrientations
-                                                        : SearchMode::kUpright),
       detection_height_(static_cast<int>(config.detection_height)),
       canary_reference_(CanaryScene::enroll_creator(detector)),
       history_(std::move(history)),
@@ -82,17 +84,20 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
   decoy_secret_ = decoy_secret_.value_or(secret_seed);
   const std::uint64_t stream_secret = mix_bits(*decoy_secret_ ^ to_integer(stream));
   const PictureView picture = view_picture(input.view());
+  const MaskingPolicy policy =
+      parse_picture_header(input.view()).value().is_creator_only ? MaskingPolicy::kCreatorOnly : policy_;
   const auto draw_scene = [&](const MutablePictureView& canvas) {
     scale_picture(picture, canvas.crop(get_scene_box(picture.get_size())));
   };
-  Verification verification =
-      bind_payload(stream, sequence,
-                   create_payload(get_canvas_size(picture.get_size(), detection_height_),
-                                  select_decoy_pattern(stream_secret, sequence), search_mode_, draw_scene),
-                   std::move(face));
+  Verification verification = bind_payload(
+      stream, sequence,
+      create_payload(get_canvas_size(picture.get_size(), detection_height_),
+                     select_decoy_pattern(stream_secret, sequence), select_search_mode(policy), draw_scene),
+      std::move(face));
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
   verification.secret_seed = stream_secret;
+  verification.may_show_scene = policy == MaskingPolicy::kStrangers;
   verification.pending_token = history_->expect_boxes(stream, sequence);
   return verification;
 }
@@ -105,7 +110,7 @@ Demand RegionVerifier::get_demand(const Verification& verification) const {
       has_quorum(verification) ? kQuorumSize : std::min<std::size_t>(verification.votes.size(), 1);
   return {.result_count = kQuorumSize - domain_count,
           .quorum_size = kQuorumSize,
-          .needs_own_canary = policy_ == MaskingPolicy::kStrangers && !has_own_canary(verification)};
+          .needs_own_canary = verification.may_show_scene && !has_own_canary(verification)};
 }
 
 Verdict RegionVerifier::verify_result(Verification& verification, const AttemptResult& result) {
@@ -142,11 +147,11 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
   const PictureSize size = view_picture(input).get_size();
   auto [mask, creator_face] = compute_mask(verification);
   // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
-  history_->record_boxes(
-      binding.stream, binding.sequence,
-      {size, mask.hidden_boxes, list_strangers_in_front(mask), !mask.creator_outlines.empty(), creator_face},
-      policy_ == MaskingPolicy::kCreatorOnly || has_own_canary(verification));
-  const bool needs_history = policy_ == MaskingPolicy::kStrangers || !mask.creator_outlines.empty();
+  history_->record_boxes(binding.stream, binding.sequence,
+                         {size, mask.hidden_boxes, list_strangers_in_front(mask),
+                          !mask.creator_outlines.empty(), creator_face, verification.may_show_scene},
+                         !verification.may_show_scene || has_own_canary(verification));
+  const bool needs_history = verification.may_show_scene || !mask.creator_outlines.empty();
   if (needs_history && !is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
     return std::nullopt;
   }
@@ -158,7 +163,7 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
   }
   std::ranges::copy(history_->list_held_strangers(binding.stream, binding.sequence, size, creator_face),
                     std::back_inserter(mask.strangers));
-  if (policy_ == MaskingPolicy::kStrangers) {
+  if (verification.may_show_scene) {
     std::optional<std::vector<Box>> held_boxes =
         history_->list_held_boxes(binding.stream, binding.sequence, size);
     mask.shows_scene = mask.shows_scene && held_boxes;
@@ -171,7 +176,7 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) {
-  return bind_canary(stream, sequence, std::move(face), secret_seed, search_mode_);
+  return bind_canary(stream, sequence, std::move(face), secret_seed, select_search_mode(policy_));
 }
 
 Verification RegionVerifier::prepare_hold_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
@@ -255,7 +260,7 @@ std::pair<Mask, Box> RegionVerifier::compute_mask(const Verification& verificati
     own_regions.candidates.push_back(*verification.recognition->result);
   }
   creators.push_back(find_creator(verification, own_regions));
-  Mask mask{.shows_scene = policy_ == MaskingPolicy::kStrangers};
+  Mask mask{.shows_scene = verification.may_show_scene};
   std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
                          scale_to_input);
   const auto add_unique = [](std::vector<Box>& boxes, const Box& box) {
@@ -271,7 +276,7 @@ std::pair<Mask, Box> RegionVerifier::compute_mask(const Verification& verificati
       }
       // The creator's head is covered too, around the ellipse, because the detector misses a face that it
       // half hides.
-      if (policy_ == MaskingPolicy::kStrangers) {
+      if (verification.may_show_scene) {
         add_unique(mask.hidden_boxes, get_head_box(scale_to_input(face)));
       }
     }

@@ -60,7 +60,6 @@ class RegionVerifier final : public Verifier {
   FaceModel model_;
   TransformVersion version_;
   MaskingPolicy policy_;
-  SearchMode search_mode_;
   int detection_height_;
   std::string canary_reference_;
   std::optional<std::uint64_t> decoy_secret_;  // The secret_seed of the first frame.

@@ -70,6 +70,7 @@ struct Verification {
   Hash128 input_hash;             // Of `input`.
   std::uint64_t secret_seed = 0;  // Determines decoys and canary content.
   std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
+  bool may_show_scene = false;    // The policy of this picture is `strangers`.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
   std::optional<Discrepancy> discrepancy;

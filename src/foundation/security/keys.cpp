@@ -22,11 +22,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxKeyFileBytes = std::size_t{1} << 20U;
-constexpr std::array<std::string_view, 6> kRoleNames = {"client",     "relay", "worker",
-                                                        "controller", "store", "admin"};
+constexpr std::array<std::string_view, 7> kRoleNames = {"client", "relay", "worker", "controller",
+                                                        "store",  "admin", "gateway"};
 constexpr std::array<std::string_view, 4> kActionNames = {"publish", "subscribe", "face", "admin"};
-constexpr std::array kCertifiedRoles = {Role::kRelay, Role::kWorker, Role::kController, Role::kStore,
-                                        Role::kAdmin};
+constexpr std::array kCertifiedRoles = {Role::kRelay, Role::kWorker, Role::kController,
+                                        Role::kStore, Role::kAdmin,  Role::kGateway};
 constexpr std::size_t kSecretBytes = 32;
 constexpr const char* kAuthorityBundleFile = "ca.crt";
 constexpr std::string_view kNodeAuthorityFile = "node-ca.crt";
@@ -44,12 +44,12 @@ std::string get_token_key_file(Action action) {
 }
 
 std::vector<std::string> get_secret_files(Role role) {
-  if (role != Role::kRelay && role != Role::kController && role != Role::kAdmin) {
+  if (role == Role::kClient || role == Role::kWorker || role == Role::kStore) {
     return {};
   }
   std::vector<std::string> files = {get_token_key_file(Action::kPublish),
                                     get_token_key_file(Action::kSubscribe)};
-  if (role != Role::kRelay) {
+  if (role == Role::kController || role == Role::kAdmin) {
     files.insert(files.end(), {get_token_key_file(Action::kFace), get_token_key_file(Action::kAdmin)});
   }
   if (role == Role::kController) {
@@ -301,8 +301,9 @@ void issue_node_certificate(const fs::path& key_directory, Role role, const std:
                             const std::vector<std::string>& hosts, const fs::path& certificate_path,
                             const std::string& failure_domain) {
   if (role == Role::kClient || is_store_client(role)) {
-    throw std::invalid_argument(fmt::format(
-        "only a relay, worker or admin can have a certificate of its own, not a {}", get_role_name(role)));
+    throw std::invalid_argument(
+        fmt::format("only a relay, worker, gateway or admin can have a certificate of its own, not a {}",
+                    get_role_name(role)));
   }
   const fs::path node_directory = get_node_directory(key_directory, node_name);
   const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain);
@@ -312,6 +313,13 @@ void issue_node_certificate(const fs::path& key_directory, Role role, const std:
   write_key_file(node_directory / (identity.format_serial_number() + ".crt"), identity.format_certificate());
   create_private_directory(certificate_path.parent_path());
   write_identity(identity, certificate_path, get_key_path(certificate_path));
+}
+
+void issue_server_certificate(const fs::path& key_directory, const std::vector<std::string>& hosts,
+                              const fs::path& certificate_path) {
+  create_private_directory(certificate_path.parent_path());
+  write_identity(issue_role_identity(key_directory, Role::kClient, hosts), certificate_path,
+                 get_key_path(certificate_path));
 }
 
 void export_node_keys(const fs::path& key_directory, Role role, const std::string& node_name,

@@ -14,7 +14,7 @@
 
 namespace privacy_relay {
 
-// "client", "relay", "worker", "controller", "store" or "admin".
+// "client", "relay", "worker", "controller", "store", "admin" or "gateway".
 [[nodiscard]] std::string_view get_role_name(Role role);
 [[nodiscard]] std::optional<Role> parse_role(std::string_view name);
 
@@ -57,6 +57,11 @@ void export_keys(const std::filesystem::path& key_directory, Role role,
 void issue_node_certificate(const std::filesystem::path& key_directory, Role role,
                             const std::string& node_name, const std::vector<std::string>& hosts,
                             const std::filesystem::path& certificate_path, const std::string& failure_domain);
+
+// Writes a new certificate for `hosts`, and its key, that has no more rights in the cluster than a client.
+void issue_server_certificate(const std::filesystem::path& key_directory,
+                              const std::vector<std::string>& hosts,
+                              const std::filesystem::path& certificate_path);
 
 // Like export_keys(), but with the files of issue_node_certificate().
 void export_node_keys(const std::filesystem::path& key_directory, Role role, const std::string& node_name,

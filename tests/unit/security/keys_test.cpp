@@ -163,6 +163,9 @@ TEST_F(KeysTest, NothingReplacesTheFaceKey) {
 TEST_F(KeysTest, ExportsOnlyWhatARoleNeeds) {
   EXPECT_THAT(export_file_names(Role::kClient), UnorderedElementsAre("ca.crt"));
   EXPECT_THAT(export_file_names(Role::kWorker), UnorderedElementsAre("ca.crt", "worker.crt", "worker.key"));
+  EXPECT_THAT(export_file_names(Role::kGateway),
+              UnorderedElementsAre("ca.crt", "gateway.crt", "gateway.key", "token-publish.secret",
+                                   "token-subscribe.secret"));
   EXPECT_THAT(export_file_names(Role::kRelay),
               UnorderedElementsAre("ca.crt", "relay.crt", "relay.key", "token-publish.secret",
                                    "token-subscribe.secret"));

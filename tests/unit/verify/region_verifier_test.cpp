@@ -132,6 +132,25 @@ class RegionVerifierTest : public testing::Test {
   std::uint64_t frame_count = 0;
 };
 
+TEST_F(RegionVerifierTest, CreatorOnlyPictureObscuresItsSceneAndThoseOfTheNextTen) {
+  use_policy(MaskingPolicy::kStrangers);
+  const auto set_creator_only = [&](bool is_creator_only) {
+    input = Buffer::copy_from(input.view());
+    write_picture_header(input.mutable_view(), {.size = {1280, 720}, .is_creator_only = is_creator_only});
+    --frame_count;
+    prepare_frame();
+  };
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, false, true));
+  set_creator_only(true);
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+              ElementsAre(true, false, false));
+  EXPECT_FALSE(validate_picture(output.view()).value().is_creator_only);
+  set_creator_only(false);
+  for (int index = 0; index <= 10; ++index) {
+    EXPECT_EQ(complete_frame(find_correct_regions(), find_correct_regions())[2], index == 10) << index;
+  }
+}
+
 TEST_F(RegionVerifierTest, LateRecognitionHidesTheCreatorInsteadOfBlankingTheFrame) {
   EXPECT_TRUE(submit_results(find_correct_regions(), find_correct_regions()));
   const auto unfinished_job = std::make_shared<RecognitionJob>();
