@@ -10,6 +10,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/option_checks.h"
+#include "foundation/process/core_dumps.h"
 
 namespace {
 
@@ -50,6 +51,7 @@ int main(int argument_count, char** arguments) {
     }
   }
   try {
+    privacy_relay::disable_core_dumps();
     // By default spdlog writes to standard output, which may carry frames.
     spdlog::set_default_logger(spdlog::stderr_logger_mt("privacy-relay"));
     CLI::App app("Relays live video through face-blurring workers and emits only verified or black frames.",

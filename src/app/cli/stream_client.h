@@ -68,7 +68,6 @@ struct StreamClient {
         loop(config.key_directory, Role::kClient),
         controllers(loop, config.get_controller_addresses()),
         get_token([token = flags.token](CreatorId) { return token; }) {
-    disable_core_dumps();
     std::signal(SIGPIPE, SIG_IGN);
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("client", std::make_shared<ProgressSink>()));
     if (std::isnan(flags.frames_per_second)) {

@@ -3,13 +3,13 @@
 #include <event2/event.h>
 #include <google/protobuf/stubs/logging.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "foundation/process/core_dumps.h"
 #include "foundation/security/keys.h"
 
 namespace privacy_relay {
@@ -147,14 +147,6 @@ HttpResponse Node::handle_partition_request(const HttpRequest& request) {
     on_partition_(is_partitioned);
   }
   return {.body = nlohmann::json{{"enabled", is_partitioned}}.dump()};
-}
-
-void disable_core_dumps() {
-  // The limit alone does not stop a core_pattern that pipes to a program.
-  const rlimit limit{};
-  if (setrlimit(RLIMIT_CORE, &limit) != 0 || prctl(PR_SET_DUMPABLE, 0) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot disable core dumps");
-  }
 }
 
 }  // namespace privacy_relay

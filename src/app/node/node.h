@@ -85,7 +85,4 @@ class Node {
   bool is_draining_ = false;
 };
 
-// Keeps raw frames and keys out of core dumps. Node calls it; client commands that hold frames should too.
-void disable_core_dumps();
-
 }  // namespace privacy_relay

@@ -12,6 +12,7 @@
 
 #include "content/picture/drawing.h"
 #include "foundation/base/environment_reference.h"
+#include "foundation/process/core_dumps.h"
 #include "media/codec/decoder.h"
 #include "media/codec/encoder.h"
 #include "media/codec/libav_log.h"
@@ -99,6 +100,7 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGTERM, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   try {
+    privacy_relay::disable_core_dumps();
     privacy_relay::run_command({arguments + 1, arguments + argument_count});
     return 0;
   } catch (const std::exception& error) {
