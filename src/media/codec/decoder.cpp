@@ -100,6 +100,7 @@ class StreamDecoder {
         frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
         const Buffer picture =
             converter_.convert_frame(*frame_, matrix, {.timestamp = *timestamp, .duration = duration_});
+        time_offset_ = *timestamp - get_input_time(*frame_, stream_).value_or(*timestamp);
         if (std::exchange(was_intact_, damage_.is_intact()) && !damage_.is_intact()) {
           write_log_line(
               fmt::format("the input is damaged at {:.2f} s, and is obscured until an intact key frame",
@@ -120,6 +121,8 @@ class StreamDecoder {
       }
     }
   }
+
+  [[nodiscard]] std::optional<InputTimeline::Time> get_time_offset() const { return time_offset_; }
 
  private:
   struct HeldPicture {
@@ -183,6 +186,7 @@ class StreamDecoder {
   FrameConverter& converter_;
   InputTimeline::Time duration_;
   bool is_file_input_;
+  std::optional<InputTimeline::Time> time_offset_;
   bool has_decoding_times_;
   InputTimeline timeline_;
   std::optional<HevcSliceChecker> slice_checker_;
@@ -232,6 +236,14 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
   check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
   StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate),
                         get_frame_duration(options.max_frames_per_second), is_file(options.url));
+  demuxer.on_audio_packet = [&](const AVStream& stream, const AVPacket& audio) {
+    if (const auto offset = decoder.get_time_offset();
+        offset && options.on_audio_packet && audio.pts != AV_NOPTS_VALUE) {
+      options.on_audio_packet(
+          stream, audio,
+          *offset + InputTimeline::Time(av_rescale_q(audio.pts, stream.time_base, kMicrosecondTimeBase)));
+    }
+  };
   std::exception_ptr failure;
   for (bool has_packet = true; has_packet;) {
     decoder.decode_packet(*packet, on_picture);

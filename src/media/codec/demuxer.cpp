@@ -95,6 +95,12 @@ bool Demuxer::read_packet(AVPacket& packet) {
     if (stream_index_ < 0 && is_video(stream)) {
       stream_index_ = stream.index;
     }
+    if (audio_stream_index_ < 0 && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+      audio_stream_index_ = stream.index;
+    }
+    if (stream.index == audio_stream_index_ && on_audio_packet) {
+      on_audio_packet(stream, packet);
+    }
     if (is_transport_stream()) {
       require_same_video(stream);
     } else {

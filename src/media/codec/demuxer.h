@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "media/codec/endpoint.h"
 #include "media/codec/stream_type_monitor.h"
 
@@ -29,6 +31,9 @@ class Demuxer {
     return name != "rtsp" && name != "rtp" && !name.starts_with("matroska");
   }
 
+  // read_packet() passes it the packets of the first audio stream.
+  std::function<void(const AVStream&, const AVPacket&)> on_audio_packet;
+
   // Returns false at the end of the input.
   [[nodiscard]] bool read_packet(AVPacket& packet);
   // Requires that a packet has been read.
@@ -47,6 +52,7 @@ class Demuxer {
   std::optional<StreamTypeMonitor> stream_types_;  // Of a byte stream that may be MPEG-TS.
   std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>> input_{avformat_alloc_context()};
   int stream_index_ = -1;
+  int audio_stream_index_ = -1;
   bool is_last_packet_incomplete_ = false;
   // In MPEG-TS, the selected stream once it has had a packet, and before that the first video stream.
   int program_video_index_ = -1;
