@@ -8,18 +8,16 @@ from . import messages
 from .cluster import Cluster, Token, resolve_token, validate_creator_id
 from .errors import ErrorCode, RelayError
 from .frames import BlackReason, Frame
+from .locator import DeliveryProgress, StreamLocator
 from .subscriber_link import RelayMessage, SubscriberLink
-from .timing import Backoff, Clock
+from .timing import Clock
 
 _MAX_QUEUED_BYTES = 16 << 20
 _QUEUE_ENTRY_BYTES = 256
 _SWITCH_DELAY = 0.25
 _FINAL_SWITCH_DELAY = 1
 _FORMER_RELAY_WATCH_DURATION = 1
-_IDLE_LOCATE_INTERVAL = 2
-_UNOPENED_LOCATE_INTERVAL = 0.2
 _ENDED_STALL_TIMEOUT = 2
-_UNKNOWN_STREAM_TIMEOUT = 5
 
 
 class Subscriber:
@@ -37,21 +35,15 @@ class Subscriber:
         self._cluster = cluster
         self._creator_id = validate_creator_id(creator_id)
         self._token = token
-        self._stream_token = b""
         self._timeout = timeout
         self._clock = Clock()
         self._first_sequence = self._cursor = first_sequence
-        self._end_sequence: int | None = None
-        self._placement = messages.Placement()
+        self._progress = DeliveryProgress()
+        self._locator = StreamLocator(cluster, self._creator_id, token, timeout, self._clock, self._progress)
         self._last_read_epoch = 0  # The highest that _read_skipped_epoch() need not try.
         self._links: dict[str, SubscriberLink] = {}
         self._current: SubscriberLink
-        self._epoch = 0  # The highest that a current relay has reported.
         self._is_accepted = False
-        self._is_replaced = False
-        self._has_publisher_end = False  # It takes precedence over a replacement that another relay reports.
-        self._frame_time = 0.0
-        self._stall_time = math.inf
         self._queue: collections.deque[messages.OutputFrame] = collections.deque()
         self._queued_bytes = 0
         self._changed = asyncio.Event()
@@ -59,12 +51,12 @@ class Subscriber:
 
     @property
     def stream_id(self) -> int:
-        return self._placement.stream_id
+        return self._locator.placement.stream_id
 
     async def __aenter__(self) -> "Subscriber":
         if self._task:
             raise RuntimeError("a Subscriber can be opened only once")
-        self._adopt_placement(await self._locate_stream(0))
+        await self._locator.find_stream()
         self._task = asyncio.create_task(self._run_subscription())
         self._task.add_done_callback(lambda _: self._changed.set())
         try:
@@ -104,28 +96,24 @@ class Subscriber:
             self._queued_bytes -= _QUEUE_ENTRY_BYTES + len(frame.content or b"")
         return frame
 
-    def _is_unopened(self) -> bool:
-        return self._epoch == 0 and self._end_sequence is None
-
     async def _run_subscription(self) -> None:
         while True:
             try:
                 return await self._follow_stream()
             except RelayError as error:
                 is_gone = error.code in (ErrorCode.UNKNOWN_STREAM, ErrorCode.STREAM_REPLACED)
-                if not is_gone or not self._is_unopened():
+                if not is_gone or not self._locator.is_unopened():
                     raise
             # No publisher has opened the located grant, and another stream of the creator may be live.
             self._links.clear()
-            self._cursor, self._stream_token, self._stall_time = self._first_sequence, b"", math.inf
-            self._is_accepted = self._is_replaced = False
-            self._placement = await self._locate_stream(0)
+            self._cursor, self._progress.stall_time, self._is_accepted = self._first_sequence, math.inf, False
+            await self._locator.find_stream()
 
     async def _follow_stream(self) -> None:
-        if not messages.get_addresses(self._placement):
+        if not messages.get_addresses(self._locator.placement):
             raise RelayError(ErrorCode.UNKNOWN_STREAM, f"the stream of creator {self._creator_id} has ended")
-        self._current = self._add_link(messages.get_addresses(self._placement)[0])
-        locate_task = asyncio.create_task(self._refresh_placement())
+        self._current = self._add_link(messages.get_addresses(self._locator.placement)[0])
+        locate_task = asyncio.create_task(self._locator.refresh_placement())
         try:
             while not self._is_complete():
                 if locate_task.done():
@@ -137,7 +125,7 @@ class Subscriber:
                 while self._queued_bytes > _MAX_QUEUED_BYTES:
                     await Clock().wait_for_tick()  # self._clock stops while the application does not read.
                 self._current.connection.set_reading(True)
-            if self._is_replaced and not self._has_publisher_end:
+            if self._locator.is_replaced and not self._locator.has_publisher_end:
                 raise self._create_replaced_error()
         finally:
             for link in self._links.values():
@@ -146,7 +134,8 @@ class Subscriber:
             await asyncio.gather(locate_task, return_exceptions=True)
 
     def _is_complete(self) -> bool:
-        return self._end_sequence is not None and (self._cursor is None or self._cursor >= self._end_sequence)
+        end_sequence = self._locator.end_sequence
+        return end_sequence is not None and (self._cursor is None or self._cursor >= end_sequence)
 
     def _create_replaced_error(self) -> RelayError:
         return RelayError(ErrorCode.STREAM_REPLACED, f"creator {self._creator_id} went live again")
@@ -160,12 +149,12 @@ class Subscriber:
         is_current = link is self._current
         link.subscribe(messages.Subscribe(
             token=resolve_token(self._token), creator_id=self._creator_id, stream_id=self.stream_id,
-            stream_token=self._stream_token,
+            stream_token=self._locator.stream_token,
             first_sequence=self._cursor if is_current else None, is_watch=not is_current,
             is_resume=is_current and self._is_accepted))
 
     def _maintain_links(self) -> None:
-        addresses = messages.get_addresses(self._placement)
+        addresses = messages.get_addresses(self._locator.placement)
         for address in addresses:
             if address not in self._links:
                 self._add_link(address)
@@ -174,7 +163,7 @@ class Subscriber:
             if link.address in addresses:
                 link.removal_time = self._clock.now + _FORMER_RELAY_WATCH_DURATION
             elif link is not self._current and (not link.update or (
-                    link.update.epoch <= self._epoch and self._clock.now >= link.removal_time)):
+                    link.update.epoch <= self._progress.epoch and self._clock.now >= link.removal_time)):
                 self._links.pop(link.address).close()
                 continue
             link.check_connection()
@@ -188,7 +177,7 @@ class Subscriber:
 
     def _follow_move(self) -> None:
         watches = [(link.update, link) for link in self._links.values()
-                   if link is not self._current and link.update and link.update.epoch > self._epoch]
+                   if link is not self._current and link.update and link.update.epoch > self._progress.epoch]
         if not watches:
             return
         # After two quick moves, the relay in between has frames that the last one would send as black.
@@ -203,9 +192,9 @@ class Subscriber:
                 return
             # The new relay would send the frames below epoch_first_sequence as black.
             is_behind = self._cursor is not None and self._cursor < update.epoch_first_sequence
-            is_final = update.epoch_first_sequence == self._end_sequence
+            is_final = update.epoch_first_sequence == self._locator.end_sequence
             delay = _FINAL_SWITCH_DELAY if is_final else _SWITCH_DELAY
-            if is_behind and now - max(self._frame_time, previous.subscribe_time) < delay:
+            if is_behind and now - max(self._progress.frame_time, previous.subscribe_time) < delay:
                 return
         self._switch_link(link, update.epoch)
 
@@ -221,26 +210,27 @@ class Subscriber:
         return False
 
     def _switch_link(self, link: SubscriberLink, epoch: int) -> None:
-        self._last_read_epoch = max(self._last_read_epoch, min(self._epoch, epoch))
-        previous, self._current, self._epoch = self._current, link, epoch
+        self._last_read_epoch = max(self._last_read_epoch, min(self._progress.epoch, epoch))
+        previous, self._current, self._progress.epoch = self._current, link, epoch
         self._subscribe(link)
         self._subscribe(previous)
 
     def _check_stall(self) -> None:
-        link, now = self._current, self._clock.now
+        link, now, end_sequence = self._current, self._clock.now, self._locator.end_sequence
+        self._progress.have_all_relays_failed = all(other.error for other in self._links.values())
         if link.update and link.update.is_replaced and link.update.end_sequence is None:
             raise self._create_replaced_error()
         if link.is_answering() and not (link.update and link.update.is_superseded):
             if link.update:
-                self._stall_time = math.inf
+                self._progress.stall_time = math.inf
             return
-        if self._is_replaced and not self._has_publisher_end:
+        if self._locator.is_replaced and not self._locator.has_publisher_end:
             raise self._create_replaced_error()
-        self._stall_time = min(self._stall_time, now)
-        duration = now - max(self._stall_time, self._frame_time)
-        if self._end_sequence is not None and self._cursor is not None and duration >= _ENDED_STALL_TIMEOUT:
+        self._progress.stall_time = min(self._progress.stall_time, now)
+        duration = now - max(self._progress.stall_time, self._progress.frame_time)
+        if end_sequence is not None and self._cursor is not None and duration >= _ENDED_STALL_TIMEOUT:
             black_frame = Frame(self._cursor, None, BlackReason.NOT_RETAINED)
-            self._enqueue_output(messages.OutputFrame(0, self._end_sequence - self._cursor, black_frame))
+            self._enqueue_output(messages.OutputFrame(0, end_sequence - self._cursor, black_frame))
         elif duration >= self._timeout:
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{link.error or f'relay {link.address} sends no frames'}")
@@ -253,14 +243,9 @@ class Subscriber:
             if message.first_frame.black_reason != BlackReason.NOT_RETAINED or not self._read_skipped_epoch():
                 self._enqueue_output(message)
             return
-        self._adopt_placement(message.placement)
-        self._is_replaced |= message.is_replaced
-        self._stream_token = message.stream_token
-        if message.end_sequence is not None:
-            self._end_sequence = message.end_sequence
-            self._has_publisher_end |= not message.is_replaced
+        self._locator.record_update(message)
         if link is self._current:
-            self._epoch = max(self._epoch, message.epoch)
+            self._progress.epoch = max(self._progress.epoch, message.epoch)
             if self._cursor is None:
                 self._cursor = message.next_sequence
             self._is_accepted = True
@@ -268,62 +253,9 @@ class Subscriber:
 
     def _enqueue_output(self, output: messages.OutputFrame) -> None:
         self._cursor = output.first_frame.sequence + output.frame_count
-        self._frame_time = self._clock.now
+        self._progress.frame_time = self._clock.now
         self._queue.append(output)
         self._queued_bytes += _QUEUE_ENTRY_BYTES + len(output.first_frame.content or b"")
         if self._queued_bytes > _MAX_QUEUED_BYTES:
             self._current.connection.set_reading(False)
         self._changed.set()
-
-    def _adopt_placement(self, placement: messages.Placement | None) -> bool:
-        if placement and placement.end_sequence is not None:
-            self._end_sequence, self._has_publisher_end = placement.end_sequence, True
-        if not placement or (self.stream_id and placement.generation <= self._placement.generation):
-            return False
-        self._placement = placement
-        return True
-
-    async def _locate_stream(self, stream_id: int) -> messages.Placement:
-        request = messages.LocateRequest(0, resolve_token(self._token), self._creator_id, stream_id,
-                                         self._stream_token)
-        response = await self._cluster.request_placement(request, self._timeout)
-        if not response.placement:
-            raise RelayError(ErrorCode.MALFORMED, "the PlacementResponse has no placement")
-        return response.placement
-
-    async def _refresh_placement(self) -> None:
-        """Locate the stream while the subscription is stalled or idle. Returns only by raising."""
-        clock, poll_clock = self._clock, Clock()
-        backoff: Backoff | None = None
-        locate_time, unknown_time = 0.0, math.inf
-        while True:
-            await poll_clock.wait_for_tick()
-            if self._stall_time == math.inf:
-                backoff = None
-                # The relays of an expired grant are not told of the creator's next stream.
-                interval = _UNOPENED_LOCATE_INTERVAL if self._is_unopened() else _IDLE_LOCATE_INTERVAL
-                if clock.now - max(self._frame_time, locate_time) < interval:
-                    continue
-            else:
-                have_all_failed = all(link.error for link in self._links.values())
-                backoff = backoff or Backoff(0.03 if have_all_failed else 0.2, 1)
-                await asyncio.sleep(backoff.draw_delay())
-            try:
-                placement = await self._locate_stream(self.stream_id)
-                unknown_time = math.inf
-                is_gone = placement.stream_id > self.stream_id or placement.end_sequence == 0
-                if is_gone and self._is_unopened():
-                    raise RelayError(ErrorCode.UNKNOWN_STREAM, f"stream {self.stream_id} was never opened")
-                # A smaller stream ID is the answer of a deposed leader.
-                self._is_replaced |= placement.stream_id > self.stream_id and self._end_sequence is None
-                if placement.stream_id != self.stream_id or not self._adopt_placement(placement):
-                    self._cluster.skip_controller()
-            except RelayError as error:
-                self._cluster.skip_controller()
-                self._is_replaced |= error.code == ErrorCode.STREAM_REPLACED and self._end_sequence is None
-                if error.code == ErrorCode.UNKNOWN_STREAM:
-                    if not self._frame_time <= unknown_time <= clock.now:
-                        unknown_time = clock.now
-                    if clock.now - unknown_time >= _UNKNOWN_STREAM_TIMEOUT or self._is_unopened():
-                        raise
-            locate_time = clock.now
