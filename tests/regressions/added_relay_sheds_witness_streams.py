@@ -1,9 +1,8 @@
 """With `witness` and a transform without a checker, an additional relay makes admitted streams black.
 
-A relay above 800 frames/s needs two dispatches for each frame, and admission fills the pool on that basis.
-Three more relays start, the leader rebalances, and every relay is below 800 frames/s, where a frame needs
-three. The script fails if over 2% of the frames are black afterwards, or if the load has grown by 10%.
---control starts no relay.
+Admission fills the pool. Three more relays start and the leader rebalances, which must not change the
+dispatches that a frame needs. The script fails if over 2% of the frames are black afterwards, or if the
+load has grown by 10%. --control starts no relay.
 """
 
 import collections

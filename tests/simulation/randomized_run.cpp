@@ -78,7 +78,7 @@ RandomizedRun::RandomizedRun(std::uint64_t seed)
       cluster_(network_, scenario_, draw_config(random_, scenario_), draw_layout(scenario_)),
       context_{network_, cluster_, random_, violations_, [this](TimePoint time) { check_admission(time); }} {
   const double capacity = get_pool_capacity(scenario_, cluster_.get_layout());
-  // Without a checker, a frame on a quiet relay takes three dispatches. The steady creators must always fit.
+  // Without a checker, a frame takes three dispatches. The steady creators must always fit.
   const double steady_capacity =
       cluster_.get_config().transforms.front() == kOpaqueV1Path ? capacity * 2 / 3 : capacity;
   create_creators(steady_creators_, steady_capacity * (0.15 + 0.3 * random_.generate_fraction()), 1);

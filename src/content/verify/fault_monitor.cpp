@@ -24,7 +24,7 @@ constexpr std::uint64_t kEpisodeEndFactor = 64;
 constexpr std::size_t kRecentGapCount = 16;
 // Covers the faults within one frame deadline at every rate that still has a safe quorum.
 constexpr std::size_t kMaxWorkerFaultCount = 64;
-// A fault is recent for as many results as the hold of a busy relay collects.
+// A fault is recent for as many results as a hold collects at most.
 constexpr std::uint64_t kRecentFaultResultCount = 64;
 
 // The probability that `quorum_size` workers who each miss one random stranger all miss the same real one,

@@ -70,8 +70,7 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
     return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
   return {tally.missing_count, tally.quorum_size, !tally.has_canary,
-          !tally.has_canary && requires_own_canary(verification) &&
-              !onset_guard_.is_release_imminent(tally.start_time)};
+          !tally.has_canary && requires_own_canary(verification)};
 }
 
 // A fault may begin on only some workers, so a canary on one worker is no evidence about another. A checker
@@ -219,11 +218,20 @@ Verdict WitnessVerifier::add_vote(Verification& verification, const AttemptResul
   return verdict;
 }
 
+// Later frames can all be on correct workers, so they replace a shared canary, but never the frame's own.
+bool WitnessVerifier::is_held(const Verification& verification, const Tally& tally, TimePoint now,
+                              bool is_near_deadline) const {
+  const bool has_later_frames = onset_guard_.has_frames_after(tally.start_time);
+  if (!tally.has_canary) {
+    return !has_later_frames || requires_own_canary(verification);
+  }
+  return !has_later_frames && !is_near_deadline && !OnsetGuard::has_hold_expired(tally.start_time, now);
+}
+
 std::optional<VerifiedFrame> WitnessVerifier::release_frame(const Verification& verification, TimePoint now,
                                                             bool is_near_deadline) {
   const Tally tally = count_votes(verification);
-  if (!tally.is_confirmed() ||
-      !onset_guard_.can_release(tally.start_time, tally.has_canary, now, is_near_deadline)) {
+  if (!tally.is_confirmed() || is_held(verification, tally, now, is_near_deadline)) {
     return std::nullopt;
   }
   // Egress sees the hash of the published frame, not that of the frame with decoys.

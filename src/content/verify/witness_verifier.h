@@ -44,6 +44,8 @@ class WitnessVerifier final : public TransformVerifier {
   [[nodiscard]] Decoys create_decoys(const Verification& verification) const;
   [[nodiscard]] bool requires_own_canary(const Verification& verification) const;
   [[nodiscard]] Tally count_votes(const Verification& verification) const;
+  [[nodiscard]] bool is_held(const Verification& verification, const Tally& tally, TimePoint now,
+                             bool is_near_deadline) const;
   [[nodiscard]] Verdict judge_result(Verification& verification, const AttemptResult& result);
   [[nodiscard]] Verdict verify_canary(Verification& canary, const AttemptResult& result);
   [[nodiscard]] Verdict add_vote(Verification& verification, const AttemptResult& result, std::uint8_t group);

@@ -99,7 +99,7 @@ void Leader::on_tick() {
   installer_.expire_waiters(runtime_.now());
   const bool has_new_decision = pool_.update_limits();
   if (pool_.is_capacity_known()) {
-    movement_.run_round(pool_.may_spread_load());
+    movement_.run_round();
   }
   if (has_new_decision) {
     announce_to_all();

@@ -84,30 +84,14 @@ bool PoolAdmission::defer_stream(StreamId id, double frames_per_second) {
                               .face_loads_per_second = capacity_.get_face_loads_per_second()});
 }
 
-double PoolAdmission::sum_quiet_frames_per_second() {
-  double quiet_rate = 0;
-  for (const auto& [address, relay] : allocations_.get_all()) {
-    quiet_rate += relay.is_available() ? relay.node->load.pool().quiet_frames_per_second() : 0;
-  }
-  return quiet_rate;
-}
-
 bool PoolAdmission::are_own_canaries_late() {
   // With the policy strangers, whose count always includes the canary, a late one only obscures the scene.
   constexpr double kWitnessDispatchCount = 2;
   return dispatches_per_frame_ == kWitnessDispatchCount && is_capacity_known() &&
          capacity_.get_serial_canary_seconds() > to_seconds(kFrameDeadline) &&
-         get_admitted_frames_per_second() < sum_quiet_frames_per_second();
-}
-
-bool PoolAdmission::may_spread_load() {
-  // Rebalancing leaves differences of up to 30%.
-  constexpr double kImbalanceFactor = 1.5;
-  constexpr double kQuietDispatchCount = 3;
-  const double quiet_rate = sum_quiet_frames_per_second();
-  const double rate = get_admitted_frames_per_second();
-  return rate >= kImbalanceFactor * quiet_rate ||
-         rate * kQuietDispatchCount <= get_admission_limit(capacity_);
+         std::ranges::any_of(allocations_.get_all(), [](const auto& entry) {
+           return entry.second.is_available() && entry.second.node->load.pool().needs_own_canaries();
+         });
 }
 
 double PoolAdmission::get_admitted_frames_per_second() const {

@@ -50,8 +50,6 @@ class PoolAdmission {
   [[nodiscard]] std::optional<StreamId> take_due_stream() { return pacer_.take_due_stream(runtime_.now()); }
 
   [[nodiscard]] bool is_capacity_known() const;
-  // False if an even load would make relays quiet, and the pool has no room for their canaries.
-  [[nodiscard]] bool may_spread_load();
   // Includes the capacity reserved for streams that no relay has reported yet.
   [[nodiscard]] double get_admitted_frames_per_second() const;
   // The part of it that relays may know of, which the next leader must reserve.
@@ -75,8 +73,6 @@ class PoolAdmission {
   [[nodiscard]] double get_frame_shedding_capacity() const {
     return get_shedding_capacity(capacity_) / get_mean_quorum_size();
   }
-  // Below this load, an even spread gives every frame its own canary.
-  [[nodiscard]] double sum_quiet_frames_per_second();
   // True if every frame would be black, because its own canary would end after the deadline.
   [[nodiscard]] bool are_own_canaries_late();
 

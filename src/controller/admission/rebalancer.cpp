@@ -48,7 +48,7 @@ Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocation
       move_counter_(
           metrics.add_counter("rebalanced_streams_total", "Streams asked to move to an idle relay.")) {}
 
-void Rebalancer::run_round(bool may_spread_load) {
+void Rebalancer::run_round() {
   if (runtime_.now() < next_round_time_) {
     return;
   }
@@ -57,11 +57,11 @@ void Rebalancer::run_round(bool may_spread_load) {
     return runtime_.now() - entry.second.time > kViewerArrivalDuration;
   });
   // In this order, so that the moves whose hand-over is requested now still count as planned.
-  start_moves(may_spread_load);
+  start_moves();
   finish_moves();
 }
 
-void Rebalancer::start_moves(bool may_spread_load) {
+void Rebalancer::start_moves() {
   LoadChanges planned_changes;
   for (const Move& move : moves_) {
     if (const AdmittedStream* stream = find_moving_stream(move)) {
@@ -73,9 +73,6 @@ void Rebalancer::start_moves(bool may_spread_load) {
     if (relay.is_available() && relay.node->load.frames_per_second_limit() > 0) {
       move_shed_streams(relay, planned_changes);
     }
-  }
-  if (!may_spread_load) {
-    return;
   }
   ZoneCandidates zones;
   for (auto& [address, relay] : allocations_.get_all()) {

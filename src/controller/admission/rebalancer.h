@@ -18,8 +18,7 @@ class Rebalancer {
              StreamInstaller& installer, const Metrics& metrics);
 
   // Call it on every tick of the leader. Each round finishes the moves that are due and starts new ones.
-  // Unless `may_spread_load`, those are only for streams that their relay sheds.
-  void run_round(bool may_spread_load);
+  void run_round();
   // Returns false, and does nothing, unless the standby can serve the stream and has its face.
   [[nodiscard]] bool try_hand_over(AdmittedStream& stream);
 
@@ -49,7 +48,7 @@ class Rebalancer {
   using ZoneCandidates = std::map<std::string, std::vector<Candidate>>;
   using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
 
-  void start_moves(bool may_spread_load);
+  void start_moves();
   void move_shed_streams(const RelayAllocation& relay, LoadChanges& changes);
   // Moves streams of `source` as far as each of `targets` keeps its failover reserve.
   void drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets, std::size_t max_move_count);

@@ -23,7 +23,7 @@ class StreamMovement {
   // Call it once the table holds the relays' inventories.
   void finish_rebuild() { is_rebuilt_ = true; }
   // Call it on each of the leader's ticks while the pool's capacity is known.
-  void run_round(bool may_spread_load) { rebalancer_.run_round(may_spread_load); }
+  void run_round() { rebalancer_.run_round(); }
   // Call it every second.
   void expire_unusable_lists();
   // The next repair replaces a listed standby. A listed primary hands over. `quota` is the creator's.

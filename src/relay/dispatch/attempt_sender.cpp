@@ -88,9 +88,7 @@ void AttemptSender::start_own_canary_if_due(FrameTable& frames, PendingFrame& fr
   if (selected_member == nullptr) {
     return;
   }
-  if (is_first) {
-    context_.pool.get_meter().record_own_canary();
-  } else {
+  if (!is_first) {
     budget_.consume_token();
   }
   frame.attempts[selected_index].canary_state = CanaryState::kPending;

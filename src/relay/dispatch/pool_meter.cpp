@@ -5,14 +5,10 @@
 #include <utility>
 #include <vector>
 
-#include "content/verify/onset_guard.h"
-
 namespace privacy_relay::dispatch {
 namespace {
 
 constexpr Duration kMinInterval = 100ms;
-// A busy relay sends some own canaries after each stall. Admission's reserve covers those.
-constexpr double kMaxUncountedCanaryShare = 0.25;
 // Selection keeps the workers about equally busy, so one may claim only this multiple of its peers' headroom.
 constexpr double kMaxHeadroomRatio = 1.5;
 
@@ -149,7 +145,7 @@ void PoolMeter::fill_report(TimePoint now, std::span<WorkerMeter* const> workers
   report.set_interval_seconds(to_seconds(now - std::exchange(report_time_, now)));
   frame_time_ = demand_.frame_count > 0 ? now : frame_time_;
   report.set_quorum_size(compute_dispatches_per_frame(std::exchange(demand_, {})));
-  report.set_quiet_frames_per_second(needs_own_canaries_ ? verify::OnsetGuard::get_min_busy_rate() : 0);
+  report.set_needs_own_canaries(needs_own_canaries_);
 }
 
 bool PoolMeter::has_recent_frame(TimePoint now) const {
@@ -161,10 +157,7 @@ std::uint32_t PoolMeter::compute_dispatches_per_frame(const DemandSums& sums) co
   // The maximum would count a few frames with a larger quorum as all of them.
   const std::uint32_t quorum_size =
       sums.quorum_count == 0 ? 0 : (sums.quorum_size_sum - 1) / sums.quorum_count + 1;
-  const bool has_own_canaries = sums.frame_count == 0
-                                    ? needs_own_canaries_
-                                    : sums.own_canary_count > kMaxUncountedCanaryShare * sums.frame_count;
-  return has_own_canaries ? std::max(quorum_size, 2U) + 1 : quorum_size;
+  return count_dispatches(quorum_size);
 }
 
 }  // namespace privacy_relay::dispatch

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 
@@ -26,7 +27,7 @@ struct PoolLoad {
 // journal/capacity-of-each-worker.md.
 class PoolMeter {
  public:
-  // `needs_own_canaries` is Demand::needs_own_canary for the first frames of an idle relay.
+  // `needs_own_canaries` is Demand::needs_own_canary before any result.
   explicit PoolMeter(bool needs_own_canaries = false) : needs_own_canaries_(needs_own_canaries) {}
 
   // Returns WorkerMeter::record_result().
@@ -36,7 +37,10 @@ class PoolMeter {
     ++demand_.quorum_count;
   }
   void record_frame() { ++demand_.frame_count; }
-  void record_own_canary() { ++demand_.own_canary_count; }
+  // The dispatches of a frame with a quorum of `quorum_size`, which is 0 if it is unknown.
+  [[nodiscard]] std::uint32_t count_dispatches(std::uint32_t quorum_size) const {
+    return needs_own_canaries_ ? std::max(quorum_size, 2U) + 1 : quorum_size;
+  }
   // As of the last report.
   [[nodiscard]] bool has_recent_frame(TimePoint now) const;
   // Returns the sums since the previous call. If a frame `needs_two_domains`, the least busy one is left out:
@@ -53,7 +57,6 @@ class PoolMeter {
     std::uint32_t quorum_size_sum = 0;
     std::uint32_t quorum_count = 0;
     std::uint32_t frame_count = 0;
-    std::uint32_t own_canary_count = 0;
   };
 
   [[nodiscard]] std::uint32_t compute_dispatches_per_frame(const DemandSums& sums) const;

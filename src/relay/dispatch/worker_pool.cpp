@@ -131,7 +131,8 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
     predicted_size = std::max(predicted_size, verifier->predict_raised_quorum_size());
   }
   // Only results end a prediction, so that of an idle relay would refuse streams for ever.
-  report.set_predicted_quorum_size(meter_.has_recent_frame(link_context_.runtime.now()) ? predicted_size : 0);
+  const bool has_prediction = predicted_size > 0 && meter_.has_recent_frame(link_context_.runtime.now());
+  report.set_predicted_quorum_size(has_prediction ? meter_.count_dispatches(predicted_size) : 0);
   report.set_face_load_seconds(to_seconds(get_cold_load_latency()));
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
 }

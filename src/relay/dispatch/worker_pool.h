@@ -92,7 +92,8 @@ class WorkerPool {
   PoolSize pool_size_;
   absl::btree_map<std::uint64_t, double> sampled_counts_;  // The workers behind pool_size_, by domain hash.
   FaceLoadPacer face_load_pacer_;
-  PoolMeter meter_{verifiers_.at(0)->get_demand({}).needs_own_canary};
+  PoolMeter meter_{std::ranges::any_of(
+      verifiers_, [](const auto& verifier) { return verifier->get_demand({}).needs_own_canary; })};
   prometheus::Gauge& connection_gauge_;
   prometheus::Gauge& healthy_gauge_;
 };

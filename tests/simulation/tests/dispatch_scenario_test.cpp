@@ -37,7 +37,6 @@ class DispatchScenarioTest : public testing::Test {
 };
 
 TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces) {
-  // A busy relay holds frames for later frames, and a quiet one for canaries.
   for (const std::uint32_t stream_count : {120, 4}) {
     load_scenario("witness_correlated.toml");
     scenario.stream_groups.at(0).count = stream_count;
@@ -62,7 +61,7 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
 
 TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
   load_scenario("witness_correlated.toml");
-  scenario.stream_groups.at(0).count = 215;
+  scenario.stream_groups.at(0).count = 143;
   bench::Event& event = scenario.events.at(0);
   event.start = scenario.warmup;
   event.end.reset();

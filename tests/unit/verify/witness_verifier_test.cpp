@@ -141,9 +141,24 @@ TEST_P(WitnessVerifierTest, HoldsAFrameUntil32LaterFramesAreConfirmed) {
   submit_correct_results({kFirstWorker, kSecondWorker});
   confirm_other_frames(40, -1ms);
   confirm_other_frames(31, 1ms);
-  EXPECT_FALSE(release_frame().frame);
+  if (!transform.has_checker()) {
+    (void)submit_canary(worker::FaultMode::kNone, kFirstWorker);
+  }
+  EXPECT_FALSE(release_frame(transform.has_checker() ? 40ms : 39ms).frame);
   confirm_other_frames(1, 1ms);
   EXPECT_TRUE(has_expected_frame(release_frame(0ms)));
+}
+
+TEST_F(OpaqueWitnessTest, LaterFramesOnOtherWorkersDoNotReplaceTheOwnCanary) {
+  const worker::BoundOutput wrong_result = compute_plausible_wrong_result();
+  for (const ResultSource& source : {kFirstWorker, kSecondWorker}) {
+    (void)submit_output(wrong_result, source);
+  }
+  confirm_other_frames(256, 1ms);
+  EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_FALSE(verifier->release_frame(verification, now + 1s, true));
+  (void)submit_canary(worker::FaultMode::kSkipFace, kFirstWorker);
+  EXPECT_FALSE(verifier->release_frame(verification, now + 1s, true));
 }
 
 TEST_F(OpaqueWitnessTest, DiscardsTheVoteOfAWorkerThatIsWrongDuringTheHold) {
@@ -164,9 +179,8 @@ TEST_F(OpaqueWitnessTest, AfterAFaultACanaryOnAnotherWorkerReleasesNothing) {
   (void)submit_canary(worker::FaultMode::kNone, kFourthWorker);
   EXPECT_FALSE(verifier->release_frame(verification, now + 40ms, true));
   EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
-  // On a busy relay, later frames are about to end the hold, so that canary would only add load.
   confirm_other_frames(256, -1ms);
-  EXPECT_FALSE(verifier->get_demand(verification).needs_own_canary);
+  EXPECT_TRUE(verifier->get_demand(verification).needs_own_canary);
   EXPECT_FALSE(release_frame().frame);
   // No later frame arrives.
   now += 60ms;

@@ -1,0 +1,8 @@
+# Tests that changed with the fixes of `witness`, the status page and the operations
+
+| Test | Change | Reason | What asserts the outcome |
+| --- | --- | --- | --- |
+| `WitnessVerifierTest.HoldsAFrameUntil32LaterFramesAreConfirmed` | Without a checker it first passes the own canary | [Later frames no longer replace it](own-canary-at-every-rate.md) | The same test, and `LaterFramesOnOtherWorkersDoNotReplaceTheOwnCanary` |
+| `OpaqueWitnessTest.AfterAFaultACanaryOnAnotherWorkerReleasesNothing` | Expects the own canary on a busy relay too | The same | The same test |
+| `HoldCanaryTest.AdmissionCountsTheCanariesUnlessTheRelayIsBusy`, now `...AtEveryFrameRate` | Expects 3 dispatches, and every frame verified, at 833 instead of 1,428 frames/s | Its six workers cannot serve three dispatches at the old rate. 833 is above the deleted threshold. | The same test |
+| `raised_quorum.toml` (90 to 60 streams), `RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams` (215 to 143) | Two thirds of the streams; the limits are unchanged | A frame takes three dispatches instead of two, so the pool's load is the same. The old counts are no longer admitted. | The same tests |
