@@ -112,6 +112,8 @@ class Runtime {
   virtual ~Runtime() = default;
   // Never cached: a lease check after a process pause must see the time after the pause.
   [[nodiscard]] virtual TimePoint now() const = 0;
+  // The time since the Unix epoch. It may step, and differs among hosts.
+  [[nodiscard]] virtual Duration get_wall_time() const = 0;
   // The total time for which this thread has waited for work. Only differences are meaningful.
   [[nodiscard]] virtual Duration get_idle_time() const = 0;
   // Unpredictable in production; seeded in the simulator.

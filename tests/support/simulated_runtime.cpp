@@ -121,6 +121,10 @@ SimulatedRuntime::SimulatedRuntime(SimulatedNetwork& network, std::string name, 
       processor_(std::make_shared<SimulatedProcessor>(network.events_, network.random_)),
       name_(std::move(name)) {}
 
+Duration SimulatedRuntime::get_wall_time() const {
+  return network_.now().time_since_epoch() + 24h;
+}
+
 TimePoint SimulatedRuntime::now() const {
   return network_.now() + clock_offset_;
 }

@@ -27,6 +27,7 @@ class SimulatedRuntime : public Runtime {
   SimulatedRuntime(SimulatedNetwork& network, std::string name, Role role, Duration clock_offset);
 
   [[nodiscard]] TimePoint now() const override;
+  [[nodiscard]] Duration get_wall_time() const override;
   // The process is idle unless it is paused or its processor is busy.
   [[nodiscard]] Duration get_idle_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;

@@ -79,6 +79,10 @@ void EventLoop::set_max_input_delay(Duration delay) {
   core_->max_input_delay = delay;
 }
 
+Duration EventLoop::get_wall_time() const {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
 TimePoint EventLoop::now() const {
   return read_boot_clock();
 }

@@ -53,6 +53,7 @@ class EventLoop : public Runtime {
   void set_max_input_delay(Duration delay);
 
   [[nodiscard]] TimePoint now() const override;
+  [[nodiscard]] Duration get_wall_time() const override;
   [[nodiscard]] Duration get_idle_time() const override;
   [[nodiscard]] std::uint64_t generate_random() override;
   [[nodiscard]] std::unique_ptr<Timer> create_timer(std::function<void()> callback) override;

@@ -31,17 +31,20 @@ FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assi
       rate_limiter_(assignment.frames_per_second() * kFrameRateTolerance,
                     assignment.bytes_per_second() * kByteRateTolerance, kBurstAllowance,
                     context.runtime.now()),
-      arrival_estimator_(frames_per_second_) {}
+      arrival_estimator_(frames_per_second_),
+      permit_(assignment, [this] { handle_permit_change(); }) {}
 
 void FramePipeline::open_route() {
   if (route_) {
     return;
   }
   route_ = context_.dispatcher.open_route(stream_, creator_, frames_per_second_, *this);
+  permit_.subscribe(context_.faces);
+  has_record_ = permit_.has_record();
   face_subscription_ = context_.faces.subscribe(creator_, [this](FacePointer face) {
     const bool had_face = std::exchange(has_face_, face != nullptr);
     route_->set_face(std::move(face));
-    if (has_face_ != had_face && face_subscription_) {
+    if (has_face_ != had_face && has_record_ && face_subscription_) {
       delegate_.on_face_change();
     }
   });
@@ -49,10 +52,52 @@ void FramePipeline::open_route() {
 
 void FramePipeline::close_route() {
   face_subscription_.reset();
+  permit_.unsubscribe();
+  has_record_ = false;
+  held_frames_.clear();
   route_.reset();
   has_face_ = false;
   while (const OutputSlot* head = window_.get_head_slot()) {
     on_frame_failed(head->sequence, BlackReason::kNoWorker);
+  }
+}
+
+void FramePipeline::apply_assignment(const wire::Assignment& assignment) {
+  permit_.apply_assignment(assignment);
+  release_held_frames();
+}
+
+void FramePipeline::handle_permit_change() {
+  const bool had_record = std::exchange(has_record_, permit_.has_record());
+  if (has_record_ != had_record && has_face_) {
+    delegate_.on_face_change();
+  }
+  release_held_frames();
+  if (permit_.get_release_reason()) {
+    delegate_.on_record_closed();
+  }
+}
+
+void FramePipeline::hold_frame(HeldFrame held) {
+  held_frames_.push_back(std::move(held));
+  TimePoint first_deadline = TimePoint::max();
+  for (const HeldFrame& other : held_frames_) {
+    if (const OutputSlot* slot = window_.find_unresolved_slot(other.frame.get_binding().sequence)) {
+      first_deadline = std::min(first_deadline, slot->deadline);
+    }
+  }
+  if (!hold_timer_) {
+    hold_timer_ = context_.runtime.create_timer([this] { release_held_frames(); });
+  }
+  hold_timer_->arm_at(first_deadline);
+}
+
+// Those that must wait longer are held again.
+void FramePipeline::release_held_frames() {
+  for (HeldFrame& held : std::exchange(held_frames_, {})) {
+    if (window_.find_unresolved_slot(held.frame.get_binding().sequence) != nullptr) {
+      on_frame_verified(std::move(held.frame), held.worker_names);
+    }
   }
 }
 
@@ -161,7 +206,13 @@ void FramePipeline::on_frame_verified(verify::VerifiedFrame frame, const std::st
     return;
   }
   const TimePoint now = context_.runtime.now();
-  if (now > slot->deadline) {
+  if (permit_.is_pending() && now < slot->deadline) {
+    hold_frame({std::move(frame), worker_names});
+    return;
+  }
+  if (!permit_.may_emit()) {
+    slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
+  } else if (now > slot->deadline) {
     slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kDeadline};
   } else {
     slot->output = std::move(frame);
@@ -185,8 +236,8 @@ void FramePipeline::on_frame_failed(SequenceNumber sequence, BlackReason reason)
 void FramePipeline::emit_resolved_slots(TimePoint now) {
   while (OutputSlot* slot = window_.emit_head_slot(now)) {
     if (std::holds_alternative<verify::VerifiedFrame>(slot->output) &&
-        !context_.faces.has_quorum_lease(now)) {
-      // The lease ended after the frame was ingested, so a force-black may have been acknowledged since.
+        !(permit_.may_emit() && context_.faces.has_quorum_lease(now))) {
+      // Since the frame was verified, a force-black or a newer stream may have been acknowledged.
       slot->output = verify::BlackFrame{slot->dimensions, BlackReason::kNoLease};
     }
     record_emission(*slot);

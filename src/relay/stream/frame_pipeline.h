@@ -1,12 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "foundation/base/rate_limiter.h"
 #include "protocol/client_messages.h"
 #include "relay/stream/arrival_estimator.h"
 #include "relay/stream/output_window.h"
 #include "relay/stream/relay_context.h"
+#include "relay/stream/stream_permit.h"
 
 namespace privacy_relay::relay {
 
@@ -21,6 +23,8 @@ class FramePipeline : private dispatch::OutcomeSink {
     virtual void on_output() = 0;
     // has_face() has changed, other than inside open_route() or close_route().
     virtual void on_face_change() = 0;
+    // The stream record has closed the stream, other than inside open_route().
+    virtual void on_record_closed() = 0;
     // Adds the objects that on_output() accesses.
     virtual void list_output_working_set(WorkingSet& working_set) const = 0;
   };
@@ -31,6 +35,8 @@ class FramePipeline : private dispatch::OutcomeSink {
   void open_route();
   // Releases the workers and the face. Frames that still wait become black.
   void close_route();
+  // Emits the frames that have waited for the end of Assignment.awaits_record.
+  void apply_assignment(const wire::Assignment& assignment);
 
   // `receive_time` is the Message::arrival_time. `now` must have been read after the frame was received (P4).
   void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now);
@@ -52,9 +58,17 @@ class FramePipeline : private dispatch::OutcomeSink {
   // Adds the objects that ingest_frame() accesses, apart from the pipeline itself.
   void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
-  [[nodiscard]] bool has_face() const { return has_face_; }
+  [[nodiscard]] const StreamPermit& get_permit() const { return permit_; }
+  // Includes the stream record, which is loaded like the face.
+  [[nodiscard]] bool has_face() const { return has_face_ && has_record_; }
 
  private:
+  // A verified frame whose slot stays unresolved while the permit is pending.
+  struct HeldFrame {
+    verify::VerifiedFrame frame;
+    std::string worker_names;
+  };
+
   void on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) override;
   void on_frame_failed(SequenceNumber sequence, BlackReason reason) override;
   void list_outcome_working_set(WorkingSet& working_set) const override;
@@ -62,6 +76,9 @@ class FramePipeline : private dispatch::OutcomeSink {
   // Returns why the frame must not be dispatched, if there is a reason.
   [[nodiscard]] std::optional<BlackReason> find_black_reason(const OutputSlot& slot, const Buffer& input,
                                                              TimePoint now);
+  void handle_permit_change();
+  void hold_frame(HeldFrame held);
+  void release_held_frames();
   void emit_resolved_slots(TimePoint now);
   void record_emission(const OutputSlot& slot);
 
@@ -75,12 +92,16 @@ class FramePipeline : private dispatch::OutcomeSink {
   bool is_forced_black_ = false;
   bool is_shed_ = false;
   bool has_face_ = false;
+  bool has_record_ = false;  // The last reported value of permit_.has_record().
   // Never cleared: a publisher may obey omit_payloads after shedding has ended, even between whole frames.
   bool may_omit_payloads_ = false;
   OutputWindow window_;
   SequenceNumber announced_end_{};
   std::unique_ptr<dispatch::Route> route_;
   std::unique_ptr<directory::FaceSubscription> face_subscription_;  // Its callback uses route_.
+  StreamPermit permit_;
+  std::vector<HeldFrame> held_frames_;
+  std::unique_ptr<Timer> hold_timer_;  // Null until a frame is held.
 };
 
 }  // namespace privacy_relay::relay

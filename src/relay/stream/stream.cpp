@@ -51,6 +51,7 @@ Stream::~Stream() {
 }
 
 void Stream::assign(const wire::Assignment& assignment) {
+  pipeline_.apply_assignment(assignment);
   const std::uint64_t generation = assignment.placement().generation();
   const bool is_new_placement = generation > assignment_.placement().generation();
   // An older generation still revokes a release, because the leader takes the answer as a confirmation.
@@ -104,7 +105,7 @@ void Stream::release(const wire::ReleaseStream& release) {
   } else {
     if (release.reason() == wire::RELEASE_ENDED) {
       // The leader no longer counts the stream, so a publisher that reported its end elsewhere must stop.
-      evict_publisher(wire::UNKNOWN_STREAM, "has been ended by its publisher");
+      evict_publisher(wire::UNKNOWN_STREAM, "has ended");
     }
     enter_phase(publisher_ == nullptr ? Phase::kReserved : phase_);
   }
@@ -321,6 +322,12 @@ void Stream::on_face_change() {
   }
 }
 
+void Stream::on_record_closed() {
+  wire::ReleaseStream closure;
+  closure.set_reason(pipeline_.get_permit().get_release_reason().value_or(wire::RELEASE_ENDED));
+  release(closure);
+}
+
 void Stream::update_subscriptions() {
   wire::SubscriptionUpdate status;
   *status.mutable_placement() = assignment_.placement();
@@ -340,6 +347,10 @@ void Stream::update_subscriptions() {
 }
 
 void Stream::sweep(TimePoint now) {
+  // The stream was assigned by a leader that had not read its closure yet.
+  if (!is_released_ && pipeline_.get_permit().get_release_reason()) {
+    on_record_closed();
+  }
   pipeline_.evict_output(fanout_.get_sent_end(), now);
   pipeline_.sweep(now);
   if (publisher_ == nullptr && !pipeline_.get_window().has_waiting_slots()) {

@@ -116,6 +116,7 @@ class Stream : private FramePipeline::Delegate {
   void record_closing_event();
   void on_output() override;
   void on_face_change() override;
+  void on_record_closed() override;
   void list_output_working_set(WorkingSet& working_set) const override;
   void update_subscriptions();
 

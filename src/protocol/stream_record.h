@@ -1,0 +1,38 @@
+// How relays and controllers find and read a creator's stream record.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "foundation/base/types.h"
+#include "protocol/stream_record.pb.h"
+
+namespace privacy_relay {
+
+// The registry keeps stream records like faces, under the IDs above kOverridesRecordId. There is one such ID
+// less than there are creators, so the last two creators share one.
+[[nodiscard]] CreatorId get_stream_record_id(CreatorId creator);
+[[nodiscard]] constexpr bool is_stream_record_id(CreatorId id) {
+  return to_integer(id) > kCanaryIdBit;
+}
+[[nodiscard]] std::vector<CreatorId> list_record_creators(CreatorId record_id);
+
+// `content` is the reference of the registry record. Returns nullopt if it is malformed.
+[[nodiscard]] std::optional<wire::StreamRecord> decode_stream_record(CreatorId creator,
+                                                                     const std::string& content);
+[[nodiscard]] std::string encode_stream_record(CreatorId creator, const wire::StreamRecord& record,
+                                               const std::string& previous_content);
+
+// Returns null if `record` does not list the stream.
+[[nodiscard]] const wire::RecordedStream* find_recorded_stream(const wire::StreamRecord& record, StreamId id);
+// Returns nullopt for a stream that is not recorded yet, and may still become the current one.
+[[nodiscard]] std::optional<wire::RecordedStream::State> get_stream_state(const wire::StreamRecord& record,
+                                                                          StreamId id);
+[[nodiscard]] inline bool is_stream_closed(const wire::StreamRecord& record, StreamId id) {
+  return get_stream_state(record, id).value_or(wire::RecordedStream::OPEN) != wire::RecordedStream::OPEN;
+}
+// Returns 0 if no stream is OPEN.
+[[nodiscard]] StreamId get_open_stream(const wire::StreamRecord& record);
+
+}  // namespace privacy_relay
