@@ -3,7 +3,7 @@ find_library(yuv_library libyuv.a REQUIRED)
 add_module(picture content/picture frame ${yuv_library})
 # At -O2, GCC 12 does not vectorize compute_mean_color(), which then takes a quarter of a relay's time.
 target_compile_options(picture PRIVATE -O3)
-add_module(detect content/detect picture ${CMAKE_DL_LIBS})
+add_module(detect content/detect picture wire ${CMAKE_DL_LIBS})
 add_module(video media/video picture process client)
 
 set(portrait_samples "")
@@ -34,6 +34,8 @@ target_link_libraries(privacy-relay-codec PRIVATE codec)
 if(BUILD_TESTING)
   add_executable(video_single_process bench/video/single_process.cpp)
   target_link_libraries(video_single_process PRIVATE codec detect)
+  add_executable(video_recognition bench/video/recognition.cpp)
+  target_link_libraries(video_recognition PRIVATE codec detect)
 endif()
 
 # Debian's dlibConfig.cmake and dlib-1.pc name libraries that libdlib-dev does not depend on.
@@ -42,21 +44,29 @@ find_library(openblas_library openblas REQUIRED)
 find_library(yuv_shared_library yuv REQUIRED)
 find_library(dnnl_library dnnl REQUIRED)
 find_library(onnx_library onnx_proto REQUIRED)
-add_library(inference STATIC src/media/inference/face_recognizer.cpp src/media/inference/network.cpp
-            src/media/inference/resnet_model.cpp)
+add_library(inference STATIC src/media/inference/color_image.cpp src/media/inference/face_recognizer.cpp
+            src/media/inference/network.cpp src/media/inference/resnet_model.cpp)
 target_include_directories(inference PUBLIC src)
 target_link_libraries(inference PUBLIC ${dlib_library} ${openblas_library} ${yuv_shared_library} ${dnnl_library} gomp)
 target_compile_options(inference PUBLIC -O3 -g0)
 set_target_properties(inference PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 
-add_library(yunet_detector MODULE src/media/detectors/yunet_detector.cpp src/media/detectors/yunet_model.cpp)
-target_compile_definitions(yunet_detector PRIVATE ONNX_ML ONNX_NAMESPACE=onnx)
-target_link_libraries(yunet_detector PRIVATE inference ${onnx_library} protobuf fmt::fmt OpenSSL::Crypto)
+add_library(yunet STATIC src/media/detectors/onnx_graph.cpp src/media/detectors/yunet.cpp
+            src/media/detectors/yunet_model.cpp)
+target_compile_definitions(yunet PUBLIC ONNX_ML ONNX_NAMESPACE=onnx)
+target_link_libraries(yunet PUBLIC inference ${onnx_library} protobuf fmt::fmt OpenSSL::Crypto)
+set_target_properties(yunet PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
+
+add_library(sface_detector MODULE src/media/detectors/sface_detector.cpp src/media/detectors/sface_model.cpp)
+target_link_libraries(sface_detector PRIVATE yunet)
+
+add_library(yunet_detector MODULE src/media/detectors/yunet_detector.cpp)
+target_link_libraries(yunet_detector PRIVATE yunet)
 
 add_library(enrollment_detector MODULE src/media/detectors/enrollment_detector.cpp)
 target_link_libraries(enrollment_detector PRIVATE inference)
 
-set(components privacy-relay-codec yunet_detector enrollment_detector)
+set(components privacy-relay-codec sface_detector yunet_detector enrollment_detector)
 # Further arguments are compiler options. journal/video.md has the gains of -O3 and of AVX2.
 macro(add_dlib_detector name)
   add_library(${name} MODULE src/media/detectors/dlib_detector.cpp)

@@ -26,8 +26,9 @@ Mask find_mask(Detector& detector, const Buffer& picture, const std::string& ref
 void process_video(const std::vector<std::string>& arguments) {
   Detector detector(Detector::load_plugin(arguments.at(4)), arguments.at(2));
   std::string reference;
-  decode_video({"file:" + arguments.at(3), 1080, 1},
-               [&](const Buffer& photograph) { reference = detector.enroll_face(photograph.view()); });
+  decode_video({"file:" + arguments.at(3), 1080, 1}, [&](const Buffer& photograph) {
+    reference = encode_reference(detector.get_model(), {detector.enroll_face(photograph.view())});
+  });
   std::optional<Encoder> encoder;
   decode_video({"file:" + arguments.at(0), 720, 30}, [&](const Buffer& picture) {
     if (!encoder) {

@@ -29,7 +29,7 @@ void fuzz_regions(ByteView bytes, PictureSize size, std::uint64_t secret) {
       mask.hidden_boxes.push_back(get_head_box(mask.strangers.back()));
     }
     const FaceModel model{"fuzz/1", 1, 1};
-    (void)identify_creator(model, *regions, model.encode_reference({0}), view_picture(payload.view()));
+    (void)identify_creator(model, *regions, encode_reference(model, {{0}}), view_picture(payload.view()));
     for (const FaceDescription& candidate : regions->candidates) {
       mask.creator_outlines.push_back(scale_box(candidate.outline, scene_size, size));
     }

@@ -57,7 +57,7 @@ def test_cluster_answers_by_default_after_the_relay_and_its_disk_are_gone(start_
         path.unlink()
 
     records, verdict = run_audit(cluster, middle_time)
-    assert "no leak" in verdict and f'"{primary.name}" did not answer' in verdict
+    assert "every frame was verified or black" in verdict and f'"{primary.name}" did not answer' in verdict
     outputs = {output["sequence"]: output for output in outputs}
     verified_records = [record for record in records if record["outcome"] == "verified"]
     assert len(verified_records) > 5

@@ -128,10 +128,19 @@ void run_audit(const AuditFlags& flags) {
         "no record matches: the stream emitted nothing then, or its records have been deleted");
   }
   fmt::print(stderr, "{}{}: {} frames were verified, {} of them with nothing to obscure, and {} were black\n",
-             reasons.empty() ? "no leak" : "not confirmed", summary.period,
+             reasons.empty() ? "every frame was verified or black" : "not confirmed", summary.period,
              summary.frame_count - summary.black_count, summary.unchanged_count, summary.black_count);
-  for (const std::string& doubt : reasons) {
-    fmt::print(stderr, "  - {}\n", doubt);
+  for (const std::string& reason : reasons) {
+    fmt::print(stderr, "  - {}\n", reason);
+  }
+  if (summary.revealed_face_count > 0) {
+    fmt::print(stderr,
+               "{} frames showed a face that matched a registered one, at a distance of at most {:.3f}\n",
+               summary.revealed_face_count, summary.max_distance);
+  }
+  if (summary.scene_count > 0) {
+    fmt::print(stderr, "{} frames showed the scene; a face that the detector missed there leaves no record\n",
+               summary.scene_count);
   }
   // A directory is expected to lack other hosts' records.
   if (asks_cluster || summary.frame_count == 0 ? !reasons.empty() : !summary.alterations.empty()) {

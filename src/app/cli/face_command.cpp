@@ -9,6 +9,7 @@
 #include "app/node/node_flags.h"
 #include "client/api/face_client.h"
 #include "content/detect/detector.h"
+#include "content/detect/face_reference.h"
 #include "foundation/base/read_file.h"
 #include "foundation/config/config.h"
 #include "foundation/security/tokens.h"
@@ -26,7 +27,8 @@ struct FaceFlags {
   std::string token;
   double timeout_seconds = 30;
   std::optional<std::string> expected_version;
-  std::string reference_path;
+  std::vector<std::string> input_paths;
+  std::string output_path;
 };
 
 std::uint64_t parse_number(std::string_view flag, const std::string& text) {
@@ -38,13 +40,39 @@ std::uint64_t parse_number(std::string_view flag, const std::string& text) {
 }
 
 // Of a photograph, only the embedding leaves this process.
-std::string read_reference(const FaceFlags& flags) {
-  const std::string& path = flags.reference_path;
-  if (const Config config = load_config(flags.config_path); config.verifier == VerifierKind::kRegions) {
-    const Buffer photograph = decode_photograph(path);
-    return Detector(Detector::load_plugin(config.transforms.at(0)), config.video.model_directory)
-        .enroll_face(photograph.view());
+std::string enroll_photographs(const Config& config, const std::vector<std::string>& paths) {
+  if (paths.size() > kMaxPhotographCount) {
+    throw std::invalid_argument(
+        fmt::format("got {} photographs, expected 1 to {}", paths.size(), kMaxPhotographCount));
   }
+  Detector detector(Detector::load_plugin(config.transforms.at(0)), config.video.model_directory);
+  std::vector<Embedding> embeddings;
+  for (const std::string& path : paths) {
+    const Buffer photograph = decode_photograph(path);
+    try {
+      embeddings.push_back(detector.enroll_face(photograph.view()));
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("{:?}: {}", path, error.what()));
+    }
+  }
+  if (const auto indices = detector.get_model().find_different_persons(embeddings)) {
+    throw std::runtime_error(fmt::format(
+        "{:?} and {:?} seem to show different people, expected photographs of one person; omit one of them",
+        paths[indices->first], paths[indices->second]));
+  }
+  return encode_reference(detector.get_model(), std::move(embeddings));
+}
+
+std::string read_reference(const FaceFlags& flags) {
+  if (const Config config = load_config(flags.config_path); config.verifier == VerifierKind::kRegions) {
+    return enroll_photographs(config, flags.input_paths);
+  }
+  if (flags.input_paths.size() > 1) {
+    throw std::invalid_argument(
+        fmt::format("got {} files, expected 1; only verifier = \"regions\" takes several photographs",
+                    flags.input_paths.size()));
+  }
+  const std::string& path = flags.input_paths.front();
   std::string reference =
       path == "-" ? read_standard_input(kMaxReferenceBytes) : read_file(path, kMaxReferenceBytes);
   if (const std::optional<std::string> error = find_reference_error(reference)) {
@@ -107,12 +135,12 @@ void write_face(const FaceFlags& flags, const std::string& reference) {
 
 void get_face(const FaceFlags& flags) {
   const FaceResult result = execute_request(flags, std::nullopt);
-  if (!flags.reference_path.empty() && !result.reference.empty()) {
+  if (!flags.output_path.empty() && !result.reference.empty()) {
     umask(S_IRWXG | S_IRWXO);
-    std::ofstream file(flags.reference_path, std::ios::binary);
+    std::ofstream file(flags.output_path, std::ios::binary);
     if (!(file << result.reference).flush()) {
       throw std::system_error(errno, std::generic_category(),
-                              fmt::format("cannot write {:?}", flags.reference_path));
+                              fmt::format("cannot write {:?}", flags.output_path));
     }
   }
   print_result(flags, result.version, result.reference.size());
@@ -140,15 +168,15 @@ void add_face_command(CLI::App& app) {
 
   CLI::App& register_command = add_face_subcommand(face, "register", "Register or replace a face", *flags);
   register_command
-      .add_option(
-          "file", flags->reference_path,
-          "The reference face, or a photograph for a cluster that carries video; '-' reads standard input")
+      .add_option("file", flags->input_paths,
+                  "The reference face, or for a cluster that carries video 1 to 5 photographs of the "
+                  "creator; '-' reads standard input")
       ->required();
   register_command.callback([flags] { write_face(*flags, read_reference(*flags)); });
 
   CLI::App& get_command =
       add_face_subcommand(face, "get", "Print a face's version; exit with 3 if there is no face", *flags);
-  get_command.add_option("--output", flags->reference_path, "Also write the reference face to this file");
+  get_command.add_option("--output", flags->output_path, "Also write the reference face to this file");
   get_command.callback([flags] { get_face(*flags); });
 
   CLI::App& delete_command = add_face_subcommand(face, "delete", "Delete a face", *flags);

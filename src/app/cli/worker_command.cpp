@@ -108,9 +108,9 @@ void add_worker_command(CLI::App& app) {
       ->type_name("FILE");
   command->add_option("--slowdown", flags->slowdown, "Factor for the synthetic times of [worker]")
       ->check(CLI::Range(0.001, 1000.0));
-  command->add_option(
-      "--transform", flags->transform_name,
-      "\"stand-in\", \"dlib\", \"yunet\" or the path of a plugin (default: the first configured transform)");
+  command->add_option("--transform", flags->transform_name,
+                      "\"stand-in\", \"sface\", \"yunet\", \"dlib\" or the path of a plugin (default: the "
+                      "first configured transform)");
   command->callback([flags] { run_worker(*flags); });
 }
 

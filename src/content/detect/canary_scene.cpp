@@ -37,7 +37,7 @@ std::string CanaryScene::enroll_creator(Detector& detector) {
   });
   const FaceModel& model = detector.get_model();
   return model.embedding_length > 0
-             ? model.encode_reference(detector.describe_only_face(photograph.view()).embedding)
+             ? encode_reference(model, {detector.describe_only_face(photograph.view()).embedding})
              : "";
 }
 
@@ -78,7 +78,7 @@ bool CanaryScene::is_correct(Regions regions, ByteView payload, const FaceModel&
   if (!remove_decoys(regions, size_, pattern_) || !std::ranges::all_of(tiles_, is_covered)) {
     return false;
   }
-  const std::optional<FaceDescription> creator =
+  const std::optional<CreatorMatch> creator =
       identify_creator(model, regions, reference, view_picture(payload));
   const Box expected = get_portrait_face(tiles_.front().second);
   if (creator) {

@@ -27,6 +27,7 @@ enum class SearchMode : std::uint8_t {
   kUpright,
   kAllOrientations,
   kUprightWithoutCandidates,
+  kAllOrientationsWithoutCandidates,
 };
 
 [[nodiscard]] SearchMode get_search_mode(ByteView payload);

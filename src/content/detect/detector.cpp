@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <cstdlib>
 
 #include "content/detect/face_quality.h"
 #include "content/detect/main_face.h"
@@ -14,6 +15,14 @@ namespace privacy_relay {
 namespace {
 
 constexpr int kEnrollmentDetectionHeight = 360;
+
+// OpenBLAS and OpenMP read these when they are loaded, and otherwise start a thread for each core. A detector
+// has one core. It runs before main(), because setenv() is not thread-safe.
+[[gnu::constructor]] void limit_numeric_library_threads() {
+  for (const char* name : {"OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"}) {
+    setenv(name, "1", /*replace=*/0);  // NOLINT(concurrency-mt-unsafe)
+  }
+}
 
 // dlib selects its vector instructions at compile time, so it is built twice.
 std::string_view get_dlib_file_name() {
@@ -26,13 +35,17 @@ std::string_view get_dlib_file_name() {
 }
 
 std::string get_plugin_path(const std::string& name) {
-  if (name == "dlib" || name == "yunet") {
-    return get_component_path(name == "dlib" ? get_dlib_file_name() : "yunet_detector.so").string();
+  if (name == "dlib") {
+    return get_component_path(get_dlib_file_name()).string();
+  }
+  if (name == "sface" || name == "yunet") {
+    return get_component_path(name + "_detector.so").string();
   }
   // dlopen() would search the library path for a name without a slash.
   if (name.find('/') == std::string::npos) {
     throw std::runtime_error(fmt::format(
-        R"({:?} cannot process pictures: expected "dlib", "yunet" or the path of a detector plugin)", name));
+        R"({:?} cannot process pictures: expected "sface", "yunet", "dlib" or the path of a detector plugin)",
+        name));
   }
   return name;
 }
@@ -168,10 +181,10 @@ std::optional<Detector> Detector::create_enrollment_detector() const {
   return Detector(load_plugin(get_component_path("enrollment_detector.so")), model_directory_);
 }
 
-std::string Detector::enroll_face(ByteView picture) {
-  const FaceDescription face = describe_only_face(picture);
+Embedding Detector::enroll_face(ByteView picture) {
+  FaceDescription face = describe_only_face(picture);
   require_main_face(*this, picture, face);
-  return model_.encode_reference(face.embedding);
+  return std::move(face.embedding);
 }
 
 }  // namespace privacy_relay

@@ -21,7 +21,7 @@ struct FaceDescription {
 // One instance of a detector plugin. One thread at a time may use it. Every `picture` must be valid.
 class Detector {
  public:
-  // `name` is "dlib", "yunet" or the path of a shared library, which is never unloaded. Throws
+  // `name` is "sface", "yunet", "dlib" or the path of a shared library, which is never unloaded. Throws
   // std::runtime_error that names the cause.
   [[nodiscard]] static const PrivacyRelayDetector& load_plugin(const std::string& name);
 
@@ -39,9 +39,9 @@ class Detector {
   // Throws std::runtime_error unless the model can recognize faces, and finds exactly one in `picture`, of at
   // least kMinEnrollmentQuality.
   [[nodiscard]] FaceDescription describe_only_face(ByteView picture);
-  // Returns the reference face of the person in `picture`. Throws as describe_only_face() and
+  // Returns the embedding of the person in `picture`. Throws as describe_only_face() and
   // require_main_face() do.
-  [[nodiscard]] std::string enroll_face(ByteView picture);
+  [[nodiscard]] Embedding enroll_face(ByteView picture);
   // Returns a slow detector for the profiles and partial faces that "dlib" misses, or nullopt for any other
   // plugin. Throws as the constructor does.
   [[nodiscard]] std::optional<Detector> create_enrollment_detector() const;

@@ -1,41 +1,100 @@
 #include "content/detect/face_model.h"
 
-#include <cstring>
+#include <algorithm>
+#include <cmath>
 #include <functional>
+#include <limits>
 #include <numeric>
 
+#include "content/detect/builtin_models.h"
 #include "content/frame/frame.h"
 
 namespace privacy_relay {
+namespace {
+
+// Further photographs help most where one alone would not match, so their limit exceeds the match distance.
+constexpr float kMaxEnrollmentDistanceRatio = 1.25F;
+
+float compute_euclidean_distance(const Embedding& first, const Embedding& second) {
+  const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };
+  return std::sqrt(
+      std::inner_product(first.begin(), first.end(), second.begin(), 0.0F, std::plus(), square_difference));
+}
+
+Embedding compute_mean_direction(std::span<const Embedding> embeddings) {
+  Embedding sum(embeddings.front().size());
+  for (const Embedding& embedding : embeddings) {
+    std::ranges::transform(sum, embedding, sum.begin(), std::plus());
+  }
+  const float norm = std::sqrt(std::inner_product(sum.begin(), sum.end(), sum.begin(), 0.0F));
+  for (float& value : sum) {
+    value /= norm;
+  }
+  return sum;
+}
+
+FaceModel to_face_model(const PrivacyRelayModelInfo& info) {
+  return {info.version, info.embedding_length, info.match_distance};
+}
+
+}  // namespace
 
 TransformVersion FaceModel::get_version() const {
   return TransformVersion{compute_hash(to_bytes(version_name + " regions/2")).low};
 }
 
-bool FaceModel::is_same_person(const Embedding& first, const Embedding& second) const {
-  const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };
-  return embedding_length > 0 && first.size() == embedding_length && second.size() == embedding_length &&
-         std::inner_product(first.begin(), first.end(), second.begin(), 0.0F, std::plus(),
-                            square_difference) < match_distance * match_distance;
+RecognitionModelId FaceModel::get_id() const {
+  return RecognitionModelId{compute_hash(to_bytes(version_name.substr(0, version_name.find('+')))).low};
 }
 
-std::string FaceModel::encode_reference(const Embedding& embedding) const {
-  const std::uint64_t version = compute_hash(to_bytes(version_name.substr(0, version_name.find('+')))).low;
-  return std::string("EMB1")
-      .append(reinterpret_cast<const char*>(&version), sizeof(version))
-      .append(reinterpret_cast<const char*>(embedding.data()), embedding.size() * sizeof(float));
-}
-
-std::optional<Embedding> FaceModel::decode_reference(std::string_view reference) const {
-  const std::string prefix = encode_reference({});
-  const std::size_t value_bytes = embedding_length * sizeof(float);
-  if (embedding_length == 0 || !reference.starts_with(prefix) ||
-      reference.size() != prefix.size() + value_bytes) {
-    return std::nullopt;
+float FaceModel::compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const {
+  const auto has_length = [this](const Embedding& embedding) { return embedding.size() == embedding_length; };
+  float distance = std::numeric_limits<float>::infinity();
+  if (embedding_length == 0 || enrolled.empty() || !has_length(face) ||
+      !std::ranges::all_of(enrolled, has_length)) {
+    return distance;
   }
-  Embedding embedding(embedding_length);
-  std::memcpy(embedding.data(), &reference[prefix.size()], value_bytes);
-  return embedding;
+  // SFace compares directions, and their mean has less noise than any photograph. In other models, a mean can
+  // be closer to every stranger.
+  if (get_id() == get_sface_model().get_id()) {
+    return compute_euclidean_distance(face, compute_mean_direction(enrolled));
+  }
+  for (const Embedding& embedding : enrolled) {
+    distance = std::min(distance, compute_euclidean_distance(face, embedding));
+  }
+  return distance;
+}
+
+std::optional<std::pair<std::size_t, std::size_t>> FaceModel::find_different_persons(
+    std::span<const Embedding> embeddings) const {
+  for (std::size_t second = 1; second < embeddings.size(); ++second) {
+    for (std::size_t first = 0; first < second; ++first) {
+      if (compute_distance(embeddings[first], embeddings.subspan(second, 1)) >
+          kMaxEnrollmentDistanceRatio * match_distance) {
+        return std::pair(first, second);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+const FaceModel* FaceModel::find_model(RecognitionModelId id) const {
+  for (const FaceModel* model : {this, &get_sface_model(), &get_dlib_model()}) {
+    if (model->get_id() == id) {
+      return model;
+    }
+  }
+  return nullptr;
+}
+
+const FaceModel& get_sface_model() {
+  static const FaceModel kModel = to_face_model(kSfaceModelInfo);
+  return kModel;
+}
+
+const FaceModel& get_dlib_model() {
+  static const FaceModel kModel = to_face_model(kDlibModelInfo);
+  return kModel;
 }
 
 }  // namespace privacy_relay

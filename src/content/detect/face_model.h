@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,10 @@ namespace privacy_relay {
 
 using Embedding = std::vector<float>;
 
-// What a detector's models are, and how their embeddings are stored and compared.
+// Embeddings are comparable only if their models have the same ID.
+enum class RecognitionModelId : std::uint64_t {};
+
+// What a detector's models are, and how their embeddings are compared. It needs no model file.
 struct FaceModel {
   std::string version_name;
   std::size_t embedding_length = 0;  // 0 if it cannot recognize faces.
@@ -18,15 +22,22 @@ struct FaceModel {
 
   // The low 64 bits of the XXH3-128 of version_name + " regions/2". The suffix names the encoding of results.
   [[nodiscard]] TransformVersion get_version() const;
+  // The same hash of version_name up to its first "+", so detectors can share a recognition model.
+  [[nodiscard]] RecognitionModelId get_id() const;
 
-  // False if a length is not embedding_length or is 0, or if a value is not finite.
-  [[nodiscard]] bool is_same_person(const Embedding& first, const Embedding& second) const;
+  // The distance of `face` from the person of the embeddings `enrolled`. It is infinite if that is empty, or
+  // if a length is not embedding_length or is 0. It is not finite if a value is not.
+  [[nodiscard]] float compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const;
 
-  // A reference face is "EMB1" | u64 hash | f32 values, little-endian. The hash is that of version_name up to
-  // its first "+", so detectors with the same recognition model share reference faces.
-  [[nodiscard]] std::string encode_reference(const Embedding& embedding) const;
-  // Returns nullopt unless `reference` holds an embedding of this model.
-  [[nodiscard]] std::optional<Embedding> decode_reference(std::string_view reference) const;
+  // Returns the indices of two embeddings that are too far apart for photographs of one person.
+  [[nodiscard]] std::optional<std::pair<std::size_t, std::size_t>> find_different_persons(
+      std::span<const Embedding> embeddings) const;
+
+  // Returns the model with `id`: this one or a built-in one. Otherwise nullptr.
+  [[nodiscard]] const FaceModel* find_model(RecognitionModelId id) const;
 };
+
+[[nodiscard]] const FaceModel& get_sface_model();
+[[nodiscard]] const FaceModel& get_dlib_model();
 
 }  // namespace privacy_relay

@@ -6,18 +6,19 @@
 #include <mutex>
 #include <thread>
 
-#include "content/detect/detector.h"
+#include "content/detect/face_embedder.h"
 
 namespace privacy_relay {
 
 struct RecognitionJob {
   std::vector<std::uint8_t> picture;
-  Box face;
-  std::optional<FaceDescription> result;  // Read it only once is_done is true.
+  std::vector<Box> faces;
+  RecognitionModelId model_id{};
+  std::vector<FaceDescription> results;  // Read it only once is_done is true.
   std::atomic<bool> is_done = false;
 };
 
-// Runs Detector::describe_face() outside of a relay's event loop.
+// Runs FaceEmbedder::embed_face() outside of a relay's event loop.
 class RecognitionPool {
  public:
   // Throws std::runtime_error if the plugin cannot load its models or a thread cannot be started.
@@ -25,10 +26,11 @@ class RecognitionPool {
                   std::size_t thread_count);
 
   // A job that the caller has released before its start is skipped.
-  [[nodiscard]] std::shared_ptr<const RecognitionJob> start_job(ByteView picture, const Box& face);
+  [[nodiscard]] std::shared_ptr<const RecognitionJob> start_job(ByteView picture, std::vector<Box> faces,
+                                                                RecognitionModelId model_id);
 
  private:
-  void run_jobs(const std::stop_token& stop_token, Detector& detector);
+  void run_jobs(const std::stop_token& stop_token, FaceEmbedder& embedder);
 
   std::mutex mutex_;
   std::condition_variable_any has_job_;

@@ -111,13 +111,11 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
   }
   Regions regions{.faces = *faces};
   const SearchMode mode = get_search_mode(payload);
-  if (mode == SearchMode::kUprightWithoutCandidates) {
-    return regions;
-  }
+  const bool has_candidates = detector.get_model().embedding_length > 0 &&
+                              (mode == SearchMode::kUpright || mode == SearchMode::kAllOrientations);
   const PictureSize size = parse_picture_header(payload).value().size;
   std::erase_if(*faces, [&](const Box& face) { return is_in_decoy_band(face, size); });
-  for (std::size_t index = 0; index < kMaxCandidateCount && detector.get_model().embedding_length > 0;
-       ++index) {
+  for (std::size_t index = 0; has_candidates && index < kMaxCandidateCount; ++index) {
     // For lack of a face it computes an embedding that it discards, which takes the same time.
     const bool has_face = index < faces->size();
     std::optional<FaceDescription> candidate =
@@ -130,26 +128,36 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
       regions.candidates.push_back(std::move(*candidate));
     }
   }
-  if (mode == SearchMode::kAllOrientations &&
+  if ((mode == SearchMode::kAllOrientations || mode == SearchMode::kAllOrientationsWithoutCandidates) &&
       !add_faces_of_rotated_copies(detector, view_scene(payload), regions)) {
     return std::nullopt;
   }
   return regions;
 }
 
-std::optional<FaceDescription> identify_creator(const FaceModel& model, const Regions& regions,
-                                                std::string_view reference, const PictureView& scene) {
-  const Embedding expected = model.decode_reference(reference).value_or(Embedding());
-  const auto is_match = [&](const FaceDescription& face) {
-    return model.is_same_person(face.embedding, expected);
-  };
-  if (std::ranges::count_if(regions.candidates, is_match) != 1) {
-    return std::nullopt;
+std::optional<CreatorMatch> match_creator(const FaceModel& model, std::span<const FaceDescription> candidates,
+                                          std::string_view reference) {
+  const FaceReference registered = decode_reference(reference).value_or(FaceReference());
+  std::vector<CreatorMatch> matches;
+  for (const FaceDescription& candidate : candidates) {
+    const std::optional<FaceMatch> match =
+        match_face(model, candidate.embedding, registered, std::chrono::system_clock::now());
+    if (match && match->guest_id.empty()) {
+      matches.push_back({candidate, match->distance});
+    }
   }
-  const FaceDescription& match = *std::ranges::find_if(regions.candidates, is_match);
-  const bool is_usable = is_outline_plausible(match.outline, scene.get_size()) &&
-                         measure_face_quality(scene, match.outline).is_at_least(kMinMatchingQuality);
-  return is_usable ? std::optional(match) : std::nullopt;
+  return matches.size() == 1 ? std::optional(std::move(matches[0])) : std::nullopt;
+}
+
+bool is_face_identifiable(const Box& outline, const PictureView& scene) {
+  return is_outline_plausible(outline, scene.get_size()) &&
+         measure_face_quality(scene, outline).is_at_least(kMinMatchingQuality);
+}
+
+std::optional<CreatorMatch> identify_creator(const FaceModel& model, const Regions& regions,
+                                             std::string_view reference, const PictureView& scene) {
+  std::optional<CreatorMatch> match = match_creator(model, regions.candidates, reference);
+  return match && is_face_identifiable(match->outline, scene) ? std::move(match) : std::nullopt;
 }
 
 std::string encode_regions(const Regions& regions) {

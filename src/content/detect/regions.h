@@ -4,6 +4,7 @@
 #pragma once
 
 #include "content/detect/detector.h"
+#include "content/detect/face_reference.h"
 #include "content/picture/picture_view.h"
 
 namespace privacy_relay {
@@ -24,12 +25,21 @@ struct Regions {
 // on what the picture shows, so the capacity that admission measures holds when faces appear.
 [[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload);
 
-// Returns the only candidate that matches `reference`, unless its face in `scene` is too small or too blurred
-// to tell people apart, or its outline is implausible. Only a relay calls it, because workers have no
-// reference.
-[[nodiscard]] std::optional<FaceDescription> identify_creator(const FaceModel& model, const Regions& regions,
-                                                              std::string_view reference,
-                                                              const PictureView& scene);
+struct CreatorMatch : FaceDescription {
+  float distance = 0;
+};
+
+// Returns the only candidate that matches the creator of `reference`. `model` computed the embeddings. Only a
+// relay calls it, because workers have no reference.
+[[nodiscard]] std::optional<CreatorMatch> match_creator(const FaceModel& model,
+                                                        std::span<const FaceDescription> candidates,
+                                                        std::string_view reference);
+// False if the face in `scene` is too small or too blurred to tell people apart, or `outline` is implausible.
+[[nodiscard]] bool is_face_identifiable(const Box& outline, const PictureView& scene);
+// Both of the above.
+[[nodiscard]] std::optional<CreatorMatch> identify_creator(const FaceModel& model, const Regions& regions,
+                                                           std::string_view reference,
+                                                           const PictureView& scene);
 
 [[nodiscard]] std::string encode_regions(const Regions& regions);
 

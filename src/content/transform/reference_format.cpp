@@ -41,6 +41,7 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"base64-encoded JPEG", "/9j/"},
     {"base64-encoded PNG", "iVBORw0K"},
     {"face embedding", "EMB1"},
+    {"face embedding", "EMB2"},
     {"synthetic frame", "SYN1"},
 });
 

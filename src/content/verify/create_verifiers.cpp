@@ -22,7 +22,7 @@ std::pair<std::unique_ptr<Verifier>, std::string> create_verifier(
       throw std::runtime_error(
           fmt::format("video.policy = \"strangers\" shows every face that the detector misses, and {:?} "
                       "misses small, tilted or "
-                      "profile faces; set transforms = [\"yunet\"] or video.policy = \"creator_only\"",
+                      "profile faces; set transforms = [\"sface\"] or video.policy = \"creator_only\"",
                       name));
     }
     return {std::make_unique<RegionVerifier>(detector, video, history), detector.get_model().version_name};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "content/detect/face_reference.h"
 #include "content/transform/reference_format.h"
 #include "content/transform/stand_in.h"
 
@@ -11,10 +12,11 @@ namespace privacy_relay::verify {
 
 std::optional<std::string> find_reference_format_error(const Config& config, std::string_view reference) {
   if (config.verifier == VerifierKind::kRegions) {
-    if (reference.starts_with("EMB1")) {
+    if (reference.starts_with("EMB1") || decode_reference(reference)) {
       return std::nullopt;
     }
-    return "the reference face is not an embedding (EMB1); `privacy-relay face register` computes one from a "
+    return "the reference face is not an embedding (EMB1 or EMB2); `privacy-relay face register` computes "
+           "one from a "
            "photograph";
   }
   const std::optional<std::string_view> format = find_file_format(reference);

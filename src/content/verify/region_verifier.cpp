@@ -1,5 +1,7 @@
 #include "content/verify/region_verifier.h"
 
+#include <numeric>
+
 #include "content/detect/canary_scene.h"
 #include "content/picture/drawing.h"
 #include "foundation/base/mix_bits.h"
@@ -32,15 +34,25 @@ bool has_own_canary(const Verification& verification) {
 }
 
 // Returns the creator's outline in each result, or no outline if one of them dissents.
-std::vector<Box> list_agreed_outlines(const std::vector<std::optional<FaceDescription>>& creators) {
+std::vector<Box> list_agreed_outlines(const std::vector<std::optional<CreatorMatch>>& creators) {
   std::vector<Box> outlines;
-  for (const std::optional<FaceDescription>& creator : creators) {
+  for (const std::optional<CreatorMatch>& creator : creators) {
     if (!creator || compute_overlap(creators.front()->outline, creator->outline) < kMinCreatorOverlap) {
       return {};
     }
     outlines.push_back(creator->outline);
   }
   return outlines;
+}
+
+std::optional<CreatorMatch> find_same_candidate(const Regions& regions,
+                                                const std::optional<CreatorMatch>& match) {
+  for (const FaceDescription& candidate : regions.candidates) {
+    if (match && compute_overlap(candidate.face, match->face) >= kMinCreatorOverlap) {
+      return CreatorMatch{candidate, match->distance};
+    }
+  }
+  return std::nullopt;
 }
 
 // Holding any other stranger would hide a creator who moves to where that stranger was.
@@ -64,6 +76,17 @@ ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
     }
   }
   return regions;
+}
+
+std::shared_ptr<const Disclosure> describe_disclosure(const Mask& mask, float distance) {
+  Disclosure disclosure{.shows_scene = mask.shows_scene};
+  if (!mask.creator_outlines.empty()) {
+    const std::vector<Box>& outlines = mask.creator_outlines;
+    disclosure.faces.push_back(
+        {.outline = std::accumulate(outlines.begin(), outlines.end(), outlines.front(), intersect_boxes),
+         .distance = distance});
+  }
+  return std::make_shared<Disclosure>(std::move(disclosure));
 }
 
 }  // namespace
@@ -123,9 +146,7 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
   }
   verification.votes.push_back({.source = result.source, .output = result.output});
   if (verification.votes.size() == 1 && !is_canary(verification)) {
-    if (const auto creator = find_creator(verification, check_result(verification, result.output).value())) {
-      verification.recognition = recognition_pool_.start_job(verification.payload.view(), creator->face);
-    }
+    start_recognition(verification, check_result(verification, result.output).value());
   }
   if (!has_quorum(verification) && !is_canary(verification)) {
     history_->record_first_faces(verification.binding.stream, verification.binding.sequence,
@@ -145,7 +166,8 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
   Binding binding = verification.binding;
   const ByteView input = verification.input.view();
   const PictureSize size = view_picture(input).get_size();
-  auto [mask, creator_face] = compute_mask(verification);
+  auto [mask, creator] = compute_mask(verification);
+  const Box& creator_face = creator.face;
   // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
   history_->record_boxes(binding.stream, binding.sequence,
                          {size, mask.hidden_boxes, list_strangers_in_front(mask),
@@ -171,7 +193,8 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
   }
   // Egress sees the hash of the published picture, not that of the payload.
   binding.input_hash = verification.input_hash;
-  return accept_output(binding, apply_mask(input, mask), list_changed_regions(mask, size));
+  return accept_output(binding, apply_mask(input, mask), list_changed_regions(mask, size), std::nullopt,
+                       describe_disclosure(mask, creator.distance));
 }
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
@@ -236,30 +259,55 @@ std::vector<Box> RegionVerifier::list_faces(const Verification& verification) co
   return faces;
 }
 
-std::optional<FaceDescription> RegionVerifier::find_creator(const Verification& verification,
-                                                            const Regions& regions) const {
+std::optional<CreatorMatch> RegionVerifier::find_creator(const Verification& verification,
+                                                         const Regions& regions,
+                                                         const FaceModel& model) const {
   const Box scene_box = get_scene_box(view_picture(verification.input.view()).get_size());
-  return identify_creator(model_, regions, verification.face->reference,
+  return identify_creator(model, regions, verification.face->reference,
                           view_picture(verification.payload.view()).crop(scene_box));
 }
 
-std::pair<Mask, Box> RegionVerifier::compute_mask(const Verification& verification) const {
+const FaceModel& RegionVerifier::get_reference_model(const Verification& verification) const {
+  const std::optional<FaceReference> reference = decode_reference(verification.face->reference);
+  const FaceModel* model = reference ? model_.find_model(reference->model_id) : nullptr;
+  return model != nullptr ? *model : model_;
+}
+
+void RegionVerifier::start_recognition(Verification& verification, const Regions& regions) {
+  const FaceModel& model = get_reference_model(verification);
+  std::vector<Box> faces;
+  if (&model != &model_) {
+    std::ranges::transform(regions.candidates, std::back_inserter(faces), &FaceDescription::face);
+  } else if (const std::optional<CreatorMatch> creator = find_creator(verification, regions, model_)) {
+    faces.push_back(creator->face);
+  }
+  if (!faces.empty()) {
+    verification.recognition =
+        recognition_pool_.start_job(verification.payload.view(), std::move(faces), model.get_id());
+  }
+}
+
+std::pair<Mask, CreatorMatch> RegionVerifier::compute_mask(const Verification& verification) const {
   const PictureSize size = parse_picture_header(verification.input.view()).value().size;
   const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
   const auto scale_to_input = [&](const Box& box) { return scale_box(box, scene.get_size(), size); };
-  std::vector<Regions> results;
-  std::vector<std::optional<FaceDescription>> creators;
-  for (const Vote& vote : verification.votes) {
-    results.push_back(check_result(verification, vote.output).value());
-    creators.push_back(find_creator(verification, results.back()));
-  }
   // Cooperating workers can return the creator's embedding for any box, so the relay's own result must agree
   // too.
   Regions own_regions;
-  if (verification.recognition && verification.recognition->is_done && verification.recognition->result) {
-    own_regions.candidates.push_back(*verification.recognition->result);
+  if (verification.recognition && verification.recognition->is_done) {
+    own_regions.candidates = verification.recognition->results;
   }
-  creators.push_back(find_creator(verification, own_regions));
+  const FaceModel& reference_model = get_reference_model(verification);
+  const std::optional<CreatorMatch> own_match = find_creator(verification, own_regions, reference_model);
+  std::vector<Regions> results;
+  std::vector<std::optional<CreatorMatch>> creators;
+  for (const Vote& vote : verification.votes) {
+    results.push_back(check_result(verification, vote.output).value());
+    // Workers' embeddings say nothing about a face that is registered with another model.
+    creators.push_back(&reference_model == &model_ ? find_creator(verification, results.back(), model_)
+                                                   : find_same_candidate(results.back(), own_match));
+  }
+  creators.push_back(own_match);
   Mask mask{.shows_scene = verification.may_show_scene};
   std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
                          scale_to_input);
@@ -281,7 +329,9 @@ std::pair<Mask, Box> RegionVerifier::compute_mask(const Verification& verificati
       }
     }
   }
-  return {mask, creators.front() ? scale_to_input(creators.front().value().face) : Box{}};
+  CreatorMatch creator = own_match.value_or(CreatorMatch());
+  creator.face = creators.front() ? scale_to_input(creators.front().value().face) : Box{};
+  return {mask, creator};
 }
 
 }  // namespace privacy_relay::verify

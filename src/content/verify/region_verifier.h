@@ -52,10 +52,17 @@ class RegionVerifier final : public Verifier {
                                                     const Buffer& output) const;
   // The faces of every vote, in the pixels of the input.
   [[nodiscard]] std::vector<Box> list_faces(const Verification& verification) const;
-  [[nodiscard]] std::optional<FaceDescription> find_creator(const Verification& verification,
-                                                            const Regions& regions) const;
-  // Returns a mask with the covers of only this picture, and the creator's face if the mask shows it.
-  [[nodiscard]] std::pair<Mask, Box> compute_mask(const Verification& verification) const;
+  // `model` computed the embeddings of `regions`.
+  [[nodiscard]] std::optional<CreatorMatch> find_creator(const Verification& verification,
+                                                         const Regions& regions,
+                                                         const FaceModel& model) const;
+  // The model that the creator is registered with, or model_ if that is unknown.
+  [[nodiscard]] const FaceModel& get_reference_model(const Verification& verification) const;
+  // Starts this relay's own embedding of each candidate that may be the creator.
+  void start_recognition(Verification& verification, const Regions& regions);
+  // Returns a mask with the covers of only this picture, and the creator's face and distance if the mask
+  // shows it.
+  [[nodiscard]] std::pair<Mask, CreatorMatch> compute_mask(const Verification& verification) const;
 
   FaceModel model_;
   TransformVersion version_;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <utility>
 
 #include "content/verify/changed_regions.h"
+#include "content/verify/disclosure.h"
 #include "foundation/base/buffer.h"
 #include "protocol/black_reason.h"
 #include "protocol/worker_messages.h"
@@ -38,20 +40,24 @@ class VerifiedFrame {
   // The XXH3-128 of the payload, as the relay computed it.
   [[nodiscard]] Hash128 get_output_hash() const { return output_hash_; }
   [[nodiscard]] const ChangedRegions& get_changed_regions() const { return changed_regions_; }
+  // Null unless the frame is a picture.
+  [[nodiscard]] const Disclosure* get_disclosure() const { return disclosure_.get(); }
 
  private:
   friend class Verifier;
   VerifiedFrame(const Binding& binding, VerifiedPayload payload, Hash128 output_hash,
-                const ChangedRegions& regions)
+                const ChangedRegions& regions, std::shared_ptr<const Disclosure> disclosure)
       : binding_(binding),
         payload_(std::move(payload)),
         output_hash_(output_hash),
-        changed_regions_(regions) {}
+        changed_regions_(regions),
+        disclosure_(std::move(disclosure)) {}
 
   Binding binding_;
   VerifiedPayload payload_;
   Hash128 output_hash_;
   ChangedRegions changed_regions_;
+  std::shared_ptr<const Disclosure> disclosure_;
 };
 
 // An output slot without payload bytes. Clients render it.

@@ -17,9 +17,10 @@ AttemptResult assemble_result(const ResultHeader& header, const Buffer& body, co
 }
 
 VerifiedFrame Verifier::accept_output(const Binding& binding, Buffer output, const ChangedRegions& regions,
-                                      std::optional<Hash128> output_hash) {
+                                      std::optional<Hash128> output_hash,
+                                      std::shared_ptr<const Disclosure> disclosure) {
   const Hash128 hash = output_hash ? *output_hash : compute_hash(output.view());
-  return {binding, VerifiedPayload(std::move(output)), hash, regions};
+  return {binding, VerifiedPayload(std::move(output)), hash, regions, std::move(disclosure)};
 }
 
 Verification Verifier::bind_payload(StreamId stream, SequenceNumber sequence, Buffer payload,

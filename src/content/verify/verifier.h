@@ -157,7 +157,8 @@ class Verifier {
   // `output` must have no other writer. `output_hash` is computed if it is absent.
   [[nodiscard]] static VerifiedFrame accept_output(const Binding& binding, Buffer output,
                                                    const ChangedRegions& regions = {},
-                                                   std::optional<Hash128> output_hash = std::nullopt);
+                                                   std::optional<Hash128> output_hash = std::nullopt,
+                                                   std::shared_ptr<const Disclosure> disclosure = nullptr);
   [[nodiscard]] static Verdict reject_result(const AttemptResult& result) {
     return {.wrong_worker_incarnations = {result.source.worker_incarnation}};
   }

@@ -15,7 +15,7 @@ class DlibDetector {
     info = {.version = "dlib-hog/1"};
     if (!model_directory.empty()) {
       recognizer_.emplace(model_directory);
-      info = {"dlib-hog-resnet/1", kResnetEmbeddingLength, FaceRecognizer::kMatchDistance};
+      info = kDlibModelInfo;
     }
   }
 

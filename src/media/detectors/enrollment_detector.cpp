@@ -2,7 +2,9 @@
 // takes about a second for each picture, so only `face register` uses it.
 #include <dlib/dnn.h>
 
-#include "media/inference/face_recognizer.h"
+#include <filesystem>
+
+#include "media/inference/color_image.h"
 #include "media/inference/plugin_adapter.h"
 
 namespace privacy_relay {

@@ -13,7 +13,7 @@ struct YunetModel {
   std::map<std::string, std::size_t> tensor_indices;
 };
 
-// Throws std::runtime_error unless `path` has the SHA-256 that docs/video.md gives for yunet_n_dynamic.onnx.
-[[nodiscard]] YunetModel read_yunet_model(const std::filesystem::path& path);
+// Throws as read_graph() does.
+[[nodiscard]] YunetModel read_yunet_model(const std::filesystem::path& model_directory);
 
 }  // namespace privacy_relay

@@ -141,6 +141,9 @@ void Network::add_step(const Layer& layer, const Tensor& output) {
   const dnnl::memory destination = wrap_tensor(output);
   if (layer.kind == Layer::Kind::kConvolution) {
     add_convolution(layer, source, destination);
+    if (!layer.negative_slopes.empty()) {
+      add_prelu(layer, destination);
+    }
   } else if (layer.kind == Layer::Kind::kAdd) {
     steps_.emplace_back(std::bind_front(inner_type_ == kFloat ? add_tensors<float> : add_tensors<Bfloat16>,
                                         tensors_[layer.inputs.front()], tensors_[layer.inputs.back()], output,
@@ -161,15 +164,24 @@ void Network::add_step(const Layer& layer, const Tensor& output) {
   }
 }
 
+dnnl::memory Network::copy_values(const dnnl::memory::desc& layout, const std::vector<float>& values) const {
+  if (layout.get_size() != values.size() * sizeof(float)) {
+    throw std::runtime_error("the weights of a convolution do not match its channel counts");
+  }
+  dnnl::memory memory(layout, engine_);
+  std::ranges::copy(values, static_cast<float*>(memory.get_data_handle()));
+  return memory;
+}
+
+void Network::add_prelu(const Layer& layer, const dnnl::memory& values) {
+  const dnnl::memory slopes =
+      copy_values({{1, values.get_desc().dims()[1], 1, 1}, kFloat, Format::nhwc}, layer.negative_slopes);
+  add_primitive(dnnl::prelu_forward::primitive_desc({kInference, values.get_desc(), slopes.get_desc()},
+                                                    create_attributes(), engine_),
+                {{DNNL_ARG_SRC, values}, {DNNL_ARG_WEIGHTS, slopes}, {DNNL_ARG_DST, values}});
+}
+
 void Network::add_convolution(const Layer& layer, const dnnl::memory& input, const dnnl::memory& output) {
-  const auto copy_values = [this](const dnnl::memory::desc& layout, const std::vector<float>& values) {
-    if (layout.get_size() != values.size() * sizeof(float)) {
-      throw std::runtime_error("the weights of a convolution do not match its channel counts");
-    }
-    dnnl::memory memory(layout, engine_);
-    std::ranges::copy(values, static_cast<float*>(memory.get_data_handle()));
-    return memory;
-  };
   const dnnl::memory::dims shape = {layer.group_count, std::ssize(layer.biases) / layer.group_count,
                                     input.get_desc().dims()[1] / layer.group_count, layer.window,
                                     layer.window};

@@ -19,8 +19,9 @@ struct Layer {
   int padding = 0;
   bool has_relu = false;  // For kConvolution and kAdd.
   int group_count = 1;
-  std::vector<float> weights;  // By output channel, input channel, row and column.
-  std::vector<float> biases;   // One for each output channel.
+  std::vector<float> weights;          // By output channel, input channel, row and column.
+  std::vector<float> biases;           // One for each output channel.
+  std::vector<float> negative_slopes;  // If not empty, a PReLU follows a kConvolution.
 };
 
 struct Tensor {
@@ -60,6 +61,9 @@ class Network {
   [[nodiscard]] dnnl::memory wrap_tensor(const Tensor& tensor) const;
   void add_step(const Layer& layer, const Tensor& output);
   void add_convolution(const Layer& layer, const dnnl::memory& input, const dnnl::memory& output);
+  void add_prelu(const Layer& layer, const dnnl::memory& values);
+  [[nodiscard]] dnnl::memory copy_values(const dnnl::memory::desc& layout,
+                                         const std::vector<float>& values) const;
   void add_primitive(const dnnl::primitive_desc_base& descriptor,
                      std::unordered_map<int, dnnl::memory> arguments);
 

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -25,6 +26,19 @@ std::string format_time(std::uint64_t unix_nanoseconds) {
                           absl::UTCTimeZone());
 }
 
+Json describe_disclosure(const Disclosure& disclosure) {
+  Json faces = Json::array();
+  for (const RevealedFace& face : disclosure.faces()) {
+    Json& entry = faces.emplace_back(Json{{"region", face.outline()},
+                                          {"person", face.guest_id().empty() ? "creator" : "guest"},
+                                          {"distance", std::round(face.distance() * 1e4) / 1e4}});
+    if (!face.guest_id().empty()) {
+      entry["guest_id"] = face.guest_id();
+    }
+  }
+  return {{"scene", disclosure.shows_scene()}, {"faces", faces}};
+}
+
 void describe_verification(const Record& record, const std::string& verifier, Json& line) {
   std::array<Hash128, 2> hashes;
   record.hashes().copy(reinterpret_cast<char*>(hashes.data()), sizeof(hashes));
@@ -43,6 +57,9 @@ void describe_verification(const Record& record, const std::string& verifier, Js
   for (int index = 0; index + kValuesPerRegion <= record.regions_size(); index += kValuesPerRegion) {
     const auto first = record.regions().begin() + index;
     regions.push_back(std::vector<std::uint32_t>(first, first + kValuesPerRegion));
+  }
+  if (record.has_disclosure()) {
+    line["revealed"] = describe_disclosure(record.disclosure());
   }
 }
 
@@ -150,6 +167,11 @@ Report::Summary Report::summarize_frames() const {
     summary.black_count += record.has_black_reason() ? 1 : 0;
     summary.unchanged_count +=
         !record.has_black_reason() && !frame.verifier.empty() && record.regions().empty() ? 1 : 0;
+    summary.scene_count += record.disclosure().shows_scene() ? 1 : 0;
+    summary.revealed_face_count += record.disclosure().faces().empty() ? 0 : 1;
+    for (const RevealedFace& face : record.disclosure().faces()) {
+      summary.max_distance = std::max(summary.max_distance, face.distance());
+    }
     summary.unsealed_count += frame.integrity == Integrity::kSealed ? 0 : 1;
     first_time = std::min(first_time, record.unix_nanoseconds());
     last_time = std::max(last_time, record.unix_nanoseconds());

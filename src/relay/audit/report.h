@@ -33,7 +33,10 @@ class Report {
     std::size_t frame_count = 0;
     std::string period;  // From the first frame to the last.
     std::size_t black_count = 0;
-    std::size_t unchanged_count = 0;  // Verified frames in which the transform found nothing to change.
+    std::size_t unchanged_count = 0;      // Verified frames in which the transform found nothing to change.
+    std::size_t scene_count = 0;          // Pictures that showed their scene.
+    std::size_t revealed_face_count = 0;  // Pictures that showed a matched face.
+    float max_distance = 0;               // Of those matches.
     std::size_t unsealed_count = 0;
     std::uint64_t missing_count = 0;             // Sequence numbers without a record, between those with one.
     std::set<std::string> incomplete_log_names;  // See StreamTimeline::list_incomplete_logs().

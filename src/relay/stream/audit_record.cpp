@@ -6,6 +6,21 @@
 #include "relay/audit/evidence.h"
 
 namespace privacy_relay::relay {
+namespace {
+
+void record_disclosure(const verify::Disclosure& disclosure, audit::Disclosure& message) {
+  message.set_shows_scene(disclosure.shows_scene);
+  for (const auto& [outline, guest_id, distance] : disclosure.faces) {
+    audit::RevealedFace& face = *message.add_faces();
+    for (const int edge : {outline.left, outline.top, outline.get_right(), outline.get_bottom()}) {
+      face.add_outline(std::max(edge, 0));
+    }
+    face.set_guest_id(guest_id);
+    face.set_distance(distance);
+  }
+}
+
+}  // namespace
 
 void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, const OutputSlot& slot) {
   // The message is reused, so that its strings and lists need no allocation for each frame.
@@ -30,6 +45,9 @@ void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, 
       for (const std::uint16_t edge : {region.left, region.top, region.right, region.bottom}) {
         record.add_regions(edge);
       }
+    }
+    if (const verify::Disclosure* disclosure = frame.get_disclosure()) {
+      record_disclosure(*disclosure, *record.mutable_disclosure());
     }
   }
   sink.append_record(record);

@@ -118,7 +118,7 @@ class RegionVerifierTest : public testing::Test {
 
   Detector detector{kBlindDetector<1>, {}};
   FacePointer face = std::make_shared<Face>(
-      Face{CreatorId{5}, FaceVersion{6}, detector.get_model().encode_reference({1, 1})});
+      Face{CreatorId{5}, FaceVersion{6}, encode_reference(detector.get_model(), {{1, 1}})});
   // Its even rows are 0, which masking never produces. The stripes of its odd rows make every face sharp.
   Buffer input = create_picture({.size = {1280, 720}}, [](const MutablePictureView& picture) {
     fill_picture(picture, {0, 128, 128});
@@ -154,7 +154,7 @@ TEST_F(RegionVerifierTest, CreatorOnlyPictureObscuresItsSceneAndThoseOfTheNextTe
 TEST_F(RegionVerifierTest, LateRecognitionHidesTheCreatorInsteadOfBlankingTheFrame) {
   EXPECT_TRUE(submit_results(find_correct_regions(), find_correct_regions()));
   const auto unfinished_job = std::make_shared<RecognitionJob>();
-  unfinished_job->result = verification.recognition->result;
+  unfinished_job->results = verification.recognition->results;
   verification.recognition = unfinished_job;
   EXPECT_FALSE(verifier->release_frame(verification, {}, false));
   EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
@@ -170,6 +170,24 @@ TEST_F(RegionVerifierTest, PolicyDecidesWhetherTheSceneIsVisible) {
               ElementsAre(true, false, false));
   use_policy(MaskingPolicy::kStrangers);
   EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, false, true));
+}
+
+TEST_F(RegionVerifierTest, DisclosureHasTheSceneTheOutlineAndTheRelaysOwnDistance) {
+  use_policy(MaskingPolicy::kStrangers);
+  face = std::make_shared<Face>(
+      Face{CreatorId{5}, FaceVersion{7}, encode_reference(detector.get_model(), {{1.25F, 1}})});
+  complete_frame(find_correct_regions(), find_correct_regions());
+  Regions half = find_correct_regions();
+  half.candidates[1].outline.width = 50;
+  const VerifiedFrame frame = submit_results(find_correct_regions(), half).value();
+  EXPECT_TRUE(frame.get_disclosure()->shows_scene);
+  EXPECT_THAT(frame.get_disclosure()->faces,
+              ElementsAre(testing::FieldsAre(Box{200, 200, 100, 200}, "", 0.25F)));
+  use_policy(MaskingPolicy::kCreatorOnly);
+  Regions unmatched = find_correct_regions();
+  unmatched.candidates.clear();
+  EXPECT_THAT(*submit_results(find_correct_regions(), unmatched).value().get_disclosure(),
+              testing::FieldsAre(false, testing::IsEmpty()));
 }
 
 TEST_F(RegionVerifierTest, ResultsOfOneFailureDomainDoNotSuffice) {
@@ -443,15 +461,6 @@ TEST(RegionProcessorTest, EachSlotHasProcessedAPictureBeforeItsFirstCanary) {
   };
   std::ignore = worker::create_region_processor(plugin, {.detection_height = 180}, 3);
   EXPECT_THAT(widths, testing::Contains(320).Times(3));
-}
-
-TEST(FaceModelTest, ReferenceFaceStartsWithTheHashOfTheRecognitionModelsName) {
-  const std::uint64_t hash = compute_hash(to_bytes("first/1")).low;
-  const std::string reference =
-      "EMB1" + std::string(reinterpret_cast<const char*>(&hash), 8) + std::string(4, '\0');
-  EXPECT_TRUE((FaceModel{"first/1", 1}).decode_reference(reference));
-  EXPECT_TRUE((FaceModel{"first/1+other/1", 1}).decode_reference(reference));
-  EXPECT_FALSE((FaceModel{"first/2", 1}).decode_reference(reference));
 }
 
 TEST(DetectorConformanceTest, DetectorThatIgnoresThePictureFailsEveryCheck) {

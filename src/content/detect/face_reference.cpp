@@ -1,0 +1,111 @@
+#include "content/detect/face_reference.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "content/detect/face_reference.pb.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr std::string_view kSingleEmbeddingPrefix = "EMB1";
+constexpr std::string_view kMessagePrefix = "EMB2";
+
+bool is_single_embedding(const FaceReference& reference) {
+  return reference.persons.size() == 1 && reference.persons[0].guest_id.empty() &&
+         !reference.persons[0].expiry && reference.persons[0].embeddings.size() == 1;
+}
+
+std::optional<FaceReference> decode_single_embedding(std::string_view bytes) {
+  FaceReference reference;
+  if (bytes.size() <= sizeof(reference.model_id) || bytes.size() % sizeof(float) != 0) {
+    return std::nullopt;
+  }
+  std::memcpy(&reference.model_id, bytes.data(), sizeof(reference.model_id));
+  bytes.remove_prefix(sizeof(reference.model_id));
+  Embedding embedding(bytes.size() / sizeof(float));
+  std::memcpy(embedding.data(), bytes.data(), bytes.size());
+  reference.persons.push_back({.embeddings = {std::move(embedding)}});
+  return reference;
+}
+
+std::optional<FaceReference> decode_message(std::string_view bytes) {
+  wire::StoredReference message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || message.persons().empty()) {
+    return std::nullopt;
+  }
+  FaceReference reference{.model_id = RecognitionModelId{message.model_id()}};
+  for (const wire::StoredPerson& stored : message.persons()) {
+    if (stored.embeddings().empty() || stored.embeddings_size() > int{kMaxPhotographCount}) {
+      return std::nullopt;
+    }
+    RegisteredPerson& person = reference.persons.emplace_back();
+    person.guest_id = stored.guest_id();
+    if (stored.expiry_unix_seconds() != 0) {
+      person.expiry.emplace(std::chrono::seconds(stored.expiry_unix_seconds()));
+    }
+    for (const wire::StoredEmbedding& embedding : stored.embeddings()) {
+      person.embeddings.emplace_back(embedding.values().begin(), embedding.values().end());
+    }
+  }
+  return reference;
+}
+
+}  // namespace
+
+std::string encode_reference(const FaceReference& reference) {
+  if (is_single_embedding(reference)) {
+    const Embedding& embedding = reference.persons[0].embeddings[0];
+    return std::string(kSingleEmbeddingPrefix)
+        .append(reinterpret_cast<const char*>(&reference.model_id), sizeof(reference.model_id))
+        .append(reinterpret_cast<const char*>(embedding.data()), embedding.size() * sizeof(float));
+  }
+  wire::StoredReference message;
+  message.set_model_id(to_integer(reference.model_id));
+  for (const RegisteredPerson& person : reference.persons) {
+    wire::StoredPerson& stored = *message.add_persons();
+    stored.set_guest_id(person.guest_id);
+    if (person.expiry) {
+      stored.set_expiry_unix_seconds(
+          std::clamp<std::int64_t>(person.expiry->time_since_epoch().count(), 1, UINT32_MAX));
+    }
+    for (const Embedding& embedding : person.embeddings) {
+      stored.add_embeddings()->mutable_values()->Assign(embedding.begin(), embedding.end());
+    }
+  }
+  return std::string(kMessagePrefix) + message.SerializeAsString();
+}
+
+std::string encode_reference(const FaceModel& model, std::vector<Embedding> embeddings) {
+  return encode_reference({model.get_id(), {{.embeddings = std::move(embeddings)}}});
+}
+
+std::optional<FaceReference> decode_reference(std::string_view bytes) {
+  if (bytes.starts_with(kSingleEmbeddingPrefix)) {
+    return decode_single_embedding(bytes.substr(kSingleEmbeddingPrefix.size()));
+  }
+  return bytes.starts_with(kMessagePrefix) ? decode_message(bytes.substr(kMessagePrefix.size()))
+                                           : std::nullopt;
+}
+
+std::optional<FaceMatch> match_face(const FaceModel& model, const Embedding& face,
+                                    const FaceReference& reference,
+                                    std::chrono::system_clock::time_point now) {
+  if (model.get_id() != reference.model_id) {
+    return std::nullopt;
+  }
+  const RegisteredPerson* nearest = nullptr;
+  float min_distance = model.match_distance;
+  for (const RegisteredPerson& person : reference.persons) {
+    if (const float distance = model.compute_distance(face, person.embeddings); distance < min_distance) {
+      nearest = &person;
+      min_distance = distance;
+    }
+  }
+  if (nearest == nullptr || (nearest->expiry && now >= *nearest->expiry)) {
+    return std::nullopt;
+  }
+  return FaceMatch{nearest->guest_id, min_distance};
+}
+
+}  // namespace privacy_relay
