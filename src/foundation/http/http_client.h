@@ -35,7 +35,7 @@ struct HttpResult {
 // Asynchronous HTTPS/1.1 with connection reuse; concurrent calls use separate connections. It presents the
 // loop's certificate, if any, and requires `server_role` in the server's certificate. Proxies are not used.
 // Callbacks run on the loop's thread, never from inside a method and never after destruction.
-// A callback may send or cancel calls, or destroy the client.
+// A callback may send or cancel calls, or destroy the client. Only a GET or HEAD is ever sent twice.
 class HttpClient {
  public:
   using CallId = std::uint64_t;

@@ -44,6 +44,10 @@ Transfer::Transfer(HttpCall call, const TlsContext& tls_context, Role server_rol
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text_.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
+  if (call_.method != "GET" && call_.method != "HEAD") {
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, refuse_repetition);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, this);
+  }
   // configure_tls() makes the handshake itself verify the server's CA and role. That replaces libcurl's
   // checks, which would use the system's CAs and the host name.
   curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 0L);
@@ -88,6 +92,14 @@ CURLcode Transfer::configure_tls(CURL* /*handle*/, void* ssl_context, void* tran
   }
 }
 
+// libcurl repeats a request whose reused connection has closed without a response. The server may have applied
+// the first one, and the answer to the second would then report a conflict or a refusal for an applied write.
+int Transfer::refuse_repetition(void* transfer, char* /*server_address*/, char* /*local_address*/,
+                                int /*server_port*/, int /*local_port*/) {
+  return std::exchange(static_cast<Transfer*>(transfer)->is_sent_, true) ? CURL_PREREQFUNC_ABORT
+                                                                         : CURL_PREREQFUNC_OK;
+}
+
 std::size_t Transfer::append_body(char* data, std::size_t /*element_size*/, std::size_t size,
                                   void* transfer) {
   std::string& body = static_cast<Transfer*>(transfer)->response_.body;
@@ -101,6 +113,9 @@ std::size_t Transfer::append_body(char* data, std::size_t /*element_size*/, std:
 HttpResult Transfer::take_result(CURLcode code) {
   if (code == CURLE_WRITE_ERROR) {
     return make_failure(fmt::format("the response body exceeds {} bytes", kMaxResponseBodyBytes));
+  }
+  if (code == CURLE_ABORTED_BY_CALLBACK) {
+    return make_failure("the connection was closed without a response");
   }
   if (code != CURLE_OK) {
     return make_failure(error_text_[0] == '\0' ? curl_easy_strerror(code) : error_text_.data());

@@ -31,11 +31,14 @@ class Transfer {
  private:
   void add_header(const std::string& name, const std::string& value);
   static CURLcode configure_tls(CURL* handle, void* ssl_context, void* transfer);
+  static int refuse_repetition(void* transfer, char* server_address, char* local_address, int server_port,
+                               int local_port);
   static std::size_t append_body(char* data, std::size_t element_size, std::size_t size, void* transfer);
 
   HttpCall call_;
   const TlsContext& tls_context_;
   Role server_role_;
+  bool is_sent_ = false;
   HttpResponse response_;
   std::string validation_error_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};

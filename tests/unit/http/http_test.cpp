@@ -65,6 +65,26 @@ class HttpTest : public testing::Test {
   std::optional<HttpClient> client_{std::in_place, loop_, Role::kController};
 };
 
+// libcurl repeats a request whose reused connection closes without a response.
+TEST_F(HttpTest, RepeatsOnlyAReadAfterItsReusedConnectionCloses) {
+  for (const std::string method : {"GET", "PUT", "POST", "DELETE"}) {
+    server_->add_deferred_route(method, "/closing", [this](const HttpRequest&, const HttpReply& reply) {
+      replies_.push_back(reply);
+    });
+    ASSERT_EQ(send({.target = "/unknown"}).response.status, 404);
+    replies_.clear();
+    start_call({.method = method, .target = "/closing"});
+    ASSERT_TRUE(loop_.run_until([this] { return !replies_.empty(); }, 20s));
+    server_.emplace(loop_, address_);
+    const HttpResult result = wait_for_result();
+    if (method == "GET") {
+      EXPECT_EQ(result.response.status, 404) << result.error;
+    } else {
+      EXPECT_THAT(result.error, HasSubstr("closed without a response")) << method;
+    }
+  }
+}
+
 TEST_F(HttpTest, CarriesEveryPartOfARequestAndResponse) {
   const std::string body("binary\0\xff", 8);
   const HttpResult result = send(
