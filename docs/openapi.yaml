@@ -33,7 +33,7 @@ paths:
       parameters:
         - name: search
           in: query
-          description: Selects `streams` by stream ID, or by a part of the creator ID or the primary's name
+          description: Selects `streams` by a part of the stream ID, the creator ID, the primary's name or `state_text`
           schema: {type: string}
       responses:
         '200':
@@ -627,9 +627,10 @@ components:
           description: The searched creator's stream, and up to 51 of the oldest other matches
           items:
             type: object
-            required: [stream_id, creator_id, primary, state]
+            required: [stream_id, creator_id, primary, state, state_text]
             properties:
-              state: {enum: [live, shed, waiting, no_relay]}
+              state: {enum: [live, idle, shed, waiting, no_relay], description: An `idle` stream has had no frame for 2 s}
+              state_text: {type: string, description: As the page shows it}
         ready_relays: {type: array, items: {type: string}, description: Node names}
         relay_streams:
           type: object

@@ -1,6 +1,7 @@
 """The status page in Chromium."""
 import base64
 import hashlib
+import signal
 import socket
 import struct
 import subprocess
@@ -234,19 +235,88 @@ def test_undo_removes_only_the_override_that_the_page_has_set(cluster, browser):
     wait_for_outcome(browser, "force-black 2: done")
     cluster.run_command("admin", "force-black", 2)
     undo_button.click()
-    wait_for_outcome(browser, "Undo force-black 2: NOT confirmed, because the overrides have changed")
+    wait_for_outcome(browser, "Undo force-black 2: NOT done, because another operator has set this")
 
     force_black(browser, 3)
     wait_for_outcome(browser, "force-black 3: done")
     undo_button.click()
     wait_for_outcome(browser, "Undo force-black 3: done")
-    assert "Undo force-black 2: NOT confirmed" in get_text(browser, "outcome")
+    assert "Undo force-black 2: NOT done" in get_text(browser, "outcome")
 
     find_button(browser, "overrides", "Undo force black 1").send_keys(Keys.ENTER)
     cluster.run_command("admin", "force-black", 1)
     browser.find_element(By.ID, "confirm").click()
-    wait_for_outcome(browser, "Undo force-black 1: NOT confirmed")
+    wait_for_outcome(browser, "Undo force-black 1: NOT done, because another operator")
     assert list_override_targets(cluster) == ["1", "2"]
+
+
+def test_refused_undo_names_the_other_operator_and_stays_refused(cluster, browser):
+    controller = find_follower(cluster)
+    open_page(cluster, browser, controller)
+    force_black(browser, 1)
+    wait_for_outcome(browser, "force-black 1: done")
+    cluster.run_command("admin", "force-black", 9)
+    browser.find_element(By.ID, "undo").click()
+    wait_for_outcome(browser, "Undo force-black 1: NOT done, because other overrides changed")
+    force_black(browser, 2)
+    wait_for_outcome(browser, "force-black 2: done")
+    cluster.run_command("admin", "force-black", 2)
+    browser.find_element(By.ID, "undo").click()
+    wait_for_outcome(browser, "Undo force-black 2: NOT done, because another operator")
+    outcome = get_text(browser, "outcome-text")
+
+    controller.kill()
+    wait_until(lambda: controller.http_address not in browser.current_url)
+    for creator, is_foreign in ((1, False), (2, True), (9, True)):
+        find_button(browser, "overrides", f"Undo force black {creator}").send_keys(Keys.ENTER)
+        assert ("Another operator" in get_text(browser, "question")) == is_foreign
+        press_keys(browser, Keys.ESCAPE)
+    assert get_text(browser, "outcome-text") == outcome
+    assert list_override_targets(cluster) == ["1", "2", "9"]
+
+
+def lose_next_change(browser, is_delivered):
+    """Make the page's next PUT or DELETE fail as after a reset connection."""
+    browser.execute_script("""
+        const [isDelivered] = arguments, originalFetch = fetch;
+        window.fetch = async (path, options) => {
+          if (!["PUT", "DELETE"].includes(options.method)) {
+            return originalFetch(path, options);
+          }
+          window.fetch = originalFetch;
+          if (isDelivered) {
+            await originalFetch(path, options);
+          }
+          throw new TypeError("the connection was reset");
+        };""", is_delivered)
+
+
+def test_unanswered_change_is_resolved_from_the_list_and_outlasts_a_reload(cluster, browser):
+    open_page(cluster, browser, cluster.controllers[0])
+    lose_next_change(browser, is_delivered=True)
+    force_black(browser, 1)
+    wait_for_outcome(browser, "force-black 1: done")
+
+    lose_next_change(browser, is_delivered=False)
+    find_button(browser, "overrides", "Undo force black 1").send_keys(Keys.ENTER)
+    browser.find_element(By.ID, "confirm").click()
+    wait_for_outcome(browser, "Undo force-black 1: NOT confirmed")
+    lose_next_change(browser, is_delivered=False)
+    force_black(browser, 2)
+    wait_for_outcome(browser, "force-black 2: NOT confirmed")
+    browser.refresh()
+    wait_for_outcome(browser, "Undo force-black 1: NOT confirmed")
+    cluster.run_command("admin", "force-black", 1)
+    wait_for_outcome(browser, "Undo force-black 1: NOT done, because another operator")
+    assert "force-black 2: NOT confirmed" in get_text(browser, "outcome")
+    assert list_override_targets(cluster) == ["1"]
+
+    force_black(browser, 3)
+    wait_for_outcome(browser, "force-black 3: done")
+    lose_next_change(browser, is_delivered=True)
+    browser.find_element(By.ID, "undo").click()
+    wait_for_outcome(browser, "Undo force-black 3: done")
+    assert list_override_targets(cluster) == ["1"]
 
 
 def test_creator_id_is_neither_shortened_nor_clipped(cluster, browser):
@@ -258,7 +328,7 @@ def test_creator_id_is_neither_shortened_nor_clipped(cluster, browser):
     field = browser.find_element(By.ID, "creator")
     assert field.get_property("scrollWidth") <= field.get_property("clientWidth")
     force_black(browser, "1" * 20)
-    wait_for_outcome(browser, "NOT confirmed, because the creator ID must be")
+    wait_for_outcome(browser, "NOT done, because the creator ID must be")
     assert list_override_targets(cluster) == [creator]
 
 
@@ -339,6 +409,34 @@ def test_streams_are_not_live_without_relays(cluster, browser):
     wait_until(lambda: get_first_finding(browser) == "No relay is ready.")
 
 
+def list_stream_rows(browser):
+    return browser.execute_script("return [...document.querySelectorAll('#streams tr')]"
+                                  ".map((row) => [...row.cells].slice(0, 3).map((cell) => cell.textContent))")
+
+
+def test_stream_without_frames_is_not_live(cluster, browser):
+    publisher = start_admitted_publisher(cluster, 1)
+    start_admitted_publisher(cluster, 2)
+    open_page(cluster, browser, cluster.find_leader())
+    for signal_number, state in ((signal.SIGSTOP, "no frames from its publisher"), (signal.SIGCONT, "live")):
+        wait_until(lambda: len(list_stream_rows(browser)) == 2 and "yet" not in get_text(browser, "streams"))
+        publisher.send_signal(signal_number)
+        wait_until(lambda: [row[:2] for row in list_stream_rows(browser)] == [["1", state], ["2", "live"]])
+
+
+def test_search_finds_states_and_parts_of_ids(cluster, browser):
+    for creator in (71, 82):
+        start_admitted_publisher(cluster, creator)
+    open_page(cluster, browser, find_follower(cluster))
+    cluster.run_command("admin", "force-black", 82)
+    wait_until(lambda: [row[1] for row in list_stream_rows(browser)] == ["live", "black: forced"])
+    live_row, forced_row = list_stream_rows(browser)
+    for text, row in (("FORCED", forced_row), (live_row[2][1:], live_row), ("black", forced_row)):
+        browser.find_element(By.ID, "search").send_keys(Keys.CONTROL, "a", Keys.NULL, text)
+        wait_until(lambda: list_stream_rows(browser) == [row], description=text)
+        assert ("82" in get_text(browser, "overrides")) == (row is forced_row)
+
+
 def test_first_finding_blames_workers_that_echo(cluster, browser):
     start_admitted_publisher(cluster, 1)
     open_page(cluster, browser, cluster.find_leader())
@@ -383,7 +481,7 @@ def test_token_that_expires_during_a_confirmation_is_reported_as_expired(cluster
     find_button(browser, "relays", "Drain relay-0").send_keys(Keys.ENTER)
     wait_until(lambda: "has expired" in get_text(browser, "error"))
     browser.find_element(By.ID, "confirm").click()
-    wait_for_outcome(browser, "NOT confirmed")
+    wait_for_outcome(browser, "NOT done")
     assert "has expired" in get_text(browser, "error")
 
 

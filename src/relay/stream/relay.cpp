@@ -11,6 +11,7 @@
 #include "protocol/relay_links.h"
 #include "relay/stream/client_session.h"
 #include "relay/stream/ejection.h"
+#include "relay/stream/idle_streams.h"
 #include "relay/stream/overload_guard.h"
 
 namespace privacy_relay::relay {
@@ -235,6 +236,7 @@ class Relay::Server : private ControllerLinks::Observer {
     if (context_.runtime.now() >= next_stream_list_time_) {
       next_stream_list_time_ = context_.runtime.now() + kStreamListPeriod;
       streams_.list_streams(load_);
+      idle_streams_.fill_load(streams_, options_.endpoint.address(), context_.runtime.now(), load_);
     }
     links_.broadcast(MessageType::kRelayLoad, load_);
     load_.clear_stream_ids();
@@ -259,6 +261,7 @@ class Relay::Server : private ControllerLinks::Observer {
 
   Ejection ejection_{kReadinessPeriod};
   wire::RelayLoad load_;
+  IdleStreams idle_streams_;
   TimePoint next_stream_list_time_ = TimePoint::min();
   RelayHealth reported_health_ = RelayHealth::kHealthy;
   bool has_been_ready_ = false;

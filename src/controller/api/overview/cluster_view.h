@@ -5,6 +5,7 @@
 
 #include "controller/api/overview/frame_rates.h"
 #include "controller/api/overview/node_roster.h"
+#include "controller/api/overview/stream_rows.h"
 #include "controller/status.h"
 #include "store/client/store_monitor.h"
 
@@ -28,7 +29,7 @@ struct ClusterView {
   std::vector<ControllerHealth> controllers;
   store::StoreHealth store;
   std::vector<RelaySummary> relays;
-  std::vector<StreamSummary> streams;  // Those that a request searched for.
+  std::vector<StreamRow> streams;  // Those that a request searched for.
   std::vector<MissingNode> missing_nodes;
   FrameRates frame_rates;
 };

@@ -71,15 +71,12 @@ std::string format_overview(const ClusterView& view) {
     body["missing_nodes"].push_back(
         {{"role", missing.node.role}, {"name", missing.node.name}, {"absent_seconds", missing.absence / 1s}});
   }
-  for (const StreamSummary& stream : view.streams) {
-    const wire::Placement& placement = stream.assignment.placement();
-    body["streams"].push_back({{"stream_id", std::to_string(placement.stream_id())},
-                               {"creator_id", std::to_string(placement.creator_id())},
-                               {"primary", placement.primary().node_name()},
-                               {"state", !stream.has_live_relay ? "no_relay"
-                                         : stream.is_shed       ? "shed"
-                                         : stream.is_active     ? "live"
-                                                                : "waiting"}});
+  for (const StreamRow& stream : view.streams) {
+    body["streams"].push_back({{"stream_id", stream.stream_id},
+                               {"creator_id", stream.creator_id},
+                               {"primary", stream.primary_name},
+                               {"state", stream.state},
+                               {"state_text", stream.state_text}});
   }
   for (const RelaySummary& relay : view.relays) {
     if (relay.is_ready) {

@@ -1,7 +1,5 @@
 #include "controller/api/overview/overview_service.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "controller/api/admin_routes.h"
@@ -12,35 +10,6 @@ namespace privacy_relay::controller::overview {
 namespace {
 
 constexpr Duration kSamplePeriod = 1s;
-// One more than the page shows, which tells it that there are others.
-constexpr std::size_t kMaxStreamCount = 51;
-
-// Returns the stream of the creator `search`, and then the oldest with that ID, or whose creator or primary
-// contains it.
-std::vector<StreamSummary> find_streams(const Controller& controller, const std::string& search) {
-  std::vector<StreamSummary> matches;
-  const std::string lowercase_search = absl::AsciiStrToLower(search);
-  StreamId last_stream{};
-  for (bool has_more = true; has_more;) {
-    std::vector<StreamSummary> streams = controller.list_streams(last_stream, kMaxStreamCount);
-    has_more = streams.size() == kMaxStreamCount && !search.empty();
-    for (StreamSummary& stream : streams) {
-      const wire::Placement& placement = stream.assignment.placement();
-      last_stream = StreamId{placement.stream_id()};
-      const std::string creator = std::to_string(placement.creator_id());
-      if (creator == search) {
-        matches.insert(matches.begin(), std::move(stream));
-      } else if (matches.size() < kMaxStreamCount &&
-                 (absl::StrContains(creator, search) ||
-                  absl::StrContains(absl::AsciiStrToLower(placement.primary().node_name()),
-                                    lowercase_search) ||
-                  std::to_string(placement.stream_id()) == search)) {
-        matches.push_back(std::move(stream));
-      }
-    }
-  }
-  return matches;
-}
 
 }  // namespace
 
@@ -116,9 +85,9 @@ ClusterView OverviewService::get_view(const std::string& stream_search) const {
                    .controllers = controller_monitor_.get_controllers(),
                    .store = store_monitor_.get_health(),
                    .relays = controller_.list_relays(),
-                   .streams = find_streams(controller_, stream_search),
                    .missing_nodes = roster_.list_missing_nodes(),
                    .frame_rates = frame_rate_meter_.get_rates()};
+  view.streams = find_stream_rows(controller_, view.relays, stream_search);
   const registry::RegistryStatus registry = controller_.get_registry().get_status();
   ControllerHealth& own = view.controllers[controller_index_];
   own = {.http_address = own.http_address,

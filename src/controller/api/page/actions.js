@@ -1,11 +1,7 @@
 // Overrides, with confirmation and undo.
+import { sendChange } from "/changes.js";
 import { getElement, setText } from "/dom.js";
-import { showConfirmedChange, showUnconfirmedChange, UNKNOWN_OUTCOME_TEXT } from "/outcome.js";
-import { sendRequest } from "/session.js";
-
-// A change can wait for a relay's lease to expire.
-const CHANGE_TIMEOUT_MS = 30000;
-const PRECONDITION_FAILED_STATUS = 412;
+import { createOverrideId, isOwnOverride } from "/outcome.js";
 
 const OVERRIDES = {
   "force-black": {
@@ -27,8 +23,8 @@ const OVERRIDES = {
 };
 
 const LAST_RELAY_TEXT = "no other relay is ready, so this one keeps its streams, and new streams are refused.";
+const FOREIGN_OVERRIDE_TEXT = " Another operator, page or command has set this override.";
 
-let refreshTables = null;
 let readyRelayNames = [];
 
 export function setReadyRelays(names) {
@@ -36,11 +32,6 @@ export function setReadyRelays(names) {
 }
 
 const isLastRelayDrain = (kind, target) => kind === "drain-relay" && readyRelayNames?.every((name) => name === target);
-
-// `callback` runs after each change, so that the buttons have the new version of the overrides.
-export function setRefreshCallback(callback) {
-  refreshTables = callback;
-}
 
 // Replaces "*". A function as the replacement keeps "$" in `value` literal.
 const fillTemplate = (template, value) => template.replace("*", () => value);
@@ -54,38 +45,34 @@ function askForConfirmation(question, label) {
   return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue === "confirm"); });
 }
 
-// `makeUndo` gets the response's body, and returns the function that undoes the change, if there is one.
-// `describeSuccess` may return a replacement for "done.". `outageAdvice` follows an unknown outcome.
-async function sendChange(description, method, path, { makeUndo, describeSuccess, outageAdvice = "" } = {}) {
-  showUnconfirmedChange(description);
-  try {
-    const body = await (await sendRequest(path, { method, timeoutMs: CHANGE_TIMEOUT_MS })).json();
-    await refreshTables();
-    showConfirmedChange(description, makeUndo?.(body), describeSuccess?.());
-  } catch (error) {
-    const advice = error.status === PRECONDITION_FAILED_STATUS ? "Check the list of overrides, and undo it there." :
-      error.status < 500 ? "" : UNKNOWN_OUTCOME_TEXT + outageAdvice;
-    showUnconfirmedChange(description, `NOT confirmed, because ${error.message}. ${advice}`);
-  }
-}
-
 const makeOverridePath = (kind, target) => `/v1/${fillTemplate(OVERRIDES[kind].path, encodeURIComponent(target))}`;
 
 // It fails if the overrides have changed since `version`, so it cannot remove one that was set later.
-const removeOverride = (kind, target, version) =>
-  sendChange(`Undo ${kind} ${target}`, "DELETE", `${makeOverridePath(kind, target)}?expected_version=${version}`);
-
-const setOverride = (kind, target) => sendChange(`${kind} ${target}`, "PUT", makeOverridePath(kind, target), {
-  makeUndo: ({ undo_version: version }) => version ? () => removeOverride(kind, target, version) : null,
-  describeSuccess: () => isLastRelayDrain(kind, target) ? `set, but ${LAST_RELAY_TEXT}` : undefined,
-  outageAdvice: kind === "force-black" ?
-    ` The command "privacy-relay admin force-black ${target}" also works without the controllers and the store.` : "",
+const removeOverride = (kind, target, { version, fingerprint }) => sendChange({
+  description: `Undo ${kind} ${target}`, method: "DELETE", key: `${kind} ${target}`, version, fingerprint,
+  path: `${makeOverridePath(kind, target)}?expected_version=${version}`,
 });
 
-// Returns the button that sets the override. With `version`, the version of a list that has the override, the button
-// removes it.
-export function makeOverrideAction(kind, target, version = null) {
-  const isSet = version !== null;
+function setOverride(kind, target) {
+  const overrideId = createOverrideId();
+  // The list has a creator ID without leading zeros.
+  const listedTarget = kind === "force-black" ? target.replace(/^0+(?=.)/, "") : target;
+  return sendChange({
+    description: `${kind} ${target}`, method: "PUT", key: `${kind} ${listedTarget}`,
+    path: `${makeOverridePath(kind, target)}?override_id=${overrideId}`,
+  }, {
+    makeUndo: ({ undo_version: version, target: storedTarget }) =>
+      version ? () => removeOverride(kind, storedTarget, { version, fingerprint: overrideId }) : null,
+    describeSuccess: () => isLastRelayDrain(kind, target) ? `set, but ${LAST_RELAY_TEXT}` : undefined,
+    outageAdvice: kind === "force-black" ?
+      ` The command "privacy-relay admin force-black ${target}" also works without the controllers and the store.` : "",
+  });
+}
+
+// Returns the button that sets the override. With `entry`, the `version` of a list that has the override and its
+// `fingerprint` there, the button removes it.
+export function makeOverrideAction(kind, target, entry = null) {
+  const isSet = entry !== null;
   const { label, effect, undoEffect } = OVERRIDES[kind];
   const text = isSet ? `Undo ${label.toLowerCase()}` : label;
   return {
@@ -93,8 +80,9 @@ export function makeOverrideAction(kind, target, version = null) {
     text,
     async run() {
       const setEffect = isLastRelayDrain(kind, target) ? `Relay * will be drained, but ${LAST_RELAY_TEXT}` : effect;
-      if (await askForConfirmation(fillTemplate(isSet ? undoEffect : setEffect, target), text)) {
-        await (isSet ? removeOverride(kind, target, version) : setOverride(kind, target));
+      const warning = isSet && !isOwnOverride(entry.fingerprint) ? FOREIGN_OVERRIDE_TEXT : "";
+      if (await askForConfirmation(fillTemplate(isSet ? undoEffect : setEffect, target) + warning, text)) {
+        await (isSet ? removeOverride(kind, target, entry) : setOverride(kind, target));
       }
     },
   };
@@ -105,7 +93,10 @@ export const makeForgetAction = ({ role, name }) => ({
   text: "Forget",
   async run() {
     if (await askForConfirmation(`The ${role} ${name} will no longer be reported as missing.`, "Forget")) {
-      await sendChange(`Forget ${name}`, "DELETE", `/v1/missing-nodes/${role}/${encodeURIComponent(name)}`);
+      await sendChange({
+        description: `Forget ${name}`, method: "DELETE", node: `${role} ${name}`,
+        path: `/v1/missing-nodes/${role}/${encodeURIComponent(name)}`,
+      });
     }
   },
 });

@@ -1,6 +1,6 @@
 // The admin token, requests to this controller, and the move to another controller.
 import { getElement, setText } from "/dom.js";
-import { listUnconfirmedChanges, showUnconfirmedChange, UNKNOWN_OUTCOME_TEXT } from "/outcome.js";
+import { exportOutcomes, importOutcomes } from "/outcome.js";
 
 const REQUEST_TIMEOUT_MS = 2500;
 const MAX_TOKEN_LENGTH = 2048;
@@ -64,7 +64,7 @@ export const fetchJson = async (path) => (await sendRequest(path)).json();
 
 export const makePageUrl = (address) => `https://${address}/#${new URLSearchParams([
   ["token", sessionStorage.token], ["search", getElement("search").value], ["creator", getElement("creator").value],
-  ...listUnconfirmedChanges().map((description) => ["unconfirmed", description]),
+  ["outcomes", exportOutcomes()],
 ])}`;
 
 // Loads the page from the first of `addresses` that answers. Does nothing if none does.
@@ -84,14 +84,15 @@ function readFragment() {
   if (parameters.get("creator")) {
     Object.assign(getElement("creator"), { value: parameters.get("creator") }).dispatchEvent(new Event("input"));
   }
-  for (const description of parameters.getAll("unconfirmed")) {
-    showUnconfirmedChange(description, `NOT confirmed by the previous controller. ${UNKNOWN_OUTCOME_TEXT}`);
-  }
   signIn(parameters.get("token") ?? sessionStorage.token ?? "");
   history.replaceState(null, "", location.pathname);
+  return parameters;
 }
 
-readFragment();
+const outcomes = readFragment().get("outcomes") ?? sessionStorage.outcomes;
+if (outcomes) {
+  importOutcomes(outcomes);
+}
 addEventListener("hashchange", readFragment);
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,5 +1,5 @@
 // The verdict, the figures and their age.
-import { setRefreshCallback } from "/actions.js";
+import { resolveUnknownChanges, setRefreshCallback } from "/changes.js";
 import { formatInteger, getElement, renderList, setText } from "/dom.js";
 import { hasSelection, refreshPicture, selectCreator } from "/picture.js";
 import { fetchJson, hasToken, makePageUrl, moveToController, showError } from "/session.js";
@@ -80,6 +80,7 @@ async function refreshStatus() {
     renderFigures(overview);
     renderTables({ overview, workers, relays, ...overrideList });
     renderVerdict();
+    resolveUnknownChanges(overview, overrideList);
     if (!hasSelection() && overview.streams.length) {
       selectCreator(overview.streams[0].creator_id);
     }

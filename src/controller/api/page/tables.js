@@ -7,8 +7,6 @@ const MAX_ROW_COUNT = 50;
 const DENSE_WORKER_COUNT = 500;
 // Rows are listed in this order, so that the row limit never hides a faulty worker.
 const WORKER_STATES = ["missing", "quarantined", "probation", "draining", "healthy"];
-const STREAM_STATES = { live: "live", shed: "black: no capacity", waiting: "no publisher yet",
-  no_relay: "unknown: its relay does not report" };
 const QUARANTINE_CAUSES = {
   wrong_canary: "wrong answer to a canary",
   canary_timeouts: "canaries timed out",
@@ -18,7 +16,7 @@ const QUARANTINE_CAUSES = {
 const collator = new Intl.Collator("en", { numeric: true });
 export const getSearchText = () => getElement("search").value.trim();
 const matchesSearch = (row) =>
-  row.cells.slice(0, 3).some((cell) => String(cell).toLowerCase().includes(getSearchText().toLowerCase()));
+  (row.searchTexts ?? row.cells.slice(0, 3)).some((text) => String(text).toLowerCase().includes(getSearchText().toLowerCase()));
 
 function renderRow(element, row, headers) {
   element.className = row.needsAttention ? "attention" : "";
@@ -53,9 +51,7 @@ const makeMissingRows = (overview, role, columnCount) =>
     actions: [makeForgetAction(node)],
   }));
 
-function renderStreams({ streams, admission }, makeAction, isSet) {
-  const describeState = (stream) =>
-    isSet("force-black", stream.creator_id) ? "black: forced" : STREAM_STATES[stream.state];
+function renderStreams({ streams, admission }, makeAction) {
   const makeViewAction = (creator) => ({
     key: "view",
     text: "View",
@@ -66,8 +62,8 @@ function renderStreams({ streams, admission }, makeAction, isSet) {
   });
   renderTable("streams", streams.map((stream) => ({
     key: stream.stream_id,
-    needsAttention: describeState(stream).startsWith("black") || stream.state === "no_relay",
-    cells: [stream.creator_id, describeState(stream), stream.stream_id, stream.primary],
+    needsAttention: !["live", "no publisher yet"].includes(stream.state_text),
+    cells: [stream.creator_id, stream.state_text, stream.stream_id, stream.primary],
     actions: [makeViewAction(stream.creator_id), makeAction("force-black", stream.creator_id)],
   })), admission ? undefined : "Unknown while no controller leads.");
 }
@@ -127,17 +123,19 @@ function renderControlNodes(overview) {
     [...makeRows("controller", overview.controllers), ...makeRows("store", overview.store.members)]);
 }
 
-export function renderTables({ overview, workers, relays, overrides, version, error, is_complete: isComplete }) {
+export function renderTables({ overview, workers, relays, overrides, version, fingerprints, error, is_complete: isComplete }) {
   setReadyRelays(overview.ready_relays);
   const unknownCause = error ?? (isComplete ? "" : "no relay has reported to this controller");
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
   const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
-  const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target) ? version : null);
-  renderStreams(overview, makeAction, isSet);
+  const makeAction = (kind, target) =>
+    makeOverrideAction(kind, target, isSet(kind, target) ? { version, fingerprint: fingerprints[`${kind} ${target}`] } : null);
+  renderStreams(overview, makeAction);
   renderWorkers(workers, overview, makeAction, isSet);
   renderRelays(relays, overview, makeAction);
   renderTable("overrides", overrides.map(({ kind, target }) => (
-    { key: `${kind} ${target}`, target, cells: [kind, target], actions: [makeAction(kind, target)] }
+    { key: `${kind} ${target}`, target, cells: [kind, target], actions: [makeAction(kind, target)],
+      searchTexts: [kind, target, kind === "force-black" ? "black: forced" : ""] }
   )).filter(matchesSearch));
   if (unknownCause) {
     setText("overrides-note", `${overrides.length ? "Others may be missing" : "Unknown"}, because ${unknownCause}.`);
