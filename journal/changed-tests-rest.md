@@ -7,3 +7,5 @@
 | `HoldCanaryTest.AdmissionCountsTheCanariesUnlessTheRelayIsBusy`, now `...AtEveryFrameRate` | Expects 3 dispatches, and every frame verified, at 833 instead of 1,428 frames/s | Its six workers cannot serve three dispatches at the old rate. 833 is above the deleted threshold. | The same test |
 | `raised_quorum.toml` (90 to 60 streams), `RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams` (215 to 143) | Two thirds of the streams; the limits are unchanged | A frame takes three dispatches instead of two, so the pool's load is the same. The old counts are no longer admitted. | The same tests |
 | Three cases of `test_status_page.py`: `test_undo_removes_only...`, `test_creator_id_is_neither...`, `test_token_that_expires...` | A refusal reads "NOT done" instead of "NOT confirmed" | [The page tells the two apart](page-outcomes.md) | The same tests |
+| `PredecessorTest.WaitsForARelayThatMayHaveAMajority`, now `WaitsForRelaysThatMayExtendTheHorizon` | Two of three relays are silent instead of one, and it waits 600 s instead of 200 s | With one, the wait now [ends by itself](lease-horizon.md) | `NoWriteIsAcknowledgedWhileTwoPredecessorsServeARelay`, with running predecessors |
+| `PredecessorTest.TwoReplacedControllersBothWaitForASilentRelay` | Requires a wait of 180 s instead of 200 s | The same | The same |

@@ -113,3 +113,8 @@ groups:
         expr: privacy_relay_registry_alarm == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} finds the store rolled back or unreadable"}
+      - alert: RegistryWaits
+        expr: privacy_relay_registry_waits > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} waits for silent relays, so deletions or new relays may be blocked"}

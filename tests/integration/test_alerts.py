@@ -80,6 +80,7 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
 @pytest.mark.parametrize("alert, series, healthy_values, faulty_values", [
     ("RelaySelfTestFailed", ["canary_self_test_failures_total"], ["2x40"], ["2+1x40"]),
     ("RelayEjected", ["relay_ejected"], ["0x40"], ["1x40"]),
+    ("RegistryWaits", ["registry_waits"], ["0x40"], ["1x40"]),
     ("StreamsShed", ["shed_streams"], ["0x40"], ["3x40"]),
     ("StoreNearQuota", ["store_database_bytes", "store_quota_bytes"], ["7x40", "10x40"], ["9x40", "10x40"]),
     ("StoreErasureOverdue", ["store_erasure_timestamp_seconds", "store_erasure_period_seconds"],

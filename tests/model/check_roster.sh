@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks roster.pml with Spin: the protocol must pass an exhaustive search, and each mutant must fail.
+# Checks roster.pml and horizon.pml with Spin: the protocol must pass an exhaustive search, and each mutant must fail.
 set -euo pipefail
 
 # shellcheck source=tests/model/check_model.sh
@@ -18,4 +18,15 @@ check_model fail "${three_rosters[@]}" -DMUTANT_ONE_ROSTER_IS_ENOUGH
 for mutant in NO_RELAY_JOINS_AFTER_SUCCESS JOIN_WITHOUT_ACKNOWLEDGMENT REMOVAL_IN_ONE_WRITE \
   JOIN_BEFORE_OVERRIDE_IS_STORED SUCCESS_WITHOUT_DISK STORED_OVERRIDE_IS_NOT_REPORTED DISK_DROPS_STORED_OVERRIDE; do
   check_model fail "${restarts[@]}" "-DMUTANT_$mutant"
+done
+
+model=horizon.pml
+growing_roster=(-DFIRST_ROSTER=1 -DSECOND_ROSTER=7)
+shrinking_roster=(-DFIRST_ROSTER=7 -DSECOND_ROSTER=3)
+check_model pass "${growing_roster[@]}"
+check_model pass "${shrinking_roster[@]}"
+check_model fail "${growing_roster[@]}" -DMUTANT_EARLIER_QUORUM_IS_IGNORED
+for mutant in NO_WAIT_ENDS_WITH_A_SILENT_RELAY DELEGATION_OUTLASTS_HORIZON PROOF_IS_DATED_ON_ARRIVAL \
+  ONE_RELAY_IS_A_PROOF STALE_READ_IS_A_PROOF; do
+  check_model fail "${shrinking_roster[@]}" "-DMUTANT_$mutant"
 done

@@ -46,6 +46,9 @@ LeaseGroups::LeaseGroups(Runtime& runtime, store::Store& store, const RegistryOp
       fence_counter_(metrics.add_counter("registry_fences_total", "Revocations of group leases.")),
       member_gauge_(metrics.add_gauge("registry_group_members", "Relays in the current lease group.")),
       group_gauge_(metrics.add_gauge("registry_groups", "Lease groups: the current one and unfenced ones.")),
+      wait_gauge_(metrics.add_gauge("registry_waits", "Waits for silent relays, which `status` names.")),
+      // The margin covers the usual age of a proof, so that only an outage shortens a delegation.
+      horizon_(options.max_outage + 2 * options.lease),
       relays_(2 * kFenceLagPeriods),
       stored_groups_(
           runtime, store, options, [this](const auto& record) { load_groups(record); },
@@ -79,13 +82,14 @@ void LeaseGroups::load_groups(const wire::StoredLeaseGroups& record) {
   history_.start_group(selected_members_, first_serial_, TimePoint::max());
   history_.update(runtime_.now(), 0);
   roster_.load_roster(planned_roster_, first_serial_);
-  predecessor_.load_relays(record, options_);
+  predecessor_.load_record(record, options_);
   store_groups();
 }
 
 void LeaseGroups::on_stored() {
   is_delegating_ = true;
   roster_.set_stored_roster(planned_roster_);
+  horizon_.add_proof(stored_groups_.get_confirmation_time());
   send_fences();
 }
 
@@ -108,10 +112,12 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
   relays_.record_request(connection, serial_, runtime_.now() + options_.lease);
   const std::string& identity = relays_.find_relay(connection)->identity;
   std::erase(departed_relays_, identity);
-  if (predecessor_.is_refused_by(request.replaced_process_ids())) {
-    predecessor_.remove_relay(identity);
+  predecessor_.record_refusal(identity, request.replaced_process_ids());
+  if (request.has_accepted_grant_time()) {
+    relays_.find_relay(connection)->accepted_grant_time =
+        std::min(TimePoint(Duration(request.accepted_grant_time())), runtime_.now());
   }
-  if (is_admitted(connection)) {
+  if (is_delegating_ && roster_.is_admitted(identity)) {
     last_grant_serial_ = serial_;
     relays_.find_relay(connection)->last_grant_serial = serial_;
     may_replace_roster_ = false;
@@ -123,17 +129,20 @@ bool LeaseGroups::add_request(Connection& connection, const wire::LeaseRequest& 
 
 bool LeaseGroups::is_admitted(const Connection& connection) const {
   const RelayList::Relay* relay = relays_.find_relay(connection);
-  return is_delegating_ && relay != nullptr && roster_.is_admitted(relay->identity);
+  return is_delegating_ && relay != nullptr && roster_.is_admitted(relay->identity) &&
+         runtime_.now() + options_.lease <= horizon_.get_time();
 }
 
 void LeaseGroups::add_delegation(wire::LeaseGrant& grant) const {
+  grant.set_grant_time(runtime_.now().time_since_epoch().count());
   grant.set_process_id(stored_groups_.get_process_id());
   *grant.mutable_replaced_process_ids() = predecessor_.get_process_ids();
   grant.mutable_replaced_process_ids()->MergeFrom(stored_groups_.get_peer_replaced_ids());
   wire::LeaseDelegation& delegation = *grant.mutable_delegation();
   delegation.set_controller_index(static_cast<std::uint32_t>(options_.controller_index));
   delegation.set_serial(serial_);
-  delegation.set_duration_ms(to_wire_milliseconds(options_.max_outage));
+  delegation.set_duration_ms(
+      static_cast<std::uint32_t>(std::min(options_.max_outage, horizon_.get_time() - runtime_.now()) / 1ms));
   delegation.set_roster_version(roster_.get_version());
   *delegation.mutable_members() = {get_members().begin(), get_members().end()};
 }
@@ -319,12 +328,17 @@ std::vector<std::string> LeaseGroups::describe_waits() const {
                     longest_wait / 1s, fmt::join(silent_addresses, ", ")));
   }
   if (const RelaySet& relays = predecessor_.get_relays(); !relays.empty()) {
+    const std::optional<TimePoint> horizon = predecessor_.get_horizon();
     waits.push_back(
         fmt::format("its previous process had another state_directory, and may still grant leases to {} "
                     "relays, such as the "
-                    "one at {}. Once that process has stopped for good, start this one with --replaces {}",
+                    "one at {}{}. Once that process has stopped for good, start this one with --replaces {}",
                     relays.size(), get_relay_address(*relays.begin()),
+                    horizon ? fmt::format(", for up to {} s", (*horizon - runtime_.now()) / 1s) : "",
                     options_.controller_addresses[options_.controller_index]));
+  }
+  if (is_delegating_ && runtime_.now() + options_.lease > horizon_.get_time()) {
+    waits.emplace_back("it grants no lease until it reaches the store, because it may have been replaced");
   }
   const auto joining_count = std::ranges::count_if(relays_.get_relays(), [this](const auto& entry) {
     return relays_.is_responsive(entry.second, serial_) && !roster_.is_admitted(entry.first);
@@ -378,6 +392,7 @@ void LeaseGroups::advance_serial() {
       stored_groups_.check_record();
     }
   }
+  update_horizons();
   select_group();
   // An earlier group is fenced at once, while enough of its members can still answer.
   for (const GroupHistory::Group& group : history_.get_groups()) {
@@ -392,6 +407,16 @@ void LeaseGroups::advance_serial() {
   send_fences();
   member_gauge_.Set(static_cast<double>(get_members().size()));
   group_gauge_.Set(static_cast<double>(history_.get_groups().size()));
+  wait_gauge_.Set(static_cast<double>(describe_waits().size()));
+}
+
+void LeaseGroups::update_horizons() {
+  predecessor_.update(runtime_.now());
+  horizon_.add_proof(stored_groups_.get_confirmation_time());
+  horizon_.add_relay_proof(relays_, roster_);
+  if (horizon_.get_proof_time() + options_.lease < runtime_.now()) {
+    stored_groups_.confirm_record();
+  }
 }
 
 void LeaseGroups::select_group() {
@@ -420,9 +445,10 @@ void LeaseGroups::store_groups() {
       std::max(options_.max_outage, has_earlier_leases ? earlier_delegation_ : Duration())));
   record.set_deployment_id(options_.deployment_id);
   record.set_disk_id(options_.disk_id);
-  *record.mutable_replaced_process_ids() = predecessor_.get_process_ids();
   *record.mutable_roster() = planned_roster_;
-  *record.mutable_predecessor_relays() = {predecessor_.get_relays().begin(), predecessor_.get_relays().end()};
+  record.mutable_horizon_rule()->set_quorum(LeaseHorizon::get_quorum(roster_.get_stored_roster()));
+  record.mutable_horizon_rule()->set_duration_ms(to_wire_milliseconds(horizon_.get_duration()));
+  predecessor_.fill_record(record);
   for (const std::string& identity : departed_relays_) {
     if (!roster_.is_admitted(identity) &&
         !std::ranges::binary_search(planned_roster_.admitted_relays(), identity)) {

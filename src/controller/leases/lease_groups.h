@@ -5,6 +5,7 @@
 #include <string>
 
 #include "controller/leases/group_history.h"
+#include "controller/leases/lease_horizon.h"
 #include "controller/leases/peer_rosters.h"
 #include "controller/leases/predecessor_guard.h"
 #include "controller/leases/relay_list.h"
@@ -86,6 +87,7 @@ class LeaseGroups {
   [[nodiscard]] GroupMembers list_silent_members(const GroupHistory::Group& group) const;
   [[nodiscard]] bool is_fence_blocked(const GroupHistory::Group& group) const;
   void advance_serial();
+  void update_horizons();
   void plan_roster(bool has_earlier_grants);
   [[nodiscard]] EndpointsByIdentity list_member_candidates() const;
   [[nodiscard]] bool has_lease_ended(const RelayList::Relay& relay) const;
@@ -109,6 +111,7 @@ class LeaseGroups {
   prometheus::Counter& fence_counter_;
   prometheus::Gauge& member_gauge_;
   prometheus::Gauge& group_gauge_;
+  prometheus::Gauge& wait_gauge_;
 
   GroupHistory history_;
   GroupMembers selected_members_;  // They become the current group once they are in the store.
@@ -126,6 +129,7 @@ class LeaseGroups {
   bool may_replace_roster_ = false;
   std::vector<std::string> departed_relays_;  // See StoredLeaseGroups.
   PredecessorGuard predecessor_;
+  LeaseHorizon horizon_;
   wire::StoredRoster planned_roster_;  // It becomes roster_ once it is in the store.
   bool is_roster_plan_due_ = true;
   std::uint64_t last_grant_serial_ = 0;  // No grant has a higher one.

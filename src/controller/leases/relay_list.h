@@ -23,6 +23,7 @@ class RelayList {
     std::uint64_t last_serial = 0;
     std::uint64_t last_grant_serial = 0;  // 0 if it has only waited for its admission.
     TimePoint lease_expiry = TimePoint::min();
+    TimePoint accepted_grant_time = TimePoint::min();  // When the last grant that it has accepted was sent.
     std::deque<std::uint64_t> unanswered_roster_versions;  // Of the fences on `connection`, oldest first.
   };
 

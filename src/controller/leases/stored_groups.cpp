@@ -22,6 +22,8 @@ wire::StoredLeaseGroups merge_records(const wire::StoredLeaseGroups& known,
   *merged.mutable_direct_overrides() = stored.direct_overrides();
   merged.MergeFrom(known);
   merged.clear_departed_relays();  // A relay of either list may have returned to the other process.
+  merged.clear_horizon_rule();     // Each process may confirm its record in a store of its own.
+  merged.clear_predecessor_horizon_rule();
   merged.set_start_count(std::max(known.start_count(), stored.start_count()));
   merged.set_longest_group_lease_ms(
       std::max(known.longest_group_lease_ms(), stored.longest_group_lease_ms()));
@@ -44,6 +46,7 @@ StoredGroups::StoredGroups(Runtime& runtime, store::Store& store, const Registry
       store_(store),
       key_(get_groups_key(options.controller_index)),
       reads_{{.begin_key = key_}},
+      barrier_key_(get_barrier_key(options.controller_index)),
       local_record_(options.local_record),
       on_read_(std::move(on_read)),
       on_stored_(std::move(on_stored)),
@@ -94,6 +97,20 @@ void StoredGroups::check_record() {
   });
 }
 
+// The write takes the condition through consensus. A read could come from a member that is cut off too.
+void StoredGroups::confirm_record() {
+  if (!is_stored() || std::exchange(is_confirming_, true)) {
+    return;
+  }
+  execute_guarded(store_, lifetime_, {.conditions = {{key_, key_revision_}}, .puts = {{barrier_key_, ""}}},
+                  [this, request_time = runtime_.now()](const store::StoreResult& result) {
+                    is_confirming_ = false;
+                    if (result.error.empty() && result.conditions_held) {
+                      confirmation_time_ = std::max(confirmation_time_, request_time);
+                    }
+                  });
+}
+
 void StoredGroups::read_peer_records(const store::StoreResult& result) {
   for (std::size_t index = 1; index < result.ranges.size(); ++index) {
     wire::StoredLeaseGroups record;
@@ -126,11 +143,11 @@ void StoredGroups::write_value() {
                   {.conditions = {{key_, key_revision_}},
                    .puts = {{key_, record_ ? record_->SerializeAsString() : ""}},
                    .reads = reads_},
-                  [this, write_count = record_ ? record_->write_count() : 0](
-                      const store::StoreResult& result) { on_result(result, write_count); });
+                  [this, write_count = record_ ? record_->write_count() : 0, request_time = runtime_.now()](
+                      const store::StoreResult& result) { on_result(result, write_count, request_time); });
 }
 
-void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t write_count) {
+void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t write_count, TimePoint request_time) {
   if (!result.error.empty() || needs_read_) {
     retry_timer_->arm_at(runtime_.now() + kRetryDelay);
     return;
@@ -156,6 +173,7 @@ void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t wri
     return;
   }
   is_writing_ = false;
+  confirmation_time_ = request_time;
   if (local_record_ != nullptr) {
     local_record_->record_groups(*record_);
   }

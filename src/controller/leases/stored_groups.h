@@ -34,6 +34,10 @@ class StoredGroups {
   void set_record(wire::StoredLeaseGroups record);
   // Reads the stored record, which may set get_refusal().
   void check_record();
+  // Advances get_confirmation_time(), if the store answers.
+  void confirm_record();
+  // The store had this process's record at this time or later.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   // Not empty once a later process with another disk has written the record. Nothing is written after that.
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
   // True if the store has the record of the last set_record(), and no other write of this process can commit.
@@ -45,7 +49,7 @@ class StoredGroups {
  private:
   void read_peer_records(const store::StoreResult& result);
   void write_value();
-  void on_result(const store::StoreResult& result, std::uint64_t write_count);
+  void on_result(const store::StoreResult& result, std::uint64_t write_count, TimePoint request_time);
   void detect_replacement(const wire::StoredLeaseGroups& stored);
   void load_record(const wire::StoredLeaseGroups& stored);
 
@@ -53,6 +57,7 @@ class StoredGroups {
   store::Store& store_;
   std::string key_;
   std::vector<store::StoreRange> reads_;  // key_, then the other controllers' keys.
+  std::string barrier_key_;
   ProcessIds peer_replaced_ids_;
   LocalRecord* local_record_;
   std::function<void(const wire::StoredLeaseGroups&)> on_read_;
@@ -65,6 +70,8 @@ class StoredGroups {
   bool needs_read_ = true;  // key_revision_ may be from another store.
   bool is_writing_ = false;
   bool is_checking_ = false;
+  bool is_confirming_ = false;
+  TimePoint confirmation_time_ = TimePoint::min();
   std::string refusal_;
   std::unique_ptr<Timer> retry_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -51,6 +51,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
             kOverridesRecordId,
             [this](const FacePointer& record) { relay_overrides_.apply_record(record->reference); })),
         is_session_new_(links.size()),
+        accepted_grant_times_(links.size()),
         renewal_timer_(runtime.create_timer([this] { renew_leases(); })) {
     links.add_observer(*this);
     renew_leases();
@@ -95,7 +96,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   }
 
  private:
-  [[nodiscard]] wire::LeaseRequest make_lease_request() const {
+  [[nodiscard]] wire::LeaseRequest make_lease_request(std::size_t link_index) const {
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
@@ -104,6 +105,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     *request.mutable_previous_identities() = previous_identities_;
     *request.mutable_replaced_process_ids() = replaced_processes_.get_stored_ids();
     request.set_lacks_leases(!leases_.has_majority_grants(runtime_.now()));
+    if (const std::optional<std::int64_t> time = accepted_grant_times_[link_index]) {
+      request.set_accepted_grant_time(*time);
+    }
     return request;
   }
 
@@ -118,7 +122,9 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     renewal_timer_->arm_at(now + period);
     // A controller that is not ready ignores the request, so a relay without a lease repeats it sooner.
     if (++renewal_count_ % 2 == 0 || !has_lease) {
-      links_.broadcast(MessageType::kLeaseRequest, make_lease_request());
+      for (std::size_t index = 0; index < links_.size(); ++index) {
+        links_.send(index, MessageType::kLeaseRequest, make_lease_request(index));
+      }
     }
     group_peer_.request_leases();
     const wire::DirectOverrideStatus::Storage storage = relay_overrides_.store_direct_overrides();
@@ -153,7 +159,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     if (leave_deadline_) {
       return;
     }
-    wire::LeaseRequest request = make_lease_request();
+    accepted_grant_times_[link_index].reset();
+    wire::LeaseRequest request = make_lease_request(link_index);
     *request.mutable_endpoint() = endpoint_;
     request.set_disk_id(disk_id_);
     // The overrides of the previous identity must arrive before it leaves.
@@ -213,7 +220,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     // A restarted controller soon fences the previous delegation, and only a grant from now on replaces it.
     if (is_session_new_[link_index] && leases_.covers_all_faces(link_index)) {
       is_session_new_[link_index] = false;
-      links_.send(link_index, MessageType::kLeaseRequest, make_lease_request());
+      links_.send(link_index, MessageType::kLeaseRequest, make_lease_request(link_index));
     }
   }
 
@@ -224,6 +231,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     if (replaced_processes_.contains_id(grant.process_id())) {
       return;
     }
+    accepted_grant_times_[link_index] = grant.grant_time();
     // This relay's configuration has fewer controllers than the sender's.
     if (grant.delegation().controller_index() >= links_.size()) {
       grant.clear_delegation();
@@ -266,6 +274,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   std::uint64_t renewal_count_ = 0;
   Duration unrenewed_duration_{};     // Without a group lease, although the group is large enough.
   std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
+  std::vector<std::optional<std::int64_t>> accepted_grant_times_;  // By link index; see LeaseRequest.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
   std::optional<TimePoint> leave_deadline_;                             // Set once the relay has left.
   std::set<std::size_t> leaving_links_;  // They have not answered the RelayLeave.
