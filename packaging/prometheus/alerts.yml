@@ -109,6 +109,11 @@ groups:
         expr: privacy_relay_store_database_bytes / privacy_relay_store_quota_bytes > 0.8
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota"}
+      - alert: StoreDiskLow
+        expr: privacy_relay_store_free_bytes < 1.25 * privacy_relay_store_required_free_bytes
+        for: 5m  # An erasure itself uses that space for a short time.
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} may lack the disk space to erase deleted faces or to rejoin"}
       - alert: RegistryAlarm
         expr: privacy_relay_registry_alarm == 1
         labels: {severity: page}

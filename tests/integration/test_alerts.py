@@ -83,6 +83,8 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
     ("RegistryWaits", ["registry_waits"], ["0x40"], ["1x40"]),
     ("StreamsShed", ["shed_streams"], ["0x40"], ["3x40"]),
     ("StoreNearQuota", ["store_database_bytes", "store_quota_bytes"], ["7x40", "10x40"], ["9x40", "10x40"]),
+    ("StoreDiskLow", ["store_free_bytes", "store_required_free_bytes"], ["13x40", "10x40"],
+     ["12x40", "10x40"]),
     ("StoreErasureOverdue", ["store_erasure_timestamp_seconds", "store_erasure_period_seconds"],
      ["-3000x40", "3600x40"], ["-4300x40", "3600x40"]),
     ("ChangeRecordIncomplete", ["change_record_dropped_writes_total"], ["2x40"], ["2+1x40"]),

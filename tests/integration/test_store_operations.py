@@ -64,6 +64,39 @@ def test_file_that_etcd_deleted_before_a_crash_is_overwritten(store):
     assert is_overwritten(database)
 
 
+def test_erasure_continues_its_padding_after_an_outage(store):
+    member, *others = store.stores
+    member.kill()
+    member.start("--erasure-period", 1)
+    member.wait_until_ready()
+    database_path = wait_until(lambda: len(paths := list(member.data_directory.glob("*/member/snap/db"))) == 1
+                               and paths[0])
+    inode, erasure_time = database_path.stat().st_ino, get_status(member)["erasure_time"]
+    wait_until(lambda: database_path.stat().st_ino != inode, description="a defragmentation")
+    for other in others:
+        other.pause()
+    pause_time = time.time()
+    wait_until(lambda: "deleted values were not erased" in member.log_path.read_text(), 30)
+    for other in others:
+        other.resume()
+    assert wait_until(lambda: (value := get_status(member)["erasure_time"]) != erasure_time and value,
+                      120) <= pause_time
+
+
+def test_database_copy_of_an_interrupted_defragmentation_is_removed(store):
+    member, *others = store.stores
+    kill_members(store.stores)
+    path = next(member.data_directory.glob("*/member/snap")) / "db.tmp.123"
+    path.write_bytes(b"deleted face")
+    with path.open("rb") as file:
+        member.start()
+        wait_until(lambda: not path.exists())
+        assert file.read() == b""
+    for other in others:
+        other.start()
+    wait_for_members(store)
+
+
 def test_deleted_face_is_erased_from_every_file(store):
     member = store.stores[0]
     store.run_command("face", "register", "--creator", 1, "-", input="deleted " * 100)

@@ -57,6 +57,7 @@ EtcdStatus decode_status(const HttpResult& result) {
           .term = decode_integer(response, "raftTerm"),
           .revision = decode_integer(header, "revision"),
           .database_bytes = decode_integer(response, "dbSize"),
+          .used_database_bytes = decode_integer(response, "dbSizeInUse"),
           .is_learner = response.value("isLearner", false),
           .errors = fmt::format("{}", fmt::join(response.value("errors", std::vector<std::string>()), "; "))};
 }

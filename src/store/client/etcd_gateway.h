@@ -17,6 +17,7 @@ struct EtcdStatus {
   std::uint64_t term = 0;
   std::uint64_t revision = 0;
   std::uint64_t database_bytes = 0;
+  std::uint64_t used_database_bytes = 0;  // Without free pages.
   bool is_learner = false;
   std::string errors;  // Alarms, such as NOSPACE, and the lack of a leader.
 

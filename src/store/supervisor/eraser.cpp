@@ -9,6 +9,8 @@
 #include <ctime>
 #include <stdexcept>
 
+#include "foundation/base/backoff.h"
+#include "store/supervisor/erasure_space.h"
 #include "store/supervisor/file_shredder.h"
 #include "store/supervisor/member_directory.h"
 #include "store/supervisor/stoppable_sleep.h"
@@ -23,9 +25,7 @@ constexpr Duration kPollPeriod = 500ms;
 constexpr Duration kRetryDelay = 5s;
 // etcd deletes old log segments every 30 s.
 constexpr Duration kPurgeTimeout = 90s;
-// Constants of etcd: the size at which it starts a new log segment, and the number of entries before a
-// snapshot that it keeps in memory and would send to a new member.
-constexpr std::size_t kLogSegmentBytes = 64'000'000;
+// The number of entries before a snapshot that etcd keeps in memory and would send to a new member.
 constexpr std::size_t kCatchUpEntryCount = 5000;
 constexpr std::size_t kConcurrentWriteCount = 8;
 
@@ -63,8 +63,11 @@ void Eraser::run(const std::stop_token& stop_token) {
       detect_snapshot();
       // A time in the future, after a step of the wall clock, is due too.
       const bool is_due = std::abs(std::time(nullptr) - erasure_time_) >= options_.erasure_period.count();
-      if (is_due && try_lock_erasure(stop_token)) {
-        run_round(stop_token);
+      if (is_due) {
+        check_free_space();
+        if (try_lock_erasure(stop_token)) {
+          run_round(stop_token);
+        }
       }
     } catch (const std::exception& error) {
       spdlog::log(stop_token.stop_requested() ? spdlog::level::debug : spdlog::level::warn,
@@ -85,6 +88,25 @@ bool Eraser::detect_snapshot() {
   write_erasure_time(replica_path_, erasure_time_);
   database_inode_ = inode;
   return true;
+}
+
+void Eraser::check_free_space() {
+  const std::optional<store::EtcdStatus> etcd = client_.get_etcd_status(options_.index);
+  if (!etcd) {
+    throw std::runtime_error("etcd does not answer");
+  }
+  const std::uint64_t required_bytes = get_erasure_space_bytes(etcd->used_database_bytes);
+  if (const std::uint64_t free_bytes = fs::space(replica_path_).available; free_bytes < required_bytes) {
+    throw std::runtime_error(fmt::format("an erasure needs {} bytes of free disk space, and {} has {}",
+                                         required_bytes, replica_path_.string(), free_bytes));
+  }
+  const std::vector<std::optional<MemberStatus>> statuses = client_.get_supervisor_statuses();
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].value_or(MemberStatus()).lacks_padding_space) {
+      throw std::runtime_error(fmt::format(
+          "an erasure needs {} bytes of free disk space on member {} too", kPaddingSpaceBytes, index));
+    }
+  }
 }
 
 // The flag is published before the others' flags are read, so two members cannot both find none.
@@ -150,12 +172,28 @@ void Eraser::rotate_log(const std::stop_token& stop_token) {
     const store::StoreTransaction padding{.conditions = {{kErasureKey, 0}},
                                           .puts = {{kErasureKey, std::string(value_bytes, '\0')}}};
     for (std::size_t count = 0; count <= entry_count; count += kConcurrentWriteCount) {
-      client_.execute_transactions(options_.index, padding, kConcurrentWriteCount);
-      sleep_unless_stopped(stop_token, {});
+      append_padding(padding, stop_token);
     }
   };
   append_entries(kCatchUpEntryCount, kLogSegmentBytes / kCatchUpEntryCount);
   append_entries(kEtcdSnapshotEntryCount + kConcurrentWriteCount, 0);
+}
+
+// An election fails some of the thousands of writes. A new round would stall the member by another
+// defragmentation.
+void Eraser::append_padding(const store::StoreTransaction& padding, const std::stop_token& stop_token) {
+  for (Backoff backoff(kPollPeriod, kRetryDelay);;) {
+    sleep_unless_stopped(stop_token, {});
+    try {
+      client_.execute_transactions(options_.index, padding, kConcurrentWriteCount);
+      return;
+    } catch (const std::exception& error) {
+      spdlog::log(stop_token.stop_requested() ? spdlog::level::debug : spdlog::level::warn,
+                  "deleted values were not erased yet, because the log's padding failed: {}", error.what());
+    }
+    is_erasing_ = false;  // The others may still have a quorum.
+    sleep_unless_stopped(stop_token, backoff.take_delay());
+  }
 }
 
 }  // namespace privacy_relay::store_supervisor

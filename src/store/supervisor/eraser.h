@@ -29,7 +29,11 @@ class Eraser {
   [[nodiscard]] bool try_lock_erasure(const std::stop_token& stop_token);
   // Makes a round due and returns true if etcd has replaced its database with a snapshot of the leader's.
   bool detect_snapshot();
+  // Throws std::runtime_error if a round could fill a member's disk.
+  void check_free_space();
   void rotate_log(const std::stop_token& stop_token);
+  // Retries until it succeeds.
+  void append_padding(const store::StoreTransaction& padding, const std::stop_token& stop_token);
 
   EventLoop& loop_;
   MemberOptions options_;

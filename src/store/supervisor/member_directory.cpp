@@ -80,6 +80,18 @@ void MemberDirectory::remove_replicas_except(const fs::path& kept_path) const {
   }
 }
 
+void MemberDirectory::remove_temporary_databases() const {
+  for (const fs::path& replica_path : list_entries(path_, kReplicaPrefix)) {
+    if (const fs::path directory = replica_path / "member" / "snap"; fs::exists(directory)) {
+      for (const fs::path& path : list_entries(directory, "db.tmp")) {
+        overwrite_file(path, 0);
+        fs::resize_file(path, 0);  // It may have a link, which would keep its space.
+        fs::remove(path);
+      }
+    }
+  }
+}
+
 bool MemberDirectory::is_bootstrapping() const {
   return fs::exists(path_ / kBootstrapMarker);
 }

@@ -32,6 +32,9 @@ class MemberDirectory {
   // Overwrites their files.
   void remove_replicas_except(const std::filesystem::path& kept_path) const;
 
+  // Overwrites the database copies of interrupted defragmentations. Requires that etcd is stopped.
+  void remove_temporary_databases() const;
+
   [[nodiscard]] bool is_bootstrapping() const;
   void set_bootstrapping(bool is_bootstrapping) const;
 

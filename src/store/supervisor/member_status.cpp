@@ -23,6 +23,7 @@ std::string encode_member_status(const MemberStatus& status) {
   if (status.reserved_term) {
     object["reserved_term"] = *status.reserved_term;
   }
+  object["lacks_padding_space"] = status.lacks_padding_space;
   object["history"] = status.history;
   return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
@@ -45,6 +46,7 @@ std::optional<MemberStatus> decode_member_status(std::string_view text) {
     if (object.contains("reserved_term")) {
       status.reserved_term = object.at("reserved_term").get<std::uint64_t>();
     }
+    status.lacks_padding_space = object.value("lacks_padding_space", false);
     status.history = object.value("history", RecoveryHistory());
     return status;
   } catch (const nlohmann::json::exception&) {

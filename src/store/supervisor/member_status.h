@@ -29,6 +29,7 @@ struct MemberStatus {
   // While voting: see Eraser.
   std::int64_t erasure_time = 0;
   bool is_erasing = false;
+  bool lacks_padding_space = false;
   // Of the running replica, or of `log`. A joining member copies the leader's recoveries.
   RecoveryHistory history;
 

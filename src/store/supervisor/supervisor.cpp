@@ -9,6 +9,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "foundation/base/backoff.h"
+#include "store/supervisor/erasure_space.h"
 #include "store/supervisor/file_shredder.h"
 #include "store/supervisor/replica_checks.h"
 
@@ -71,6 +73,8 @@ StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, EventL
       is_leader_gauge_(metrics.add_gauge("store_is_leader", "1 while this member leads.")),
       is_voting_gauge_(metrics.add_gauge("store_is_voting", "1 while this member votes and serves.")),
       database_bytes_gauge_(metrics.add_gauge("store_database_bytes", "Size of etcd's database file.")),
+      free_bytes_gauge_(metrics.add_gauge("store_free_bytes", "Free space in the data directory.")),
+      required_bytes_gauge_(metrics.add_gauge("store_required_free_bytes", "What an erasure needs of it.")),
       erasure_time_gauge_(
           metrics.add_gauge("store_erasure_timestamp_seconds",
                             "Values that were deleted before this Unix time are erased from this member.")),
@@ -85,14 +89,14 @@ StoreSupervisor::StoreSupervisor(EventLoop& loop, EventLoop& eraser_loop, EventL
 }
 
 void StoreSupervisor::run() {
-  Duration retry_delay = kMinRetryDelay;
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   while (!is_stop_requested_) {
     try {
       const std::filesystem::path replica_path = wait_and_start();
       directory_.remove_replicas_except(replica_path);
       directory_.set_reserved_term(0);  // The log has the latest recovery's term now.
       spdlog::info("voting");
-      retry_delay = kMinRetryDelay;
+      backoff.reset();
       monitor_voter(replica_path);
     } catch (const std::exception& error) {
       if (is_stop_requested_) {
@@ -111,8 +115,7 @@ void StoreSupervisor::run() {
       if (is_stop_requested_ && was_voting) {
         deposit_stop_token();
       }
-      std::this_thread::sleep_for(is_stop_requested_ ? 0s : retry_delay);
-      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+      std::this_thread::sleep_for(is_stop_requested_ ? 0s : backoff.take_delay());
     }
   }
 }
@@ -134,6 +137,7 @@ void StoreSupervisor::expire_status() {
 }
 
 std::filesystem::path StoreSupervisor::wait_and_start() {
+  directory_.remove_temporary_databases();
   const std::vector<Replica> replicas = directory_.read_replicas();
   MemberStatus status{.history = replicas.empty() ? RecoveryHistory() : replicas[0].history,
                       .session_id = loop_.generate_random(),
@@ -501,6 +505,8 @@ std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
   const std::int64_t erasure_time = eraser_ ? eraser_->get_erasure_time() : read_erasure_time(replica_path);
   const bool is_stalled = monitor_ && monitor_->is_stalled();
   const bool has_leader = status && status->leader_id != 0 && !is_stalled;
+  std::error_code space_error;  // The result is then the maximum.
+  const std::uint64_t free_bytes = std::filesystem::space(replica_path, space_error).available;
   const char* const stall_description = status ? store::kStallDescription : "its etcd does not answer";
   publish_status({.state = state,
                   .is_leader = status && status->is_leader() && !is_stalled,
@@ -508,10 +514,13 @@ std::optional<store::EtcdStatus> StoreSupervisor::poll_etcd(MemberState state,
                   .detail = is_stalled || !status ? stall_description : "",
                   .erasure_time = erasure_time,
                   .is_erasing = eraser_ && eraser_->is_erasing(),
+                  .lacks_padding_space = free_bytes < kPaddingSpaceBytes,
                   .history = {.recoveries = recoveries_}});
   erasure_time_gauge_.Set(static_cast<double>(erasure_time));
   if (status) {
     database_bytes_gauge_.Set(static_cast<double>(status->database_bytes));
+    free_bytes_gauge_.Set(static_cast<double>(free_bytes));
+    required_bytes_gauge_.Set(static_cast<double>(get_erasure_space_bytes(status->used_database_bytes)));
   }
   if (has_leader) {
     last_leader_time_ = loop_.now();

@@ -94,6 +94,8 @@ class StoreSupervisor {
   prometheus::Gauge& is_leader_gauge_;
   prometheus::Gauge& is_voting_gauge_;
   prometheus::Gauge& database_bytes_gauge_;
+  prometheus::Gauge& free_bytes_gauge_;
+  prometheus::Gauge& required_bytes_gauge_;
   prometheus::Gauge& erasure_time_gauge_;
   prometheus::Counter& join_counter_;
   prometheus::Counter& seed_counter_;
