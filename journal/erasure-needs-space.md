@@ -19,3 +19,9 @@ A failed write of the padding used to begin a new round, with another defragment
 **Tests.** The regression case `erasure_without_space_stops_store`, and two in `tests/integration/test_store_operations.py`. All three fail on 02fe6bb.
 
 **Left to do.** Another program can take the space between the check and the copy. A member that restarts without room for a second copy still cannot rejoin.
+
+## The runbook's `etcdctl`
+
+`keys revoke` appends a revocation list to `ca.crt`, and `etcdctl` parses every block of that file as a certificate. The runbook now names `store-ca.crt`, which
+is in every store's export. Moving the list to a file of its own was rejected: a node that is given only the new `ca.crt` must get the revocation. The default
+timeout of 5 s is now 15 minutes, which allows 8 GiB at 10 MB/s. A test runs the runbook's own line after a revocation.
