@@ -61,7 +61,7 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
 
 TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
   load_scenario("witness_correlated.toml");
-  scenario.stream_groups.at(0).count = 143;
+  scenario.stream_groups.at(0).count = 123;
   bench::Event& event = scenario.events.at(0);
   event.start = scenario.warmup;
   event.end.reset();
