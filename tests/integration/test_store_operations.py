@@ -99,13 +99,15 @@ def test_database_copy_of_an_interrupted_defragmentation_is_removed(store):
 
 
 def test_runbook_commands_work_in_an_exported_key_directory_after_a_revocation(store, tmp_path):
-    store.run_command("keys", "export", "--role", "worker", "--node", "w", "--output-directory", tmp_path / "w")
+    store.run_command("keys", "export", "--role", "worker", "--node", "w",
+                      "--output-directory", tmp_path / "w")
     store.run_command("keys", "revoke", "--node", "w")
     store.run_command("keys", "export", "--role", "store", "--output-directory", tmp_path / "keys")
     command = re.search(r"(?m)^(etcdctl .*) defrag$", (SOURCE_DIRECTORY / "docs/runbook.md").read_text())[1]
     for action in ("defrag", "alarm disarm"):
         arguments = f"{command} {action}".replace("STORE_CLIENT_ADDRESS", store.stores[0].address).split()
-        subprocess.run(arguments, cwd=tmp_path / "keys", env={"PATH": os.environ["PATH"]}, check=True, timeout=60)
+        subprocess.run(arguments, cwd=tmp_path / "keys", env={"PATH": os.environ["PATH"]}, check=True,
+                       timeout=60)
 
 
 def test_deleted_face_is_erased_from_every_file(store):

@@ -57,7 +57,8 @@ def main():
         )
         set_free_bytes(cluster, stores, LARGE_FREE_BYTES)
         wait_until(
-            lambda: all(get_store_status(cluster, name).get("erasure_time", 0) > start_time for name in stores),
+            lambda: min(get_store_status(cluster, name).get("erasure_time", 0) for name in stores)
+            > start_time,
             180,
             "an erasure of every member",
         )

@@ -147,7 +147,8 @@ void StoredGroups::write_value() {
                       const store::StoreResult& result) { on_result(result, write_count, request_time); });
 }
 
-void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t write_count, TimePoint request_time) {
+void StoredGroups::on_result(const store::StoreResult& result, std::uint64_t write_count,
+                             TimePoint request_time) {
   if (!result.error.empty() || needs_read_) {
     retry_timer_->arm_at(runtime_.now() + kRetryDelay);
     return;

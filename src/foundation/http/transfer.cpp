@@ -92,8 +92,9 @@ CURLcode Transfer::configure_tls(CURL* /*handle*/, void* ssl_context, void* tran
   }
 }
 
-// libcurl repeats a request whose reused connection has closed without a response. The server may have applied
-// the first one, and the answer to the second would then report a conflict or a refusal for an applied write.
+// libcurl repeats a request whose reused connection has closed without a response. The server may have
+// applied the first one, and the answer to the second would then report a conflict or a refusal for an
+// applied write.
 int Transfer::refuse_repetition(void* transfer, char* /*server_address*/, char* /*local_address*/,
                                 int /*server_port*/, int /*local_port*/) {
   return std::exchange(static_cast<Transfer*>(transfer)->is_sent_, true) ? CURL_PREREQFUNC_ABORT

@@ -274,7 +274,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   std::uint64_t renewal_count_ = 0;
   Duration unrenewed_duration_{};     // Without a group lease, although the group is large enough.
   std::vector<bool> is_session_new_;  // By link index: its subscriptions have not all been answered yet.
-  std::vector<std::optional<std::int64_t>> accepted_grant_times_;  // By link index; see LeaseRequest.
+  std::vector<std::optional<std::int64_t>> accepted_grant_times_;       // By link index; see LeaseRequest.
   Duration lease_duration_ = kMaxRenewalPeriod * kMinRenewalsPerLease;  // Of the last grant.
   std::optional<TimePoint> leave_deadline_;                             // Set once the relay has left.
   std::set<std::size_t> leaving_links_;  // They have not answered the RelayLeave.

@@ -103,8 +103,8 @@ void Eraser::check_free_space() {
   const std::vector<std::optional<MemberStatus>> statuses = client_.get_supervisor_statuses();
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index].value_or(MemberStatus()).lacks_padding_space) {
-      throw std::runtime_error(fmt::format(
-          "an erasure needs {} bytes of free disk space on member {} too", kPaddingSpaceBytes, index));
+      throw std::runtime_error(fmt::format("an erasure needs {} bytes of free disk space on member {} too",
+                                           kPaddingSpaceBytes, index));
     }
   }
 }

@@ -1,5 +1,5 @@
-// The disk space that an erasure needs. etcd exits if it cannot extend its log, and before 3.4.35 also after a
-// failed defragmentation.
+// The disk space that an erasure needs. etcd exits if it cannot extend its log, and before 3.4.35 also after
+// a failed defragmentation.
 #pragma once
 
 #include <cstdint>

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kMaxOutage = 180s;
 
-// Leaves controllers 0 and 1 running without the store, beside the first `relay_count` relays. The other nodes
-// reach their successors at the same addresses.
+// Leaves controllers 0 and 1 running without the store, beside the first `relay_count` relays. The other
+// nodes reach their successors at the same addresses.
 void replace_behind_partition(RegistryCluster& cluster, std::size_t relay_count) {
   std::vector<const SimulatedRuntime*> cut_off_nodes;
   for (std::size_t index = 0; index < relay_count; ++index) {

@@ -32,7 +32,9 @@ std::pair<std::string_view, std::string_view> describe_state(const StreamSummary
 bool contains_text(const StreamRow& row, const std::string& lowercase_text) {
   return std::ranges::any_of(
       std::array{row.creator_id, row.stream_id, row.primary_name, std::string(row.state_text)},
-      [&](const std::string& text) { return absl::StrContains(absl::AsciiStrToLower(text), lowercase_text); });
+      [&](const std::string& text) {
+        return absl::StrContains(absl::AsciiStrToLower(text), lowercase_text);
+      });
 }
 
 }  // namespace
