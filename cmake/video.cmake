@@ -22,7 +22,7 @@ if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
   return()
 endif()
 
-pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavcodec libavfilter libavformat libavutil libde265 libheif)
+pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavcodec libavfilter libavformat libavutil libheif)
 file(GLOB codec_sources CONFIGURE_DEPENDS src/media/codec/*.cpp)
 list(FILTER codec_sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(codec STATIC ${codec_sources})

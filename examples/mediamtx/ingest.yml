@@ -34,15 +34,13 @@ authInternalUsers:
 
 paths:
   ~^in/(0|[1-9][0-9]*)$:
-    # Only RTSP delivers H.264 without waiting for an IDR frame, which intra refresh and an open GOP lack.
+    # RTSP shows each loss between this server and `publish`. The server hides a loss of its SRT input, so that is creator_only.
     # `publish` is restarted after a signal. If it fails, as when the cluster refuses the stream, the phone is disconnected.
     # MediaMTX expands $NAME, and leaves $''NAME to the shell, which keeps the password off the command lines.
     runOnReady: |
       sh -c '
-        export input="srt://127.0.0.1:8890/?streamid=read:in/$G1:bridge:$''MTX_AUTHINTERNALUSERS_0_PASS"
-        if curl --silent --unix-socket ingest.sock localhost/v3/paths/get/in/$G1 | grep --quiet H264; then
-          input="rtsp://bridge:$''MTX_AUTHINTERNALUSERS_0_PASS@127.0.0.1:8554/in/$G1"
-        fi
-        while privacy-relay publish --creator $G1 --input env:input || [ $''? -gt 128 ]; do sleep 0.2; done
+        export input="rtsp://bridge:$''MTX_AUTHINTERNALUSERS_0_PASS@127.0.0.1:8554/in/$G1"
+        case $MTX_SOURCE_TYPE in rtmpConn|rtmpsConn) ;; *) policy=--creator-only ;; esac
+        while privacy-relay publish --creator $G1 --input env:input $''policy || [ $''? -gt 128 ]; do sleep 0.2; done
         curl --silent --unix-socket ingest.sock --request POST \
           "localhost/v3/{rtmp,rtmps,srt}conns/kick/$MTX_SOURCE_ID" >/dev/null'

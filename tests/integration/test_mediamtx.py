@@ -67,7 +67,7 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
     run_ffmpeg("-i", tmp_path / "h264.mp4", "-c:v", encoder, "-tune", "zerolatency", tmp_path / "clip.mp4")
     rtmp_port, rtmps_port, srt_port, rtsp_port, viewer_port, hls_port = find_free_ports(6)
     ingest_ports = {1935: rtmp_port, 1937: rtmps_port, 8890: srt_port, 8554: rtsp_port}
-    with (run_mediamtx(cluster, "ingest", ingest_ports, ["first", "phone"]),
+    with (run_mediamtx(cluster, "ingest", ingest_ports, ["first", "phone"]) as server,
           run_mediamtx(cluster, "viewers", {1936: viewer_port, 8888: hls_port}, ["second"])):
         ingest_url = f"rtmp://127.0.0.1:{rtmp_port}/in/42"
         viewer_url = f"rtmp://127.0.0.1:{viewer_port}/live/42"
@@ -77,6 +77,7 @@ def test_push_reaches_a_viewer_only_through_the_cluster(start_cluster, tmp_path,
                         "srt": ["mpegts", f"{srt_url}publish:in/42:creator-42:phone"]}
         start_ffmpeg(cluster, *sender, *destinations[protocol])
         wait_until(lambda: "publishing stream" in (cluster.directory / "ingest.log").read_text())
+        assert ("\0creator-only\0" in "".join(list_command_lines(server.pid))) == (protocol == "srt")
 
         refused = [start_viewer(cluster, ingest_url, "anonymous.flv"),
                    start_viewer(cluster, f"{ingest_url}?user=creator-42&pass=phone", "creator.flv"),

@@ -17,7 +17,7 @@ from video_support import IMAGE_DIRECTORY, probe_video, run_ffmpeg
 CODEC = BINARY.parents[1] / "lib/privacy-relay/privacy-relay-codec"
 DECODE_PIPE = ["decode", "pipe:0", 720, 30]
 HEADER = struct.Struct("<4sIHHIQ")
-Picture = namedtuple("Picture", "width height duration timestamp samples")
+Picture = namedtuple("Picture", "width height duration timestamp samples is_creator_only")
 
 
 def run_codec(*arguments, **options):
@@ -40,7 +40,7 @@ def parse_pictures(content):
         _, _, width, height, duration, timestamp = HEADER.unpack_from(content)
         end = HEADER.size + width * height * 3 // 2
         samples = numpy.frombuffer(content[HEADER.size:end], numpy.uint8).astype(int)
-        pictures.append(Picture(width, height, duration, timestamp, samples))
+        pictures.append(Picture(width, height, duration, timestamp % 2**63, samples, timestamp >= 2**63))
         content = content[end:]
     return pictures
 
@@ -250,20 +250,65 @@ def test_file_is_declared_with_its_highest_rate(tmp_path, extension):
     assert [picture.duration for picture in decode_pictures(path)] == [33_333] * 240
 
 
-@pytest.mark.parametrize("extension", ["mp4", "mkv", "flv"])
-def test_truncated_file_is_an_error(tmp_path, extension):
+def write_clip_with_audio(path, options):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=25:duration=0.8", "-f", "lavfi", "-i",
+               "sine=duration=0.8:sample_rate=48000", *options.split(), path)
+    return path.read_bytes(), [(packet["codec_type"], int(packet["pos"]))
+                               for packet in probe_video(path)["packets"] if "pos" in packet]
+
+
+def decode_as_file_and_pipe(path, content):
+    path.write_bytes(content)
+    return [subprocess.run([CODEC, "decode", url, "720", "30"], input=content, capture_output=True,
+                           timeout=30) for url in (f"file:{path}", "pipe:0")]
+
+
+@pytest.mark.parametrize("name, options", [
+    ("in.mp4", "-movflags faststart"), ("in.mov", "-movflags faststart"), ("in.mkv", ""), ("in.avi", ""),
+    ("in.flv", "-c:v libx264 -c:a aac"), ("in.wmv", ""), ("in.mxf", "")])
+def test_truncated_file_is_an_error(tmp_path, name, options):
+    content, packets = write_clip_with_audio(tmp_path / name, options)
+    for result in decode_as_file_and_pipe(tmp_path / name, content):
+        assert (result.returncode, len(parse_pictures(result.stdout)), result.stderr) == (0, 20, b"")
+    for kind in "video", "audio":
+        offset = [offset for packet_kind, offset in packets if packet_kind == kind][10]
+        for length in offset, offset + 30:
+            for result in decode_as_file_and_pipe(tmp_path / name, content[:length]):
+                assert result.returncode == 1 and b"which is truncated" in result.stderr, (kind, length)
+
+
+@pytest.mark.parametrize("name, options, boundary", [
+    ("in.mp4", "-g 10 -movflags frag_keyframe+empty_moov+skip_trailer",
+     lambda data: data.rindex(b"moof") - 4),
+    ("in.mkv", "-g 10 -live 1", lambda data: data.rindex(bytes.fromhex("1f43b675"))),
+    ("in.flv", "-an -flvflags no_duration_filesize", lambda data: -4 - int.from_bytes(data[-4:], "big")),
+    ("in.y4m", "-an", lambda data: data.rindex(b"FRAME"))])
+def test_container_without_a_length_has_unknown_completeness(tmp_path, name, options, boundary):
+    """Each element still declares its own length."""
+    content, _ = write_clip_with_audio(tmp_path / name, options)
+    for length in len(content), boundary(content):
+        for result in decode_as_file_and_pipe(tmp_path / name, content[:length]):
+            assert result.returncode == 0 and b"unknown whether it is complete" in result.stderr
+    for result in decode_as_file_and_pipe(tmp_path / name, content[:boundary(content) + 40]):
+        assert result.returncode == 1 and b"which is truncated" in result.stderr
+
+
+def test_data_that_a_phone_appends_to_a_file_is_no_truncation(tmp_path):
+    content, _ = write_clip_with_audio(tmp_path / "in.mp4", "-movflags faststart")
+    for result in decode_as_file_and_pipe(tmp_path / "in.mp4", content + b"\0\x10\0\0Camera_Mode_Info" * 4):
+        assert (result.returncode, len(parse_pictures(result.stdout))) == (0, 20)
+
+
+@pytest.mark.parametrize("extension", ["h264", "hevc"])
+@pytest.mark.parametrize("frame_rate", [10, 60])
+def test_raw_video_has_the_rate_of_its_bitstream(tmp_path, extension, frame_rate):
     path = tmp_path / f"in.{extension}"
-    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=rate=10:duration=2", "-f", "lavfi", "-i", "sine=duration=2",
-               "-c:v", "libx264", "-c:a", "aac", "-movflags", "faststart", path)
-    content = path.read_bytes()
-    assert len(decode_pictures(path)) == len(parse_pictures(run_codec(*DECODE_PIPE, input=content))) == 20
-    packets = [packet for packet in probe_video(path)["packets"] if packet["codec_type"] == "video"]
-    offset = int(packets[10]["pos"])
-    # FLV declares only the length of each frame.
-    for length in [offset + 30] if extension == "flv" else [offset, offset + 30]:
-        path.write_bytes(content[:length])
-        assert "cannot read the input" in get_codec_error("decode", f"file:{path}", 720, 30)
-        assert "cannot read the input" in get_codec_error(*DECODE_PIPE, input=content[:length])
+    run_ffmpeg("-f", "lavfi", "-i", f"testsrc2=size=64x64:rate={frame_rate}:duration=2", "-x265-params",
+               "log-level=error:pools=1", path)
+    for result in decode_as_file_and_pipe(path, path.read_bytes()):
+        pictures = parse_pictures(result.stdout)
+        assert len(pictures) == pytest.approx(2 * min(frame_rate, 30), abs=1)
+        assert pictures[-1].timestamp == pytest.approx(2e6 - 1e6 / frame_rate, abs=20_000)
 
 
 @pytest.mark.parametrize("extension", ["mp4", "mkv"])

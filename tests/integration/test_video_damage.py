@@ -1,4 +1,4 @@
-"""After any loss in its input, each picture of privacy-relay-codec is either exact or obscured whole."""
+"""After any loss in its input, each picture of privacy-relay-codec is exact, obscured or creator_only."""
 import fcntl
 import random
 import re
@@ -32,7 +32,10 @@ def write_detailed_clip(path, encoder, frame_count=FRAME_COUNT, key_frame_interv
 
 
 def classify_pictures(pictures, intact_pictures):
-    """Return one character for each picture: "i" if it is intact, "o" if it is obscured, otherwise "!"."""
+    """Return one character for each picture: "i" if it is intact, and "o" if it is obscured.
+
+    A damaged one is "c" if it is marked as creator_only, and otherwise "!".
+    """
     def is_obscured(picture):
         luma = picture.samples[:picture.width * picture.height].reshape(picture.height, -1)
         return numpy.abs(numpy.diff(luma, 2)).mean() < 1
@@ -40,7 +43,8 @@ def classify_pictures(pictures, intact_pictures):
     assert not any(map(is_obscured, intact_pictures))
     intact_samples = {picture.samples.tobytes() for picture in intact_pictures}
     return "".join("i" if picture.samples.tobytes() in intact_samples else
-                   "o" if is_obscured(picture) else "!" for picture in pictures)
+                   "o" if is_obscured(picture) else "c" if picture.is_creator_only else "!"
+                   for picture in pictures)
 
 
 @pytest.mark.parametrize("encoder", ENCODERS)
@@ -54,10 +58,10 @@ def test_lost_datagram(tmp_path, encoder):
         offset = generator.randrange(offsets[index] + TS_PACKET_BYTES, offsets[index + 1], TS_PACKET_BYTES)
         path.write_bytes(content[:offset] + content[offset + 7 * TS_PACKET_BYTES:])
         classes = classify_pictures(decode_pictures(path), intact_pictures)
-        assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (index, classes)
+        assert re.fullmatch(f"[io]*i{{{KEY_FRAME_INTERVAL}}}", classes), (index, classes)
 
 
-@pytest.mark.parametrize("encoder", ["h265", "h265_reordered"])
+@pytest.mark.parametrize("encoder", ["h264", "h265", "h265_reordered"])
 def test_loss_that_the_continuity_counter_does_not_show(tmp_path, encoder):
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, encoder)
@@ -87,7 +91,7 @@ def test_intact_h265_passes_the_check_of_its_slices(tmp_path, pixel_format, para
 
 
 def test_frame_that_a_disconnection_may_have_truncated_is_obscured(tmp_path):
-    """The codec cannot know whether the last frame is complete, so the last case truncates nothing."""
+    """The last case truncates nothing."""
     path = tmp_path / "clip.ts"
     write_detailed_clip(path, "h265")
     content, intact_pictures = path.read_bytes(), decode_pictures(path)
@@ -101,7 +105,7 @@ def test_frame_that_a_disconnection_may_have_truncated_is_obscured(tmp_path):
                 wait_until(lambda: fcntl.ioctl(peer, termios.TIOCOUTQ, bytes(4)) == bytes(4))
                 peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # Sends RST.
         classes = classify_pictures(parse_pictures((tmp_path / "pictures").read_bytes()), intact_pictures)
-        assert re.fullmatch("i{48,50}o*", classes), (byte_count, classes)
+        assert re.fullmatch("i{51}" if byte_count == end else "i{48,51}o*", classes), (byte_count, classes)
 
 
 def test_damaged_h265_metadata_does_not_mirror_later_pictures(tmp_path):
@@ -115,7 +119,7 @@ def test_damaged_h265_metadata_does_not_mirror_later_pictures(tmp_path):
     path.write_bytes(content[:offset] + bytes.fromhex("2f03400018") + content[offset + 5:loss_offset]
                      + content[loss_offset + 7 * TS_PACKET_BYTES:])
     classes = classify_pictures(decode_pictures(path), intact_pictures)
-    assert "!" not in classes and classes.endswith("i" * 3 * KEY_FRAME_INTERVAL), classes
+    assert re.fullmatch(f"[io]*i{{{3 * KEY_FRAME_INTERVAL}}}", classes), classes
 
 
 @run_in_network_namespace
@@ -149,10 +153,23 @@ def test_lost_frames(tmp_path, encoder, container):
     intact_pictures = decode_pictures(path)
     pictures = decode_without_frames(path, container=container)
     assert classify_pictures(pictures, intact_pictures) == "i" * FRAME_COUNT
+    # The frame numbers still fit after the last two: a whole key interval, and 16 frames.
     for indexes in (5, 5), (9, 9), (7, 10), (12, 12), (5, 16), (3, 18):
         pictures = decode_without_frames(path, indexes, container=container)
         classes = classify_pictures(pictures, intact_pictures)
-        assert "!" not in classes and classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
+        assert set(classes) <= set("ioc" if indexes[1] > 12 else "io"), (indexes, classes)
+        assert classes.endswith("i" * KEY_FRAME_INTERVAL), (indexes, classes)
+
+
+@pytest.mark.parametrize("encoder", ENCODERS)
+def test_bitstream_of_a_recording_shows_each_lost_frame(tmp_path, encoder):
+    path, damaged_path = tmp_path / "clip.mkv", tmp_path / "damaged.mkv"
+    write_detailed_clip(path, encoder, frame_count=36)
+    intact_pictures = decode_pictures(path)
+    for index in range(5, 20):
+        run_ffmpeg("-i", path, "-c", "copy", "-bsf:v", f"noise=amount=0:drop=eq(n\\,{index})", damaged_path)
+        classes = classify_pictures(decode_pictures(damaged_path), intact_pictures)
+        assert set(classes) <= set("io"), (index, classes)
 
 
 @pytest.mark.parametrize("key_index, lost_range", [(57, (57, 57)), (59, (58, 60))])
@@ -162,11 +179,10 @@ def test_lost_key_frame_of_a_scene_cut(tmp_path, key_index, lost_range):
                "-fps_mode", "vfr", "-frames:v", 70, *ENCODERS["h264"], "-g", 40, "-force_key_frames",
                f"expr:eq(n,{key_index})", "-forced-idr", 1, path)
     pictures = decode_without_frames(path, lost_range)
-    assert re.fullmatch("i{57,}o+", classify_pictures(pictures, decode_pictures(path)))
+    assert re.fullmatch("i{57,}[oc]+", classify_pictures(pictures, decode_pictures(path)))
 
 
-def test_dropped_reference_ends_a_run_of_b_frames(tmp_path):
-    """The limit of 30 frames/s drops every reference. Held B-frames would be obscured at the end."""
+def test_references_that_the_rate_limit_drops_are_no_loss(tmp_path):
     path = tmp_path / "clip.mkv"
     run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=60,noise=alls=20:allf=t", "-frames:v", 57,
                *X264, "-bf", 3, "-b_strategy", 0, path)
@@ -225,6 +241,55 @@ def test_frames_that_the_camera_skips_are_no_loss(tmp_path):
                *ENCODERS["h264"], "-g", KEY_FRAME_INTERVAL, path)
     pictures = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
     assert classify_pictures(pictures, decode_pictures(path)) == "i" * 47
+
+
+@pytest.mark.parametrize("encoder", ENCODERS)
+@pytest.mark.parametrize("container", ["mpegts", "matroska"])
+def test_falling_frame_rate_is_no_loss(tmp_path, encoder, container):
+    """The steps grow from 33 ms to over 500 ms."""
+    path = tmp_path / "clip.mkv"
+    run_ffmpeg("-f", "lavfi", "-i",
+               "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t,setpts=N+pow(N/9\\,3)",
+               "-fps_mode", "vfr", "-frames:v", FRAME_COUNT, *ENCODERS[encoder], "-g", KEY_FRAME_INTERVAL,
+               path)
+    pictures = decode_without_frames(path, container=container)
+    assert classify_pictures(pictures, decode_pictures(path)) == "i" * FRAME_COUNT
+
+
+@pytest.mark.parametrize("fault", ["constant_table_counter", "lost_audio", "lost_table"])
+def test_other_pids_do_not_damage_the_video(tmp_path, fault):
+    path = tmp_path / "clip.ts"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-f", "lavfi", "-i",
+               "sine", "-t", 2, *ENCODERS["h264"], "-c:a", "aac", "-muxdelay", 0, path)
+    content, damaged_content = path.read_bytes(), b""
+    for index in range(len(content) // TS_PACKET_BYTES):
+        packet = bytearray(content[index * TS_PACKET_BYTES:(index + 1) * TS_PACKET_BYTES])
+        pid = int.from_bytes(packet[1:3], "big") % 0x2000
+        if fault == "constant_table_counter" and pid in (0, 0x1000):
+            packet[3] &= 0xf0
+        if index < 10 or index % 3 or pid not in {"lost_audio": [0x101], "lost_table": [0]}.get(fault, []):
+            damaged_content += packet
+    assert damaged_content != content
+    pictures = parse_pictures(run_codec(*DECODE_PIPE, input=damaged_content))
+    assert classify_pictures(pictures, decode_pictures(path)) == "i" * FRAME_COUNT
+
+
+@pytest.mark.parametrize("name, options, is_file_creator_only, is_pipe_creator_only", [
+    ("clip.mp4", "-movflags faststart", False, False), ("clip.mkv", "", False, False),
+    ("clip.flv", "-c:v libx264", False, False), ("live.mkv", "-live 1", False, True),
+    ("live.flv", "-c:v libx264 -flvflags no_duration_filesize", False, True),
+    ("live.mp4", "-movflags frag_keyframe+empty_moov", False, True), ("clip.ts", "", True, True),
+    ("clip.m2ts", "", True, True), ("clip.h264", "", True, True), ("clip.y4m", "", False, False),
+    ("clip.mjpeg", "", False, False)])
+def test_input_that_can_hide_a_loss_is_creator_only(tmp_path, name, options, is_file_creator_only,
+                                                    is_pipe_creator_only):
+    path = tmp_path / name
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144", "-frames:v", 5, *options.split(), path)
+    assert [picture.is_creator_only for picture in decode_pictures(path)] == [is_file_creator_only] * 5
+    pictures = parse_pictures(run_codec(*DECODE_PIPE, input=path.read_bytes()))
+    assert [picture.is_creator_only for picture in pictures] == [is_pipe_creator_only] * 5
+    pictures = parse_pictures(run_codec("decode", f"file:{path}", 720, 30, "", "creator-only"))
+    assert [picture.is_creator_only for picture in pictures] == [True] * 5
 
 
 def test_file_that_is_trimmed_after_a_key_frame_is_intact(tmp_path):

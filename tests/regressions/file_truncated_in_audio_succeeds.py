@@ -15,7 +15,7 @@ from harness.pictures import FFMPEG, parse_pictures
 from harness.processes import run_program
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=2, xfail="strict")]
+VARIANTS = [Variant(seconds=2)]
 FRAME_COUNT = 40
 
 

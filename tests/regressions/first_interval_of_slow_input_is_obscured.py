@@ -9,7 +9,7 @@ from harness.codec import classify_live_pictures, decode_intact_clip, encode_det
 from harness.environment import IS_CONTROL
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=1, xfail="strict")]
+VARIANTS = [Variant(seconds=1)]
 
 
 def main():

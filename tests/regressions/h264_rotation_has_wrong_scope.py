@@ -10,6 +10,7 @@ import re
 import sys
 
 from harness.case import run_main
+from harness.codec import add_container
 from harness.environment import IS_CONTROL, WORK_DIRECTORY
 from harness.outcome import require_condition
 from harness.pictures import FFMPEG, Picture, is_black, is_region_visible, load_image, write_clip
@@ -53,7 +54,7 @@ def write_input():
 
     path = WORK_DIRECTORY / "input.h264"
     path.write_bytes(re.sub(rb"\x00\x00\x01[\x01\x21\x41\x61\x65]", insert_message, content))
-    return path
+    return add_container(path)
 
 
 def check_rotation():

@@ -8,6 +8,7 @@ the output, in either orientation. --control has no message in the first 2 s.
 import re
 
 from harness.case import run_main
+from harness.codec import add_container
 from harness.environment import IS_CONTROL, WORK_DIRECTORY
 from harness.outcome import require_condition
 from harness.pictures import FFMPEG, Picture, is_black, is_region_visible, load_image
@@ -50,7 +51,7 @@ def check_rotation():
     start_video_cluster(policy="strangers", detector="yunet", extra_settings="video.detection_height = 180")
     pictures = [
         picture
-        for picture in start_video_stream(input_path, 42, "frames")()[2 * FRAME_RATE:]
+        for picture in start_video_stream(add_container(input_path), 42, "frames")()[2 * FRAME_RATE:]
         if not is_black(picture)
     ]
     if len(pictures) < 20:

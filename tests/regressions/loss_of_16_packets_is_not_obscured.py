@@ -1,7 +1,8 @@
 """The decoder of `publish` does not obscure some H.264 pictures that lose 16 MPEG-TS packets.
 
 The continuity counter has 4 bits, so it hides such a loss. The script tries 230 offsets inside the frames of
-one clip, and fails at the first that yields a damaged picture. --control loses 15 packets at each offset.
+one clip, and fails at the first that yields a damaged picture that `strangers` would show.
+--control loses 15 packets at each offset.
 """
 
 from harness.case import run_main
@@ -10,7 +11,7 @@ from harness.environment import IS_CONTROL
 from harness.outcome import require_condition
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=2, xfail="strict")]
+VARIANTS = [Variant(seconds=20)]
 
 PACKET_BYTES, LOST_PACKET_COUNT = 188, 15 if IS_CONTROL else 16
 KEY_INTERVAL, LOSS_COUNT = 10, 230

@@ -11,7 +11,7 @@ from harness.pictures import FFMPEG
 from harness.processes import run_program
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=1, xfail="strict")]
+VARIANTS = [Variant(seconds=1)]
 CLIP_SECONDS = 2
 
 

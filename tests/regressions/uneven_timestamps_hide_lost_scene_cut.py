@@ -14,7 +14,7 @@ from harness.outcome import require_condition
 from harness.pictures import FFMPEG
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=2, xfail="strict")]
+VARIANTS = [Variant(seconds=2)]
 
 KEY_INTERVAL, LOST_INDEX = 40, 57
 

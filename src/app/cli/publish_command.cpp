@@ -22,6 +22,7 @@ struct PublishFlags {
   std::string zone;
   std::string input;
   int max_height = 720;
+  bool is_creator_only = false;
   SyntheticScene scene;
   std::filesystem::path face_path;
   std::uint64_t max_frame_count = UINT64_MAX;
@@ -35,7 +36,8 @@ class PublishJob : private PublisherHandler {
         client_(flags.client, Action::kPublish),
         timer_(client_.loop.create_timer([this] { publish_due_frame(); })) {
     if (!flags.input.empty()) {
-      reader_.emplace(flags.input, flags.max_height, flags.client.frames_per_second, flags.client.ca_path);
+      reader_.emplace(flags.input, VideoInputOptions{flags.max_height, flags.client.frames_per_second,
+                                                     flags.client.ca_path, flags.is_creator_only});
     } else if (get_tile_count(flags.scene.dimensions) > kMaxTileCount) {
       throw std::invalid_argument(fmt::format("--columns times --rows is {}, above the maximum of {} tiles",
                                               get_tile_count(flags.scene.dimensions), kMaxTileCount));
@@ -89,7 +91,7 @@ class PublishJob : private PublisherHandler {
   // Passes the available frames to the pacer. Returns false if no frame will follow them.
   [[nodiscard]] bool read_frames() {
     while (failure_.empty() && !(reader_ && reader_->is_at_end())) {
-      if (pacer_ && pacer_->is_full()) {
+      if (pacer_ && pacer_->is_full(client_.loop.now())) {
         return true;
       }
       std::optional<Buffer> frame;
@@ -161,8 +163,8 @@ class PublishJob : private PublisherHandler {
                                    ? static_cast<double>(flags_.bytes_per_second)
                                    : std::max(options.bytes_per_second,
                                               options.frames_per_second * static_cast<double>(frame_bytes));
-    pacer_.emplace(options.frames_per_second, options.bytes_per_second, is_live_url(flags_.input),
-                   client_.loop.now());
+    pacer_.emplace(options.frames_per_second, options.bytes_per_second,
+                   reader_ ? reader_->get_pacing() : InputPacing::kRecording, client_.loop.now());
     publisher_ = std::make_unique<Publisher>(client_.loop, client_.controllers, options,
                                              static_cast<PublisherHandler&>(*this));
   }
@@ -212,6 +214,10 @@ void add_publish_command(CLI::App& app) {
                   "Video is reduced to the area of a 16:9 picture this high")
       ->capture_default_str()
       ->check(CLI::Range(18, 1080));
+  command
+      .add_flag("--creator-only", flags->is_creator_only,
+                "Mask the video with the policy creator_only, whatever the cluster permits")
+      ->excludes(synthetic);
   command.add_option("--zone", flags->zone, "Prefer a relay of this zone");
   command.add_option("--frames", flags->max_frame_count, "End the stream after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));

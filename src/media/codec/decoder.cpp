@@ -1,252 +1,180 @@
 #include "media/codec/decoder.h"
 
 #include <cstring>
-#include <deque>
 #include <exception>
 #include <filesystem>
-#include <thread>
 
 #include "content/picture/input_timeline.h"
 #include "content/picture/mask.h"
-#include "media/codec/damage_tracker.h"
-#include "media/codec/demuxer.h"
+#include "media/codec/container_demuxer.h"
 #include "media/codec/frame_converter.h"
-#include "media/codec/hevc_slice_checker.h"
 #include "media/codec/libav_log.h"
-#include "media/codec/orientation_tracker.h"
 #include "media/codec/photograph.h"
+#include "media/codec/rtp_demuxer.h"
+#include "media/codec/video_decoder.h"
 
 namespace privacy_relay {
 namespace {
 
 using PictureHandler = std::function<void(const Buffer&)>;
+using Time = InputTimeline::Time;
 
-// The longest run of B-frames that x264 and x265 produce.
-constexpr std::size_t kMaxBFrameCount = 16;
-
-CodecContext open_decoder(const AVStream& stream) {
-  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
-  check_status(codec == nullptr ? AVERROR_DECODER_NOT_FOUND : 0, "decode the input's video");
-  CodecContext decoder(avcodec_alloc_context3(codec));
-  check_status(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the decoder");
-  decoder->pkt_timebase = stream.time_base;
-  decoder->max_pixels = kMaxInputPixelCount;
-  check_status(avcodec_open2(decoder.get(), codec, nullptr), "open the decoder");
-  return decoder;
+Time get_frame_duration(double frames_per_second) {
+  return Time(std::lround(1e6 / frames_per_second));
 }
 
-std::optional<InputTimeline::Time> get_input_time(const AVFrame& frame, const AVStream& stream) {
-  if (frame.best_effort_timestamp == AV_NOPTS_VALUE) {
+bool is_datagram_url(const std::string& url) {
+  return url.starts_with("udp") || url.starts_with("srt") || url.starts_with("rist");
+}
+
+std::optional<Time> to_input_time(std::int64_t timestamp, const AVStream& stream) {
+  if (timestamp == AV_NOPTS_VALUE) {
     return std::nullopt;
   }
-  // The limits keep the difference of two times from overflowing.
-  return InputTimeline::Time(
-      std::clamp(av_rescale_q(frame.best_effort_timestamp, stream.time_base, kMicrosecondTimeBase),
-                 INT64_MIN / 4, INT64_MAX / 4));
+  // The limits keep the sum of a few times from overflowing.
+  return Time(std::clamp(av_rescale_q(timestamp, stream.time_base, kMicrosecondTimeBase), INT64_MIN / 4,
+                         INT64_MAX / 4));
 }
 
-// Turns the packets of one video stream into pictures.
-class StreamDecoder {
+Buffer obscure_picture(const Buffer& picture) {
+  Buffer obscured = apply_mask(picture.view(), {});
+  write_picture_header(obscured.mutable_view(), parse_picture_header(picture.view()).value());
+  return obscured;
+}
+
+// Turns the packets of one input into pictures.
+class PictureDecoder {
  public:
-  StreamDecoder(const Demuxer& demuxer, const AVPacket& first_packet, FrameConverter& converter,
-                InputTimeline::Time duration, InputTimeline::Time min_duration, bool is_file_input)
-      : stream_(demuxer.get_stream()),
-        converter_(converter),
-        duration_(duration),
-        is_file_input_(is_file_input),
-        has_decoding_times_(demuxer.has_decoding_times()),
-        timeline_(duration, min_duration),
-        decoder_(open_decoder(stream_)),
-        orientation_(stream_, first_packet) {
-    if (decoder_->codec_id == AV_CODEC_ID_HEVC && demuxer.is_transport_stream()) {
-      slice_checker_.emplace(*decoder_);
-    }
-  }
+  // `rate` is the one to declare.
+  PictureDecoder(const DecoderOptions& options, const Demuxer& demuxer, const AVPacket& first_packet,
+                 double rate, const PictureHandler& on_picture)
+      : options_(options),
+        demuxer_(demuxer),
+        on_picture_(on_picture),
+        duration_(get_frame_duration(rate)),
+        timeline_(duration_, get_frame_duration(options.max_frames_per_second)),
+        decoder_(demuxer.get_stream(), first_packet),
+        converter_(options.max_height) {}
 
   // An empty packet flushes the decoder.
-  void decode_packet(AVPacket& packet, const PictureHandler& on_picture) {
-    if (take_damage_report() || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
-      damage_.record_demuxer_loss();
-    }
-    const bool is_key = (packet.flags & AV_PKT_FLAG_KEY) != 0;
-    if (are_packet_times_ordered()) {
-      check_time_step(has_decoding_times_ ? packet.dts : packet.pts, is_key);
-    }
-    const std::int64_t packet_index = damage_.add_packet(is_key);
-    // libav would hide a key frame that an edit list trims from damage_, so a negative index marks it
-    // instead.
-    decoder_->reordered_opaque = packet_index * ((packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -1 : 1);
-    packet.flags &= ~AV_PKT_FLAG_DISCARD;
-    if (avcodec_send_packet(decoder_.get(), &packet) < 0) {
-      damage_.record_damage();
-    }
-    check_slices(packet);
-    // Corrupt bytes can read as an orientation message.
-    if (!damage_.may_packet_be_corrupt()) {
-      orientation_.add_packet(packet_index, packet);
-    }
-    while (receive_frame()) {
-      const DisplayMatrix matrix = orientation_.add_frame(std::abs(frame_->reordered_opaque), *frame_);
-      if (frame_->reordered_opaque < 0) {
-        continue;
-      }
-      const bool may_hide_loss =
-          !is_file_input_ && !are_packet_times_ordered() && frame_->pict_type == AV_PICTURE_TYPE_B;
-      // A reference also ends the run of B-frames if the frame rate limit drops it.
-      if (!may_hide_loss) {
-        b_frame_count_ = 0;
-      }
-      if (const auto timestamp = timeline_.map_timestamp(get_input_time(*frame_, stream_))) {
-        frame_->sample_aspect_ratio = av_guess_sample_aspect_ratio(nullptr, &stream_, frame_.get());
-        const Buffer picture =
-            converter_.convert_frame(*frame_, matrix, {.timestamp = *timestamp, .duration = duration_});
-        time_offset_ = *timestamp - get_input_time(*frame_, stream_).value_or(*timestamp);
-        if (std::exchange(was_intact_, damage_.is_intact()) && !damage_.is_intact()) {
-          write_log_line(
-              fmt::format("the input is damaged at {:.2f} s, and is obscured until an intact key frame",
-                          to_seconds(*timestamp)));
-        }
-        held_pictures_.push_back({picture, damage_.is_intact()});
-        b_frame_count_ = std::min(b_frame_count_ + (may_hide_loss ? 1 : 0), kMaxBFrameCount);
-        delay_count_ = std::max(delay_count_, b_frame_count_);
-        release_pictures(delay_count_, on_picture);
-      }
-    }
-    if (packet.size == 0) {
-      // B-frames precede their reference in display order, so it is lost if they are the last.
-      obscure_b_frames();
-      while (!held_pictures_.empty()) {
-        std::this_thread::sleep_for(duration_);  // `publish` would drop a burst.
-        release_pictures(held_pictures_.size() - 1, on_picture);
-      }
-    }
+  void decode_packet(AVPacket& packet) {
+    decoder_.decode_packet(packet, [this](const DecodedFrame& frame) { emit_frame(frame); });
   }
 
-  [[nodiscard]] std::optional<InputTimeline::Time> get_time_offset() const { return time_offset_; }
+  void emit_audio_packet(const AVStream& stream, const AVPacket& packet) const {
+    if (const std::optional<Time> time = to_input_time(packet.pts, stream); time && time_offset_) {
+      options_.on_audio_packet(stream, packet, *time + *time_offset_);
+    }
+  }
 
  private:
-  struct HeldPicture {
-    Buffer picture;
-    bool is_intact;
-  };
-
-  // Without decoding times, a lost frame shows only after the B-frames that refer to it, so those are held.
-  void obscure_b_frames() {
-    std::for_each_n(held_pictures_.rbegin(), b_frame_count_,
-                    [](HeldPicture& held) { held.is_intact = false; });
-  }
-
-  void release_pictures(std::size_t held_count, const PictureHandler& on_picture) {
-    for (; held_pictures_.size() > held_count; held_pictures_.pop_front()) {
-      const auto& [picture, is_intact] = held_pictures_.front();
-      on_picture(is_intact ? picture : apply_mask(picture.view(), {}));
+  void emit_frame(const DecodedFrame& decoded) {
+    if (!pacing_) {
+      pacing_ = select_pacing();
+      if (options_.on_start) {
+        options_.on_start(*pacing_);
+      }
     }
-  }
-
-  [[nodiscard]] bool are_packet_times_ordered() const {
-    return has_decoding_times_ || decoder_->has_b_frames == 0;
-  }
-
-  void check_time_step(std::int64_t time, bool is_key) {
-    // An edited file has gaps without any loss.
-    if (!is_file_input_ && time != AV_NOPTS_VALUE &&
-        gaps_.add_packet(static_cast<double>(time) * av_q2d(stream_.time_base), is_key,
-                         decoder_->has_b_frames > 0)) {
-      damage_.record_damage();
-      obscure_b_frames();
-    }
-  }
-
-  void check_slices(const AVPacket& packet) {
-    if (!slice_checker_ || packet.size == 0) {
+    const std::optional<Time> input_time = get_input_time(decoded.frame);
+    const std::optional<Time> timestamp = timeline_.map_timestamp(input_time);
+    if (!timestamp) {
       return;
     }
-    if (damage_.may_packet_be_corrupt() || !slice_checker_->check_packet(packet)) {
-      damage_.record_damage();
-      slice_checker_->skip_to_key_packet();
+    time_offset_ = input_time ? std::optional(*timestamp - *input_time) : time_offset_;
+    if (std::exchange(was_intact_, decoded.is_intact) && !decoded.is_intact) {
+      write_log_line(
+          fmt::format("the input is damaged at {:.2f} s, and is obscured until an intact key frame",
+                      to_seconds(*timestamp)));
     }
+    const bool may_hide_loss = can_hide_loss();
+    if (may_hide_loss && !std::exchange(has_logged_hidden_loss_, true)) {
+      write_log_line(
+          "this input can lose video without a trace, so its policy is creator_only; `strangers` needs RTSP, "
+          "RTP, "
+          "SRT, or a file such as MP4 or Matroska");
+    }
+    decoded.frame.sample_aspect_ratio =
+        av_guess_sample_aspect_ratio(nullptr, &demuxer_.get_stream(), &decoded.frame);
+    const Buffer picture =
+        converter_.convert_frame(decoded.frame, decoded.matrix,
+                                 {.timestamp = *timestamp,
+                                  .duration = duration_,
+                                  .is_creator_only = options_.is_creator_only || may_hide_loss});
+    on_picture_(decoded.is_intact ? picture : obscure_picture(picture));
   }
 
-  [[nodiscard]] bool receive_frame() {
-    const int status = avcodec_receive_frame(decoder_.get(), frame_.get());
-    if (take_damage_report() || (status < 0 && status != AVERROR(EAGAIN) && status != AVERROR_EOF) ||
-        frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
-      damage_.record_damage();
-    }
-    if (status >= 0) {
-      if (!are_packet_times_ordered()) {
-        check_time_step(frame_->pts, frame_->key_frame != 0);
-      }
-      damage_.add_frame(std::abs(frame_->reordered_opaque), frame_->key_frame != 0);
-    }
-    return status >= 0;
+  // A lost frame of an intra-only codec damages no other, and only datagrams can lose a part of one.
+  [[nodiscard]] bool can_hide_loss() const {
+    const AVCodecID codec = demuxer_.get_stream().codecpar->codec_id;
+    const bool is_intra_only = (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) != 0;
+    return !demuxer_.reports_every_loss() && (!is_intra_only || is_datagram_url(options_.url));
   }
 
-  AVStream& stream_;
-  FrameConverter& converter_;
-  InputTimeline::Time duration_;
-  bool is_file_input_;
-  std::optional<InputTimeline::Time> time_offset_;
-  bool has_decoding_times_;
+  [[nodiscard]] InputPacing select_pacing() const {
+    if (is_datagram_url(options_.url) || options_.url.starts_with("rtmp") || is_rtp_url(options_.url)) {
+      return InputPacing::kArrival;
+    }
+    if (!is_network_url(options_.url) || demuxer_.is_recording()) {
+      return InputPacing::kRecording;
+    }
+    return demuxer_.has_timestamps() || decoder_.find_declared_rate() ? InputPacing::kScheduled
+                                                                      : InputPacing::kArrival;
+  }
+
+  // Without timestamps, a frame has the time of its arrival, or follows the bitstream's rate, or else --fps.
+  [[nodiscard]] std::optional<Time> get_input_time(const AVFrame& frame) {
+    if (demuxer_.has_timestamps()) {
+      return to_input_time(frame.best_effort_timestamp, demuxer_.get_stream());
+    }
+    if (pacing_ == InputPacing::kArrival) {
+      return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
+    }
+    untimed_seconds_ += 1 / decoder_.find_declared_rate().value_or(options_.max_frames_per_second);
+    return Time(std::llround(untimed_seconds_ * 1e6));
+  }
+
+  const DecoderOptions& options_;
+  const Demuxer& demuxer_;
+  const PictureHandler& on_picture_;
+  Time duration_;
   InputTimeline timeline_;
-  std::optional<HevcSliceChecker> slice_checker_;
-  CodecContext decoder_;
-  OrientationTracker orientation_;
-  LibavFrame frame_{av_frame_alloc()};
-  FrameGapDetector gaps_{to_seconds(duration_), decoder_->codec_id == AV_CODEC_ID_H264};
-  DamageTracker damage_;
-  std::deque<HeldPicture> held_pictures_;
-  std::size_t b_frame_count_ = 0;  // At the end of held_pictures_.
-  // The longest such run. Every picture is delayed by as many, because `publish` would drop a burst.
-  std::size_t delay_count_ = 0;
+  VideoDecoder decoder_;
+  FrameConverter converter_;
+  std::optional<InputPacing> pacing_;  // From the first frame on.
+  std::optional<Time> time_offset_;    // From the input's times to those of the pictures.
+  double untimed_seconds_ = 0;
   bool was_intact_ = true;
+  bool has_logged_hidden_loss_ = false;
 };
-
-InputTimeline::Time get_frame_duration(double frames_per_second) {
-  return InputTimeline::Time(std::lround(1e6 / frames_per_second));
-}
 
 // Returns the frame rate to declare. Only a regular file is analyzed: reading ahead would delay a live input,
 // whose rate varies anyway. A second demuxer does it, so that `demuxer` reports each loss with its packet.
-double analyze_input(const DecoderOptions& options, Demuxer& demuxer) {
-  if (!is_file(options.url) || !std::filesystem::is_regular_file(options.url.substr(std::strlen("file:")))) {
+double analyze_input(const DecoderOptions& options, ContainerDemuxer& demuxer) {
+  if (!is_file(options.url) || !std::filesystem::is_regular_file(options.url.substr(std::strlen("file:"))) ||
+      !demuxer.has_timestamps()) {
     return options.max_frames_per_second;
   }
-  Demuxer analyzer(options.url, {});
+  ContainerDemuxer analyzer(options.url, {});
   analyzer.read_header();
   const auto [stream_index, rate] = analyzer.analyze_streams();
   demuxer.select_stream(stream_index);
   return rate >= 1 ? std::min(rate, options.max_frames_per_second) : options.max_frames_per_second;
 }
 
-}  // namespace
-
-void decode_video(const DecoderOptions& options, const PictureHandler& on_picture) {
-  Demuxer demuxer(options.url, options.ca_path);
-  FrameConverter converter(options.max_height);
-  if (!is_network_url(options.url) && is_heif(*demuxer.get_byte_stream())) {
-    on_picture(converter.convert_frame(*decode_heif(*demuxer.get_byte_stream()), kIdentityMatrix,
-                                       {.duration = get_frame_duration(options.max_frames_per_second)}));
-    return;
-  }
-  demuxer.read_header();
-  const double rate = analyze_input(options, demuxer);
-  std::ignore = take_damage_report();  // No packet of `demuxer` has been read yet.
+void decode_packets(const DecoderOptions& options, Demuxer& demuxer, double rate,
+                    const PictureHandler& on_picture) {
   const LibavPacket packet(av_packet_alloc());
   check_status(demuxer.read_packet(*packet) ? 0 : AVERROR_STREAM_NOT_FOUND, "find video in the input");
-  StreamDecoder decoder(demuxer, *packet, converter, get_frame_duration(rate),
-                        get_frame_duration(options.max_frames_per_second), is_file(options.url));
-  demuxer.on_audio_packet = [&](const AVStream& stream, const AVPacket& audio) {
-    if (const auto offset = decoder.get_time_offset();
-        offset && options.on_audio_packet && audio.pts != AV_NOPTS_VALUE) {
-      options.on_audio_packet(
-          stream, audio,
-          *offset + InputTimeline::Time(av_rescale_q(audio.pts, stream.time_base, kMicrosecondTimeBase)));
-    }
-  };
+  PictureDecoder decoder(options, demuxer, *packet, rate, on_picture);
+  if (options.on_audio_packet) {
+    demuxer.on_audio_packet = std::bind_front(&PictureDecoder::emit_audio_packet, &decoder);
+  }
   std::exception_ptr failure;
   for (bool has_packet = true; has_packet;) {
-    decoder.decode_packet(*packet, on_picture);
+    // An empty packet, which repeats the previous frame, would flush the decoder.
+    if (packet->size > 0) {
+      decoder.decode_packet(*packet);
+    }
     try {
       has_packet = demuxer.read_packet(*packet);
     } catch (const std::runtime_error&) {
@@ -255,10 +183,34 @@ void decode_video(const DecoderOptions& options, const PictureHandler& on_pictur
     }
   }
   av_packet_unref(packet.get());
-  decoder.decode_packet(*packet, on_picture);
+  decoder.decode_packet(*packet);
   if (failure) {
     std::rethrow_exception(failure);
   }
+}
+
+}  // namespace
+
+void decode_video(const DecoderOptions& options, const PictureHandler& on_picture) {
+  if (is_rtp_url(options.url)) {
+    RtpDemuxer demuxer(options.url, options.on_audio_packet != nullptr);
+    decode_packets(options, demuxer, options.max_frames_per_second, on_picture);
+    return;
+  }
+  ContainerDemuxer demuxer(options.url, options.ca_path);
+  if (!is_network_url(options.url) && is_heif(demuxer.get_byte_stream())) {
+    const Buffer picture = FrameConverter(options.max_height)
+                               .convert_frame(*decode_heif(demuxer.get_byte_stream()), kIdentityMatrix,
+                                              {.duration = get_frame_duration(options.max_frames_per_second),
+                                               .is_creator_only = options.is_creator_only});
+    if (options.on_start) {
+      options.on_start(InputPacing::kRecording);
+    }
+    on_picture(picture);
+    return;
+  }
+  demuxer.read_header();
+  decode_packets(options, demuxer, analyze_input(options, demuxer), on_picture);
 }
 
 }  // namespace privacy_relay

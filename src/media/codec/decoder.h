@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "content/picture/input_pacing.h"
 #include "foundation/base/buffer.h"
 #include "media/codec/libav.h"
 
@@ -14,14 +15,18 @@ struct DecoderOptions {
   int max_height = 0;  // That of limit_picture_size().
   double max_frames_per_second = 0;
   std::string ca_path;  // That of Endpoint.
+  // Sets PictureHeader::is_creator_only, for an input that may have lost data before its sender numbered it.
+  bool is_creator_only = false;
+  // If set, it is called before the first picture.
+  std::function<void(InputPacing)> on_start;
   // If set, it receives the packets of the first audio stream that follow the first picture. `timestamp` is
   // on the timeline of the pictures.
   std::function<void(const AVStream&, const AVPacket&, std::chrono::microseconds timestamp)> on_audio_packet;
 };
 
-// Passes each picture of the input's video stream to `on_picture`, until the input ends. Audio, subtitles and
-// metadata are discarded, and damaged pictures are obscured. Throws std::runtime_error if the input cannot be
-// read.
+// Passes each picture of the input's video stream to `on_picture`, until the input ends. Subtitles and
+// metadata are discarded, damaged pictures are obscured, and those of an input that can hide a loss are
+// marked as creator_only. Throws std::runtime_error if the input cannot be read.
 void decode_video(const DecoderOptions& options, const std::function<void(const Buffer&)>& on_picture);
 
 }  // namespace privacy_relay

@@ -55,9 +55,13 @@ void Endpoint::finish_output() {
 }
 
 // RTMP and SRT report the sender's disconnection as EIO, and have no other way to end.
+// So does an HTTP response with neither a length nor chunks.
 bool Endpoint::is_end_status(int status) const {
-  return url_.starts_with("rtmp") || srt_ ? status == AVERROR_EOF || status == AVERROR(EIO)
-                                          : status == AVERROR_EOF && !is_input_cut_off();
+  const bool is_unframed_response = url_.starts_with("http") && stream_->error == AVERROR(EIO) &&
+                                    avio_size(stream_) < 0 && !is_last_chunk_outstanding();
+  return url_.starts_with("rtmp") || srt_ || is_unframed_response
+             ? status == AVERROR_EOF || status == AVERROR(EIO)
+             : status == AVERROR_EOF && !is_input_cut_off();
 }
 
 bool Endpoint::is_input_cut_off() const {

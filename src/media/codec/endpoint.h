@@ -35,6 +35,10 @@ class Endpoint {
   // Closes an output once its peer has received everything. Throws std::runtime_error.
   void finish_output();
 
+  // Null unless an srt:// stream is open.
+  [[nodiscard]] auto* get_srt_connection() { return srt_ ? &*srt_ : nullptr; }
+  [[nodiscard]] auto* get_srt_connection() const { return srt_ ? &*srt_ : nullptr; }
+
   // True if `status` is how this protocol reports that the sender has ended.
   [[nodiscard]] bool is_end_status(int status) const;
   // True if the connection has ended before the last byte of the input.

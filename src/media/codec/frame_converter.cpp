@@ -12,6 +12,7 @@ extern "C" {
 #include <cstring>
 
 #include "content/picture/drawing.h"
+#include "media/codec/libav_versions.h"
 
 namespace privacy_relay {
 namespace {
@@ -38,8 +39,8 @@ std::string describe_filter_graph(const AVFrame& frame, PictureSize size) {
   std::string graph = fmt::format(
       "buffer@input=video_size={}x{}:pix_fmt={}:time_base=1,{}"
       "scale={}:{}:flags=bicubic:in_color_matrix={}:in_range={}:out_range=tv:out_color_matrix=",
-      frame.width, frame.height, frame.format, frame.interlaced_frame != 0 ? "field," : "", size.width,
-      size.height, get_color_matrix_name(frame), frame.color_range == AVCOL_RANGE_JPEG ? "pc" : "auto");
+      frame.width, frame.height, frame.format, is_interlaced(frame) ? "field," : "", size.width, size.height,
+      get_color_matrix_name(frame), frame.color_range == AVCOL_RANGE_JPEG ? "pc" : "auto");
   if (is_hdr || is_display_p3 || frame.color_primaries == AVCOL_PRI_BT2020) {
     // 203 cd/m2 is the reference white of HDR (ITU-R BT.2408).
     graph += fmt::format(

@@ -27,6 +27,11 @@ inline constexpr std::int64_t kMaxInputPixelCount = std::int64_t{1} << 27U;
   return !is_file(url) && !url.starts_with("pipe:");
 }
 
+[[nodiscard]] inline bool is_video(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+         (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+}
+
 template <auto Release>
 struct LibavDeleter {
   void operator()(auto* object) const { Release(&object); }
@@ -35,6 +40,7 @@ struct LibavDeleter {
 // See libavutil/display.h.
 using DisplayMatrix = std::array<std::int32_t, 9>;
 using CodecContext = std::unique_ptr<AVCodecContext, LibavDeleter<avcodec_free_context>>;
+using FormatContext = std::unique_ptr<AVFormatContext, LibavDeleter<avformat_close_input>>;
 using LibavFrame = std::unique_ptr<AVFrame, LibavDeleter<av_frame_free>>;
 using LibavPacket = std::unique_ptr<AVPacket, LibavDeleter<av_packet_free>>;
 

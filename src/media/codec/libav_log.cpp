@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <srt/srt.h>
 
-#include <algorithm>
 #include <atomic>
 #include <sstream>
 
@@ -15,17 +14,9 @@ namespace {
 // A message may truncate or escape a secret, so a word is redacted if it shares this many characters with
 // one.
 constexpr std::size_t kSecretSubstringLength = 4;
-// The losses that libav logs below the error level: of MPEG-TS packets, RTP packets, H.264 frames and H.265
-// slices.
-constexpr auto kLossMessages = std::to_array<std::string_view>(
-    {"Continuity check failed", "Packet corrupt", "RTP: missed", "Frame num gap", "Error parsing NAL unit"});
-// Errors in metadata leave the pixels intact, and some cameras cause one in every frame.
-constexpr auto kMetadataNames = std::to_array<std::string_view>({"SEI", "APP fields", "EXIF", "Exif"});
 
 // libav's callback has no context parameter.
 std::string secret_text;
-std::atomic<bool> has_damage_report = false;
-std::atomic<bool> is_file_truncated = false;
 std::atomic<bool> is_inside_chunked_response = false;
 
 // Returns all of `url` but its scheme, host and port.
@@ -60,20 +51,9 @@ void handle_srt_message(void* /*context*/, int /*level*/, const char* /*file*/, 
 }
 
 void handle_message(void* /*context*/, int level, const char* format, va_list arguments) {
-  const auto is_in_format = [text = std::string_view(format)](std::string_view part) {
-    return text.find(part) != std::string_view::npos;
-  };
-  if (level == AV_LOG_TRACE && is_in_format("Chunked encoding data size")) {
+  if (level == AV_LOG_TRACE && std::string_view(format).starts_with("Chunked encoding data size")) {
     is_inside_chunked_response = va_arg(arguments, std::uint64_t) != 0;
-  } else if (is_in_format("File ended prematurely")) {
-    is_file_truncated = true;
-  }
-  const bool is_error = level <= AV_LOG_ERROR;
-  if (is_error ? std::ranges::none_of(kMetadataNames, is_in_format)
-               : std::ranges::any_of(kLossMessages, is_in_format)) {
-    has_damage_report = true;
-  }
-  if (is_error) {
+  } else if (level <= AV_LOG_ERROR) {
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
     write_redacted_line("libav:", message.data());
@@ -86,14 +66,6 @@ void install_log_handler(const std::string& url) {
   secret_text = is_network_url(url) ? get_secret_text(url) : "";
   av_log_set_callback(handle_message);
   srt_setloghandler(nullptr, handle_srt_message);
-}
-
-bool take_damage_report() {
-  return has_damage_report.exchange(false);
-}
-
-bool has_truncation_report() {
-  return is_file_truncated;
 }
 
 bool is_last_chunk_outstanding() {

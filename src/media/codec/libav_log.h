@@ -1,4 +1,4 @@
-// libav's log, which may quote a URL's secrets, and which is its only report of some kinds of data loss.
+// libav's log, which may quote a URL's secrets.
 #pragma once
 
 #include <chrono>
@@ -10,11 +10,7 @@ namespace privacy_relay {
 // `url`.
 void install_log_handler(const std::string& url);
 
-// True if libav has logged lost or invalid data since the previous call.
-[[nodiscard]] bool take_damage_report();
-// True if libav has logged that a Matroska file ends inside an element.
-[[nodiscard]] bool has_truncation_report();
-// True from the first chunk of an HTTP response until its last.
+// True from the first chunk of an HTTP response until its last. libav has no other report of that.
 [[nodiscard]] bool is_last_chunk_outstanding();
 
 // Drops `line` if standard error is not writable within `timeout`, so that a log cannot stall the video.

@@ -1,6 +1,8 @@
 // privacy-relay-codec converts between video and concatenated pictures. `publish`, `subscribe` and `face
 // register` run it as a child process, so that no other process loads libav. Its command line is internal:
-//   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE]   writes pictures to standard output
+//   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE [creator-only]]
+//                                                           writes pictures to standard output
+//   decode-paced, with the same arguments                   writes the byte of an InputPacing before them
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
 // URL may be env:NAME.
 #include <poll.h>
@@ -78,10 +80,14 @@ void encode_video(const std::string& url, const std::string& ca_path, bool is_au
 
 void run_command(std::vector<std::string> arguments) {
   arguments.emplace_back();  // The default of CA_FILE.
-  if (arguments.size() > 4 && arguments[0] == "decode") {
-    decode_video({resolve_environment_reference(arguments[1]), std::stoi(arguments[2]),
-                  std::stod(arguments[3]), arguments[4]},
-                 write_picture);
+  if (arguments.size() > 4 && (arguments[0] == "decode" || arguments[0] == "decode-paced")) {
+    DecoderOptions options{resolve_environment_reference(arguments[1]), std::stoi(arguments[2]),
+                           std::stod(arguments[3]), arguments[4],
+                           arguments.size() > 5 && arguments[5] == "creator-only"};
+    if (arguments[0] == "decode-paced") {
+      options.on_start = [](InputPacing pacing) { std::putchar(static_cast<char>(pacing)); };
+    }
+    decode_video(options, write_picture);
   } else if (arguments.size() > 2 && arguments[0] == "encode") {
     encode_video(resolve_environment_reference(arguments[1]), arguments[2],
                  arguments.size() > 3 && arguments[3] == "no-audio");

@@ -6,13 +6,11 @@ extern "C" {
 
 #include <cstring>
 
-#include "foundation/base/buffer.h"
+#include "media/codec/libav_versions.h"
 #include "media/codec/photograph.h"
 
 namespace privacy_relay {
 namespace {
-
-using namespace std::string_view_literals;
 
 constexpr std::size_t kDisplayOrientationType = 47;
 // A decoder delays at most 16 frames, of two packets each. Older changes belong to packets without a frame.
@@ -28,94 +26,22 @@ std::optional<DisplayMatrix> to_matrix(const std::uint8_t* bytes, std::size_t by
 }
 
 DisplayMatrix find_stream_matrix(const AVStream& stream, const AVPacket& first_packet) {
-  std::size_t byte_count = 0;
-  const std::uint8_t* bytes = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, &byte_count);
-  return to_matrix(bytes, byte_count)
+  const ByteView bytes = find_side_data(stream, AV_PKT_DATA_DISPLAYMATRIX);
+  return to_matrix(bytes.data(), bytes.size())
       .value_or(find_exif_orientation(stream.codecpar->codec_id, first_packet).value_or(kIdentityMatrix));
-}
-
-// Removes at most `byte_count` bytes from the start of `bytes`, and returns them.
-std::string_view consume_bytes(std::string_view& bytes, std::size_t byte_count) {
-  const std::string_view prefix = bytes.substr(0, byte_count);
-  bytes.remove_prefix(prefix.size());
-  return prefix;
-}
-
-std::size_t consume_big_endian(std::string_view& bytes, std::size_t byte_count) {
-  std::size_t value = 0;
-  for (const char byte : consume_bytes(bytes, byte_count)) {
-    value = value << 8U | static_cast<std::uint8_t>(byte);
-  }
-  return value;
-}
-
-// The unit before the first start code is empty.
-std::string_view consume_nal_unit(std::string_view& bytes, std::size_t length_bytes) {
-  if (length_bytes > 0) {
-    const std::size_t unit_bytes = consume_big_endian(bytes, length_bytes);
-    return consume_bytes(bytes, unit_bytes);
-  }
-  constexpr std::string_view kStartCode = "\0\0\1"sv;
-  const std::string_view unit = consume_bytes(bytes, bytes.find(kStartCode));
-  consume_bytes(bytes, kStartCode.size());
-  return unit;
-}
-
-// Returns the payload of the display orientation message in the body of an SEI unit, or "".
-std::string find_orientation_payload(std::string_view escaped_body) {
-  std::string body;
-  for (std::size_t index = 0; index < escaped_body.size(); ++index) {
-    if (!escaped_body.substr(0, index + 1).ends_with("\0\0\3"sv)) {
-      body += escaped_body[index];
-    }
-  }
-  std::string_view bytes = body;
-  const auto consume_number = [&bytes] {
-    const std::size_t high_part = 255 * consume_bytes(bytes, bytes.find_first_not_of('\xff')).size();
-    return high_part + consume_big_endian(bytes, 1);
-  };
-  while (!bytes.empty()) {
-    const std::size_t type = consume_number();
-    const std::size_t payload_bytes = consume_number();
-    if (const std::string_view payload = consume_bytes(bytes, payload_bytes);
-        type == kDisplayOrientationType) {
-      return std::string(payload);
-    }
-  }
-  return "";
 }
 
 }  // namespace
 
 OrientationTracker::OrientationTracker(const AVStream& stream, const AVPacket& first_packet)
-    : codec_id_(stream.codecpar->codec_id), stream_matrix_(find_stream_matrix(stream, first_packet)) {
-  read_extradata(stream.codecpar->extradata, stream.codecpar->extradata_size);
-}
+    : codec_id_(stream.codecpar->codec_id), stream_matrix_(find_stream_matrix(stream, first_packet)) {}
 
-// The configuration records of ISO/IEC 14496-15 start with their version, 1.
-void OrientationTracker::read_extradata(const std::uint8_t* bytes, std::size_t byte_count) {
-  if (const std::size_t offset = codec_id_ == AV_CODEC_ID_HEVC ? 21 : 4; byte_count > offset) {
-    length_bytes_ = bytes[0] == 1 ? bytes[offset] % 4 + 1 : 0;
-  }
-}
-
-void OrientationTracker::add_packet(std::int64_t packet_index, const AVPacket& packet) {
-  if (!has_nal_units()) {
-    return;
-  }
-  std::size_t extradata_bytes = 0;
-  const std::uint8_t* extradata =
-      av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &extradata_bytes);
-  read_extradata(extradata, extradata_bytes);
-  const bool is_hevc = codec_id_ == AV_CODEC_ID_HEVC;
-  for (std::string_view bytes = to_string_view(ByteView(packet.data, packet.size)); !bytes.empty();) {
-    std::string_view unit = consume_nal_unit(bytes, length_bytes_);
-    const std::size_t type = is_hevc ? consume_big_endian(unit, 2) >> 9U : consume_big_endian(unit, 1) % 32;
-    const bool is_idr = is_hevc ? type >= 16 && type <= 20 : type == 5;  // For H.265 also BLA.
-    const bool is_sei = type == (is_hevc ? 39 : 6);
-    if (is_idr) {
+void OrientationTracker::add_packet(std::int64_t packet_index, std::span<const NalUnit> units) {
+  for (const NalUnit& unit : units) {
+    if (unit.is_idr) {
       changes_.try_emplace(packet_index, Change{stream_matrix_, stream_matrix_});
-    } else if (const auto change = is_sei ? parse_message(find_orientation_payload(unit)) : std::nullopt) {
+    } else if (const auto change =
+                   parse_message(find_sei_payload(unit, kDisplayOrientationType).value_or(""))) {
       changes_[packet_index] = *change;
     }
   }
@@ -148,7 +74,7 @@ std::optional<OrientationTracker::Change> OrientationTracker::parse_message(std:
 }
 
 DisplayMatrix OrientationTracker::add_frame(std::int64_t packet_index, const AVFrame& frame) {
-  if (!has_nal_units()) {
+  if (!has_nal_units(codec_id_)) {
     const AVFrameSideData* data = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX);
     return data != nullptr ? to_matrix(data->data, data->size).value_or(stream_matrix_) : stream_matrix_;
   }

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "media/codec/libav.h"
+#include "media/codec/nal_units.h"
 
 namespace privacy_relay {
 
@@ -16,7 +16,7 @@ class OrientationTracker {
   OrientationTracker(const AVStream& stream, const AVPacket& first_packet);
 
   // Call it in decoding order, for each packet that is not corrupt.
-  void add_packet(std::int64_t packet_index, const AVPacket& packet);
+  void add_packet(std::int64_t packet_index, std::span<const NalUnit> units);
   // Call it in display order, also for a frame that is dropped. Returns the orientation of `frame`.
   [[nodiscard]] DisplayMatrix add_frame(std::int64_t packet_index, const AVFrame& frame);
 
@@ -26,14 +26,9 @@ class OrientationTracker {
     DisplayMatrix persistent_matrix;  // Of the frames after it.
   };
 
-  [[nodiscard]] bool has_nal_units() const {
-    return codec_id_ == AV_CODEC_ID_H264 || codec_id_ == AV_CODEC_ID_HEVC;
-  }
-  void read_extradata(const std::uint8_t* bytes, std::size_t byte_count);
   [[nodiscard]] std::optional<Change> parse_message(std::string_view payload) const;
 
   AVCodecID codec_id_;
-  std::size_t length_bytes_ = 0;  // Of the prefix of each NAL unit, or 0 if start codes separate them.
   DisplayMatrix stream_matrix_;
   DisplayMatrix persistent_matrix_ = stream_matrix_;
   std::map<std::int64_t, Change> changes_;  // By the index of a packet whose frame is not decoded yet.

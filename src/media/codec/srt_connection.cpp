@@ -3,8 +3,8 @@
 #include <dlfcn.h>
 #include <srt/srt.h>
 
-#include <optional>
 #include <thread>
+#include <utility>
 
 extern "C" {
 #include <libavutil/opt.h>
@@ -20,6 +20,7 @@ constexpr std::chrono::milliseconds kPollPeriod{10};
 constexpr int kMaxIdleTimeoutMs = 2'000'000;
 
 bool is_idle_timeout_suspended = false;
+thread_local std::int32_t received_sequence_number = SRT_SEQNO_NONE;
 
 // The first members of SRTContext in libavformat/libsrt.c, which has no accessor for the socket.
 struct LibavSrtContext {
@@ -56,6 +57,14 @@ void SrtConnection::suspend_idle_timeout() {
   is_idle_timeout_suspended = true;
 }
 
+int SrtConnection::count_lost_datagrams() {
+  const std::int32_t number = std::exchange(received_sequence_number, SRT_SEQNO_NONE);
+  const std::optional<std::int32_t> previous_number =
+      std::exchange(sequence_number_, number >= 0 ? std::optional(number) : std::nullopt);
+  // The numbers have 31 bits.
+  return number >= 0 && previous_number ? (number - *previous_number - 1) & INT32_MAX : 0;
+}
+
 void SrtConnection::wait_for_delivery(std::chrono::seconds timeout) const {
   const Clock::time_point deadline = Clock::now() + timeout;
   while (get_socket_option(socket_, SRTO_SNDDATA) != 0) {
@@ -76,4 +85,12 @@ extern "C" SRTSOCKET srt_create_socket() {
     srt_setsockflag(socket, SRTO_PEERIDLETIMEO, &privacy_relay::kMaxIdleTimeoutMs, sizeof(int));
   }
   return socket;
+}
+
+// Replaces libsrt's function for libav, which discards the sequence number.
+extern "C" int srt_recvmsg(SRTSOCKET socket, char* buffer, int size) {
+  SRT_MSGCTRL control = srt_msgctrl_default;
+  const int count = srt_recvmsg2(socket, buffer, size, &control);
+  privacy_relay::received_sequence_number = control.pktseq;
+  return count;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "media/codec/libav.h"
 
@@ -19,11 +20,17 @@ class SrtConnection {
   // std::runtime_error if packets are unacknowledged after `timeout`.
   void wait_for_delivery(std::chrono::seconds timeout) const;
 
+  // True once a datagram with a sequence number has been received.
+  [[nodiscard]] bool has_sequence_numbers() const { return sequence_number_.has_value(); }
+  // Call it after each read. Returns the number of datagrams that are missing before the one just read.
+  [[nodiscard]] int count_lost_datagrams();
+
  private:
   using Clock = std::chrono::steady_clock;
 
   int socket_;
   std::chrono::milliseconds peer_latency_;
+  std::optional<std::int32_t> sequence_number_;  // Of the last datagram.
 };
 
 }  // namespace privacy_relay

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "client/stream/frame_reader.h"
+#include "content/picture/input_pacing.h"
 #include "foundation/base/component_path.h"
 
 namespace privacy_relay {
@@ -16,13 +17,13 @@ constexpr int kPhotographHeight = 1080;
 
 }  // namespace
 
-std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url, int max_height,
-                                                          double max_frames_per_second,
-                                                          const std::string& ca_path) {
+std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url,
+                                                          const VideoInputOptions& options) {
   auto codec = std::make_unique<CodecProcess>();
   codec->start_process(url,
-                       {"decode", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(max_height),
-                        std::to_string(max_frames_per_second), ca_path},
+                       {"decode-paced", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(options.max_height),
+                        std::to_string(options.max_frames_per_second), options.ca_path,
+                        options.is_creator_only ? "creator-only" : ""},
                        true);
   return codec;
 }
@@ -62,8 +63,10 @@ bool CodecProcess::finish() {
 
 Buffer decode_photograph(const std::string& location) {
   const auto decoder =
-      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, kPhotographHeight, 1, {});
+      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, {kPhotographHeight, 1});
   FrameReader reader(decoder->get_pipe_path());
+  InputPacing pacing{};
+  std::ignore = read(reader.get_descriptor(), &pacing, 1);
   while (!reader.is_at_end()) {
     pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
     poll(&request, 1, -1);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <string>
 
 #include "foundation/base/buffer.h"
@@ -14,26 +12,26 @@ namespace privacy_relay {
   return location.find("://") != std::string::npos || location.starts_with("pipe:");
 }
 
-// True if the protocol's sender sets the pace. A pipe or a download may hold a recording.
-[[nodiscard]] inline bool is_live_url(const std::string& location) {
-  return is_codec_url(location) &&
-         std::ranges::any_of(std::array{"rtmp", "rtsp", "rtp", "srt", "udp", "rist"},
-                             [&](const char* scheme) { return location.starts_with(scheme); });
-}
-
 // The prefix keeps libav from reading a colon in a file name as a protocol.
 [[nodiscard]] inline std::string to_codec_url(const std::string& location) {
   return is_codec_url(location) ? location : "file:" + location;
 }
 
+// See DecoderOptions.
+struct VideoInputOptions {
+  int max_height = 0;
+  double max_frames_per_second = 0;
+  std::string ca_path;
+  bool is_creator_only = false;
+};
+
 // A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
 class CodecProcess {
  public:
   // Both throw std::runtime_error if the process cannot be started. An empty `ca_path` selects the system's
-  // certificate authorities.
-  [[nodiscard]] static std::unique_ptr<CodecProcess> start_decoder(const std::string& url, int max_height,
-                                                                   double max_frames_per_second,
-                                                                   const std::string& ca_path);
+  // certificate authorities. The decoder writes the byte of an InputPacing before its first picture.
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_decoder(const std::string& url,
+                                                                   const VideoInputOptions& options);
   [[nodiscard]] static std::unique_ptr<CodecProcess> start_encoder(const std::string& url,
                                                                    const std::string& ca_path,
                                                                    bool is_audio_omitted);

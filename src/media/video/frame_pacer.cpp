@@ -18,11 +18,32 @@ constexpr Duration kMaxLiveBacklog = 250ms;
 
 }  // namespace
 
-FramePacer::FramePacer(double frames_per_second, double bytes_per_second, bool is_live, TimePoint now)
+FramePacer::FramePacer(double frames_per_second, double bytes_per_second, InputPacing pacing, TimePoint now)
     : frame_duration_(from_seconds(1 / frames_per_second)),
-      is_live_(is_live),
+      pacing_(pacing),
       limiter_(frames_per_second, bytes_per_second, kMaxCatchUp, now),
       earliest_time_(now) {}
+
+bool FramePacer::is_full(TimePoint now) const {
+  if (frames_.empty() || pacing_ == InputPacing::kArrival) {
+    return false;
+  }
+  // Only pictures that are due can be a backlog.
+  return pacing_ == InputPacing::kRecording || !previous_due_time_ || get_due_time(frames_.back(), now) > now;
+}
+
+TimePoint FramePacer::get_due_time(const Buffer& frame, TimePoint now) const {
+  if (!previous_due_time_ || pacing_ == InputPacing::kArrival) {
+    return now;
+  }
+  const std::optional<PictureHeader> picture = parse_picture_header(frame.view());
+  const Duration interval = picture ? picture->timestamp - previous_timestamp_ : frame_duration_;
+  if (pacing_ == InputPacing::kScheduled) {
+    return *previous_due_time_ + interval;
+  }
+  return std::max(*previous_due_time_ + std::clamp<Duration>(interval, 0s, InputTimeline::kMaxStep),
+                  now - kMaxCatchUp);
+}
 
 void FramePacer::push_frame(Buffer frame) {
   if (std::ssize(frames_) * frame_duration_ > kMaxLiveBacklog) {
@@ -33,11 +54,7 @@ void FramePacer::push_frame(Buffer frame) {
 
 std::optional<Buffer> FramePacer::pop_frame(TimePoint now) {
   const std::optional<PictureHeader> picture = parse_picture_header(frames_.front().view());
-  const Duration interval =
-      picture ? std::clamp<Duration>(picture->timestamp - previous_timestamp_, 0s, InputTimeline::kMaxStep)
-              : frame_duration_;
-  const TimePoint due_time =
-      previous_due_time_ && !is_live_ ? std::max(*previous_due_time_ + interval, now - kMaxCatchUp) : now;
+  const TimePoint due_time = get_due_time(frames_.front(), now);
   retry_time_ = limiter_.has_tokens(now) ? std::max(due_time, earliest_time_)
                                          : std::max(due_time, now + kRateLimitPollPeriod);
   if (now < retry_time_) {

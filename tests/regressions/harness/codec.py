@@ -23,6 +23,13 @@ def encode_detailed_clip(frame_count, *options, selection="1"):
     )
 
 
+def add_container(raw_path):
+    """Return an MP4 file with the same packets. The policy `strangers` shows no raw H.264 or H.265."""
+    path = raw_path.with_suffix(".mp4")
+    run_program(*FFMPEG, "-i", raw_path, "-c", "copy", path)
+    return path
+
+
 def run_decoder(url, content=b""):
     result = subprocess.run([CODEC, "decode", url, "720", "30"], input=content, capture_output=True)
     require_condition(result.returncode == 0, result.stderr.decode())
@@ -30,7 +37,6 @@ def run_decoder(url, content=b""):
 
 
 def decode_intact_clip(content):
-    """A file's timestamps are not checked for gaps."""
     path = WORK_DIRECTORY / "intact.ts"
     path.write_bytes(content)
     pictures = run_decoder(f"file:{path}")
@@ -43,9 +49,13 @@ def is_obscured(picture):
 
 
 def classify_live_pictures(content, intact_pictures):
-    """Return a character for each picture of `content`: "i" if it is intact, "o" if obscured, else "!"."""
+    """Return a character for each picture of `content`: "i" if it is intact, and "o" if it is obscured.
+
+    A damaged one is "c" if it is marked as creator_only, and otherwise "!".
+    """
     intact_lumas = {picture.luma.tobytes() for picture in intact_pictures}
     return "".join(
-        "i" if picture.luma.tobytes() in intact_lumas else "o" if is_obscured(picture) else "!"
+        "i" if picture.luma.tobytes() in intact_lumas else "o" if is_obscured(picture)
+        else "c" if picture.is_creator_only else "!"
         for picture in run_decoder("pipe:0", content)
     )

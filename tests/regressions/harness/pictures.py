@@ -12,7 +12,7 @@ from .video_inputs import get_photograph_path
 
 FFMPEG = ["ffmpeg", "-nostdin", "-v", "error", "-y"]
 PICTURE_HEADER = struct.Struct("<4sIHHIQ")
-Picture = collections.namedtuple("Picture", "timestamp_us luma")
+Picture = collections.namedtuple("Picture", "timestamp_us luma is_creator_only", defaults=[False])
 
 
 def load_image(name):
@@ -26,7 +26,7 @@ def parse_pictures(content):
         luma = numpy.frombuffer(content, numpy.uint8, width * height, offset + PICTURE_HEADER.size).reshape(
             height, width
         )
-        pictures.append(Picture(timestamp_us, luma))
+        pictures.append(Picture(timestamp_us % 2**63, luma, timestamp_us >= 2**63))
         offset += PICTURE_HEADER.size + width * height * 3 // 2
     return pictures
 

@@ -16,14 +16,14 @@ struct SentPicture {
 };
 
 // `get_arrival_time` maps a picture's timestamp to the time from which it can be read.
-std::vector<SentPicture> send_pictures(bool is_live,
+std::vector<SentPicture> send_pictures(InputPacing pacing,
                                        const std::function<Duration(Duration)>& get_arrival_time) {
-  FramePacer pacer(25, 1e6, is_live, TimePoint{});
+  FramePacer pacer(25, 1e6, pacing, TimePoint{});
   std::vector<SentPicture> pictures;
   auto timestamp = 0us;
   for (Duration time{}; timestamp < kFrameCount * kFrameDuration || !pacer.is_empty(); time += 1ms) {
-    for (;
-         timestamp < kFrameCount * kFrameDuration && !pacer.is_full() && get_arrival_time(timestamp) <= time;
+    for (; timestamp < kFrameCount * kFrameDuration && !pacer.is_full(TimePoint{} + time) &&
+           get_arrival_time(timestamp) <= time;
          timestamp += 40ms) {
       pacer.push_frame(
           create_picture({.size = {2, 2}, .timestamp = timestamp},
@@ -44,33 +44,39 @@ Duration apply_stall(Duration timestamp) {
 }
 
 TEST(FramePacerTest, FileKeepsItsIntervals) {
-  const auto pictures = send_pictures(false, [](Duration) { return 0s; });
-  ASSERT_EQ(pictures.size(), kFrameCount);
-  for (const SentPicture& picture : pictures) {
-    EXPECT_EQ(picture.time, picture.timestamp);
+  for (const InputPacing pacing : {InputPacing::kRecording, InputPacing::kScheduled}) {
+    const auto pictures = send_pictures(pacing, [](Duration) { return 0s; });
+    ASSERT_EQ(pictures.size(), kFrameCount);
+    for (const SentPicture& picture : pictures) {
+      EXPECT_EQ(picture.time, picture.timestamp);
+    }
   }
 }
 
 TEST(FramePacerTest, StalledPipeCatchesUpWithoutLoss) {
-  const auto pictures = send_pictures(false, apply_stall);
+  const auto pictures = send_pictures(InputPacing::kRecording, apply_stall);
   ASSERT_EQ(pictures.size(), kFrameCount);
   EXPECT_EQ(pictures.back().time, pictures.back().timestamp);
 }
 
 TEST(FramePacerTest, StalledLiveInputHasNoDelayAfterTwoSeconds) {
-  const auto pictures = send_pictures(true, apply_stall);
-  EXPECT_GT(pictures.size(), kFrameCount - 50);
-  for (const SentPicture& picture : pictures) {
-    EXPECT_LE(picture.time - picture.timestamp, picture.time < 5s ? 250ms : 0ms);
+  for (const InputPacing pacing : {InputPacing::kArrival, InputPacing::kScheduled}) {
+    const auto pictures = send_pictures(pacing, apply_stall);
+    EXPECT_GT(pictures.size(), kFrameCount - 50);
+    for (const SentPicture& picture : pictures) {
+      EXPECT_LE(picture.time - picture.timestamp, picture.time < 5s ? 250ms : 0ms);
+    }
   }
 }
 
 TEST(FramePacerTest, LiveInputKeepsEveryPictureUnderJitterAndNoDelayAfterIt) {
-  const auto pictures = send_pictures(true, [](Duration timestamp) -> Duration {
-    return timestamp < 15s ? (timestamp / 200ms + 1) * 200ms : timestamp;
-  });
-  ASSERT_EQ(pictures.size(), kFrameCount);
-  EXPECT_EQ(pictures.back().time, pictures.back().timestamp);
+  for (const InputPacing pacing : {InputPacing::kArrival, InputPacing::kScheduled}) {
+    const auto pictures = send_pictures(pacing, [](Duration timestamp) -> Duration {
+      return timestamp > 0s && timestamp < 15s ? (timestamp / 200ms + 1) * 200ms : timestamp;
+    });
+    ASSERT_EQ(pictures.size(), kFrameCount);
+    EXPECT_EQ(pictures.back().time, pictures.back().timestamp);
+  }
 }
 
 }  // namespace
