@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import sqlite3
 import time
 from datetime import datetime, timezone
@@ -72,6 +73,36 @@ def test_cluster_answers_by_default_after_the_relay_and_its_disk_are_gone(start_
         assert record["verifier"] == "witness" and int(record["transform_version"]) > 0
         assert bool(record["regions"]) == (record["input_hash"] != record["output_hash"])
     assert any(record["regions"] for record in verified_records)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it(start_cluster, is_simultaneous):
+    cluster = start_cluster(relays=4, controllers=1)
+    publisher = start_admitted_publisher(cluster, 1)
+    _, middle_time = watch_frames(cluster, 60)
+    records, _ = run_audit(cluster, middle_time)
+    publisher.kill()
+    remaining_relay = next(relay for relay in cluster.relays if not execute_sql(
+        get_archive_path(cluster, relay.name), "SELECT 1 FROM blocks"))
+    removed_relays = [relay for relay in cluster.relays if relay is not remaining_relay]
+    for relay in removed_relays if is_simultaneous else []:
+        relay.send_signal(signal.SIGTERM)
+    for relay in removed_relays:
+        assert (relay.wait_for_exit() if is_simultaneous else relay.drain()) == 0
+        for path in cluster.directory.glob(f"data/audit/**/{relay.name}.*"):
+            path.unlink()
+    assert run_audit(cluster, middle_time)[0] == records
+
+    # A restart hands nothing over, and keeps what the relay has adopted.
+    remaining_relay.send_signal(signal.SIGINT)
+    assert remaining_relay.wait_for_exit() == 0
+    assert "audit records" not in remaining_relay.log_path.read_text()
+    remaining_relay.start()
+    remaining_relay.wait_until_ready()
+    assert run_audit(cluster, middle_time)[0] == records
+    assert remaining_relay.drain() == 0
+    assert "no relay has taken over its audit records" in remaining_relay.log_path.read_text()
 
 
 def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster, tmp_path):
@@ -189,6 +220,7 @@ def test_write_ahead_log_is_synced_and_a_failure_is_logged(cluster):
 def test_only_the_expected_certificates_reach_the_log(shared_cluster):
     relay, controller = shared_cluster.relays[0], shared_cluster.controllers[0]
     for node, path, expected_role in [(relay, "query", "admin"), (relay, "blocks", "relay"),
+                                      (relay, "handover", "relay"),
                                       (controller, "relays", "admin"), (controller, "seals", "relay")]:
         for role in (None, "worker", "relay", "admin"):
             response = node.send_request("POST", f"/audit/{path}", b"\xff", role=role)

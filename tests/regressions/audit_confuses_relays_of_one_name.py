@@ -4,10 +4,12 @@ Three of five relays are cut off from the controllers, and a replaced stream con
 with empty disks start on other hosts under the same names. `audit` takes their logs for those of the cut-off
 relays. --control gives the new relays other names.
 --earlier=c7dc7ce: the first five relays are of that release. --earlier=without_log: they have no audit log.
+--earlier=without_http: they cannot reach the controllers' HTTP ports.
 The two that are not cut off then restart with the defaults.
 """
 
 import json
+import re
 import time
 
 from audit_trusts_lowered_max_outage import MARGIN_SECONDS, WINDOW_SECONDS, run_audit
@@ -25,15 +27,21 @@ VARIANTS = [
     Variant(seconds=70),
     Variant("--earlier=c7dc7ce", seconds=60),
     Variant("--earlier=without_log", seconds=60),
+    Variant("--earlier=without_http", seconds=60),
 ]
 EARLIER_KIND = get_option("earlier", "")
 
 
 def configure_earlier_relays(cluster):
-    config_path = cluster.directory / "without-log.toml"
-    config_path.write_text(cluster.config_path.read_text() + "[relay]\naudit_max_bytes = 0\n")
+    config_path = cluster.directory / "earlier.toml"
+    config = cluster.config_path.read_text()
+    unused_ports = iter(range(2, 100))
+    config_path.write_text(
+        re.sub(r"(http_address = .*:)\d+", lambda match: f"{match[1]}{next(unused_ports)}", config)
+        if EARLIER_KIND == "without_http" else config + "[relay]\naudit_max_bytes = 0\n"
+    )
     for name in cluster.list_nodes("relay"):
-        if EARLIER_KIND == "without_log":
+        if EARLIER_KIND.startswith("without_"):
             cluster.commands[name][3] = str(config_path)
         elif EARLIER_KIND:
             cluster.commands[name][0] = find_release_binary(EARLIER_KIND)

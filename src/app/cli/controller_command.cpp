@@ -15,6 +15,7 @@
 #include "foundation/base/lock_file.h"
 #include "foundation/security/keys.h"
 #include "foundation/security/tokens.h"
+#include "protocol/relay_identity.h"
 #include "relay/audit/seal_service.h"
 #include "store/client/etcd_store.h"
 
@@ -82,6 +83,11 @@ void run_controller(const ControllerFlags& flags) {
   audit::SealService seal_service(
       loop, node.get_http_server(), audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)),
       config.state_directory / ("audit-relays-" + std::to_string(flags.index)), max_lease_duration);
+  controller.get_registry().set_lease_request_observer([&](const wire::LeaseRequest& request) {
+    const wire::RelayEndpoint& relay = request.endpoint();
+    seal_service.get_history().record_lease_request(
+        relay.node_name(), relay.disk_id(), format_relay_identity(request.disk_id(), relay.address()));
+  });
   const PeriodicTimer relay_history_timer(loop, kRelayHistoryPeriod, [&] {
     if (const std::optional<TimePoint> time =
             controller.get_registry().get_status().earlier_leases_end_time) {

@@ -16,7 +16,6 @@
 #include "foundation/security/tokens.h"
 #include "protocol/zone.h"
 #include "relay/audit/recorder.h"
-#include "relay/audit/relay_announcer.h"
 #include "relay/stream/relay.h"
 
 namespace privacy_relay {
@@ -39,6 +38,7 @@ std::string offset_port(const std::string& address, std::uint32_t offset) {
 
 struct RelayFlags : PoolNodeFlags {
   std::string zone;
+  std::uint64_t disk_id = 0;  // Of state_directory. No flag sets it.
 };
 
 // One Relay on its own thread. Buffers must not change threads, so the thread also creates and destroys it.
@@ -61,6 +61,7 @@ class RelayThread {
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
     options.endpoint.set_zone(flags.zone);
+    options.endpoint.set_disk_id(flags.disk_id);
     options.state_directory = config.state_directory;
     options.file_name = fmt::format("{}.{}", flags.name, loop_index);
     std::ranges::replace(options.file_name, '/', '_');
@@ -100,7 +101,9 @@ class RelayThread {
   // Rethrows the exception that ended the thread, if there is one.
   void stop() {
     loop_.stop();
-    result_.get();
+    if (result_.valid()) {
+      result_.get();
+    }
   }
 
  private:
@@ -112,7 +115,7 @@ class RelayThread {
 };
 
 std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config& config,
-                                                       const RelayFlags& flags, audit::RelayAddress relay) {
+                                                       const RelayFlags& flags) {
   if (config.relay.audit_max_bytes == 0) {
     return nullptr;
   }
@@ -120,13 +123,16 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
   if (http_address.host == "0.0.0.0" || http_address.host == "::") {
     http_address.host = parse_address(flags.get_advertised_address()).host;
   }
+  audit::RelayAddress relay;
+  relay.set_name(flags.name);
+  relay.set_disk_id(flags.disk_id);
   relay.set_failure_domain(flags.failure_domain);
   relay.set_http_address(format_address(http_address));
   return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
                                            config, std::move(relay), node.get_metrics());
 }
 
-void run_relay(const RelayFlags& flags) {
+void run_relay(RelayFlags flags) {
   const Config config = load_config(flags.config_path);
   Node node({.role = Role::kRelay,
              .name = flags.name,
@@ -138,15 +144,8 @@ void run_relay(const RelayFlags& flags) {
   std::string lock_name = fmt::format("relay-{}.lock", flags.name);
   std::ranges::replace(lock_name, '/', '_');
   const std::optional<LockFile> lock = try_acquire_lock_file(config.state_directory / lock_name);
-  audit::RelayAddress audit_identity;
-  audit_identity.set_name(flags.name);
-  audit_identity.set_disk_id(lock ? lock->get_disk_id() : node.get_loop().generate_random());
-  const std::unique_ptr<audit::Recorder> recorder =
-      create_audit_recorder(node, config, flags, audit_identity);
-  std::optional<audit::RelayAnnouncer> announcer;
-  if (!recorder) {
-    announcer.emplace(node.get_loop(), config, audit_identity);
-  }
+  flags.disk_id = lock ? lock->get_disk_id() : node.get_loop().generate_random();
+  const std::unique_ptr<audit::Recorder> recorder = create_audit_recorder(node, config, flags);
   std::atomic<std::uint32_t> undrained_count = config.relay.thread_count;
   std::vector<std::unique_ptr<RelayThread>> threads;
   for (std::uint32_t index = 0; index < config.relay.thread_count; ++index) {
@@ -156,18 +155,30 @@ void run_relay(const RelayFlags& flags) {
     return std::all_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_ready(); });
   });
   node.set_drain_check([&] { return threads.front()->has_drain_override(); });
+  const auto stop_threads = [&] {
+    for (const auto& thread : threads) {
+      thread->stop();
+    }
+  };
+  // SIGINT is for a restart, which keeps the disk.
+  const auto finish_drain = [&] {
+    if (recorder && !node.is_interrupted()) {
+      stop_threads();
+      recorder->start_handover([&] { node.stop(); });
+    } else {
+      node.stop();
+    }
+  };
   node.run([&] {
     for (const auto& thread : threads) {
       thread->start_drain([&] {
         if (--undrained_count == 0) {
-          node.stop();
+          node.get_loop().post(finish_drain);
         }
       });
     }
   });
-  for (const auto& thread : threads) {
-    thread->stop();
-  }
+  stop_threads();
 }
 
 void add_relay_command(CLI::App& app) {

@@ -51,7 +51,10 @@ Node::Node(const NodeOptions& options)
       loop_(tls_context_, metrics_),
       http_server_(loop_, options.http_listen_address) {
   loop_.handle_signal(SIGTERM, [this] { handle_termination_signal(); });
-  loop_.handle_signal(SIGINT, [this] { handle_termination_signal(); });
+  loop_.handle_signal(SIGINT, [this] {
+    is_interrupted_ = true;
+    handle_termination_signal();
+  });
   loop_.handle_signal(SIGHUP, [this] { reload_certificates(); });
   add_operations_routes();
   publish_expiry_time(metrics_, *tls_context_);

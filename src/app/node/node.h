@@ -61,6 +61,8 @@ class Node {
   // Runs the main loop until stop(). The first SIGTERM or SIGINT invokes `start_drain`, which must lead to
   // stop(); without `start_drain`, or on a second signal, the node stops at once.
   void run(std::function<void()> start_drain = {});
+  // True once SIGINT has arrived.
+  [[nodiscard]] bool is_interrupted() const { return is_interrupted_; }
   // Thread-safe.
   void stop() { loop_.stop(); }
 
@@ -83,6 +85,7 @@ class Node {
   std::function<void()> reload_secrets_ = [] {};
   std::function<void()> start_drain_;
   bool is_draining_ = false;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace privacy_relay

@@ -115,6 +115,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     groups_.remove_connection(connection);
     remove_waiting_request(connection);
     peer_indices_.erase(&connection);
+    first_lease_requests_.erase(&connection);
   }
 
   [[nodiscard]] RequestQueue& get_requests() { return requests_; }
@@ -219,6 +220,13 @@ class Registry::Implementation : public ControllerLinks::Observer {
   }
 
   void handle_lease_request(Connection& connection, const wire::LeaseRequest& request) {
+    if (request.has_endpoint()) {
+      first_lease_requests_[&connection] = request;
+    }
+    if (const auto first = first_lease_requests_.find(&connection);
+        first != first_lease_requests_.end() && on_lease_request_) {
+      on_lease_request_(first->second);
+    }
     // The relay's majority would not intersect every majority that confirms a write.
     if (request.controller_count() != 0 &&
         request.controller_count() / 2 + controller_count_ / 2 + 2 <= controller_count_) {
@@ -484,6 +492,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   absl::flat_hash_map<const Connection*, std::size_t> peer_indices_;  // Incoming connections.
   std::set<std::size_t> known_peer_indices_;                          // They have connected before.
   std::function<void(std::uint64_t)> on_peer_term_;
+  std::function<void(const wire::LeaseRequest&)> on_lease_request_;
+  std::map<const Connection*, wire::LeaseRequest> first_lease_requests_;
   ChangeLog log_;
   RestartGuard restart_guard_;
   MembershipGuard membership_guard_;
@@ -570,6 +580,10 @@ bool Registry::forget_lost_relays() {
 
 void Registry::set_term_observer(std::function<void(std::uint64_t)> on_term) {
   implementation_->on_peer_term_ = std::move(on_term);
+}
+
+void Registry::set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request) {
+  implementation_->on_lease_request_ = std::move(on_request);
 }
 
 bool Registry::has_local_alarm() const {

@@ -91,6 +91,8 @@ class Registry {
 
   // `on_term` gets the recorded_term of each other controller's first connection.
   void set_term_observer(std::function<void(std::uint64_t)> on_term);
+  // For each lease request, `on_request` gets the first one of that session, which has the relay's identity.
+  void set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request);
   // True if this controller has an alarm while another one confirms writes.
   [[nodiscard]] bool has_local_alarm() const;
   [[nodiscard]] RegistryStatus get_status() const;

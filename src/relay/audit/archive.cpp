@@ -48,11 +48,13 @@ void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index
 
 }  // namespace
 
-Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std::uint64_t min_free_bytes)
+Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std::uint64_t min_free_bytes,
+                 DeletionOrder deletion_order)
     : path_(path),
       database_(Database::create_file(path)),
       max_bytes_(max_bytes),
-      min_free_bytes_(min_free_bytes) {
+      min_free_bytes_(min_free_bytes),
+      deletion_order_(deletion_order) {
   for (const char* sql :
        {"PRAGMA page_size = 16384", "PRAGMA journal_mode = WAL", "PRAGMA synchronous = NORMAL",
         "PRAGMA secure_delete = OFF", "PRAGMA journal_size_limit = 20000000",
@@ -72,6 +74,13 @@ Archive::Archive(const std::filesystem::path& path, std::uint64_t max_bytes, std
         "DELETE FROM copy_coverage WHERE last_time <= old.last_time; "
         "UPDATE copy_coverage SET first_time = old.last_time + 1 WHERE first_time <= old.last_time; END"}) {
     database_.execute(sql);
+  }
+  // A handover's coverage arrives after its blocks, some of which may have been deleted by then.
+  if (deletion_order == DeletionOrder::kByTime) {
+    database_.execute("CREATE TABLE IF NOT EXISTS horizon AS SELECT 0 AS first_time");
+    database_.execute(
+        "CREATE TRIGGER IF NOT EXISTS advance_horizon AFTER DELETE ON blocks BEGIN "
+        "UPDATE horizon SET first_time = max(first_time, old.last_time + 1); END");
   }
   // The last blocks of the chains that a crash left without a seal. Older ones cannot get a timely seal.
   database_.execute(
@@ -153,6 +162,73 @@ std::vector<Interval> Archive::list_copy_coverage(const Query& query) {
   return intervals;
 }
 
+void Archive::add_handover(const Handover& handover) {
+  database_.execute("BEGIN");
+  for (const Evidence& item : handover.items()) {
+    add_block(item.block());
+    if (BlockHeader header; item.has_seal() && header.ParseFromString(item.block().header())) {
+      add_seal("", {header.chain_id(), header.index()}, item.seal());
+    }
+  }
+  // Each handover repeats its intervals, with an earlier start.
+  for (const Interval& interval : handover.coverage()) {
+    const std::initializer_list<Database::Parameter> parameters = {
+        interval.relay_name(), interval.first_unix_nanoseconds(), interval.last_unix_nanoseconds()};
+    database_.execute("DELETE FROM copy_coverage WHERE relay_name = ? AND first_time >= ? AND last_time <= ?",
+                      parameters);
+    database_.execute(
+        "INSERT INTO copy_coverage SELECT ?1, max(?2, first_time), ?3 FROM horizon WHERE first_time <= ?3",
+        parameters);
+  }
+  if (!handover.coverage().empty()) {
+    database_.execute(
+        "DELETE FROM copy_coverage WHERE rowid IN "
+        "(SELECT rowid FROM copy_coverage ORDER BY last_time DESC LIMIT -1 OFFSET ?)",
+        {kMaxCopyIntervalCount});
+  }
+  database_.execute("COMMIT");
+}
+
+void Archive::read_older_blocks(Cursor& cursor, std::size_t max_bytes, Handover& handover) {
+  constexpr std::size_t kFieldOverheadBytes = 8;
+  std::size_t byte_count = 0;
+  while (!cursor.is_at_end) {
+    Evidence item;
+    Cursor next{.is_at_end = true};
+    database_.execute(
+        "SELECT first_time, blocks.rowid, header, records, seal FROM blocks LEFT JOIN seals "
+        "USING (chain_id, block_index) WHERE first_time <= ?1 AND (first_time < ?1 OR blocks.rowid < ?2) "
+        "ORDER BY first_time DESC, blocks.rowid DESC LIMIT 1",
+        {cursor.first_time, cursor.row_id}, [&](const Database::Row& row) {
+          next = {row.get_integer(0), row.get_integer(1)};
+          item.mutable_block()->set_header(row.get_bytes(2));
+          item.mutable_block()->set_records(row.get_bytes(3));
+          if (const std::string seal = row.get_bytes(4); !seal.empty()) {
+            item.mutable_seal()->ParseFromString(seal);
+          }
+        });
+    byte_count += item.ByteSizeLong() + kFieldOverheadBytes;
+    if (byte_count > max_bytes && !handover.items().empty()) {
+      return;
+    }
+    cursor = next;
+    if (!cursor.is_at_end) {
+      *handover.add_items() = std::move(item);
+    }
+  }
+}
+
+std::uint64_t Archive::find_complete_time(const Cursor& cursor) {
+  std::uint64_t time = 0;
+  if (!cursor.is_at_end) {
+    database_.execute(
+        "SELECT max(last_time) + 1 FROM blocks WHERE first_time BETWEEN ? AND ?",
+        {cursor.first_time - std::min(cursor.first_time, kMaxBlockNanoseconds), cursor.first_time},
+        [&time](const Database::Row& row) { time = row.get_integer(0); });
+  }
+  return time;
+}
+
 void Archive::delete_oldest_blocks() {
   const auto read_pragma = [this](const char* sql) {
     std::uint64_t value = 0;
@@ -171,8 +247,11 @@ void Archive::delete_oldest_blocks() {
   }
   for (bool has_deleted = true; has_deleted && get_used_bytes() > limit;) {
     has_deleted = false;
-    database_.execute("DELETE FROM blocks WHERE rowid = (SELECT min(rowid) FROM blocks) RETURNING 1", {},
-                      [&has_deleted](const Database::Row&) { has_deleted = true; });
+    database_.execute(deletion_order_ == DeletionOrder::kByTime
+                          ? "DELETE FROM blocks WHERE rowid = (SELECT rowid FROM blocks ORDER BY first_time "
+                            "LIMIT 1) RETURNING 1"
+                          : "DELETE FROM blocks WHERE rowid = (SELECT min(rowid) FROM blocks) RETURNING 1",
+                      {}, [&has_deleted](const Database::Row&) { has_deleted = true; });
   }
 }
 

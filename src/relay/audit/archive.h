@@ -22,10 +22,19 @@ class Archive {
     std::uint64_t index = 0;
   };
 
+  enum class DeletionOrder : std::uint8_t { kByArrival, kByTime };
+  // The position after the blocks that read_older_blocks() has returned.
+  struct Cursor {
+    std::uint64_t first_time = INT64_MAX;
+    std::uint64_t row_id = INT64_MAX;
+    bool is_at_end = false;
+  };
+
   // Creates the file if it is missing. The oldest blocks are deleted to keep it near `max_bytes`, and to
   // stop its growth while the file system has less than `min_free_bytes`.
   Archive(const std::filesystem::path& path, std::uint64_t max_bytes,
-          std::uint64_t min_free_bytes = kMinFreeBytes);
+          std::uint64_t min_free_bytes = kMinFreeBytes,
+          DeletionOrder deletion_order = DeletionOrder::kByArrival);
 
   // A block that it already has is never replaced.
   void add_block(const Block& block);
@@ -40,6 +49,13 @@ class Archive {
   void add_copy_coverage(const Interval& interval);
   [[nodiscard]] std::vector<Interval> list_copy_coverage(const Query& query);
 
+  // Adds its blocks, seals and coverage in one transaction. After an exception, close the file.
+  void add_handover(const Handover& handover);
+  // Adds the next blocks with their seals to `handover`, the newest first, up to `max_bytes`.
+  void read_older_blocks(Cursor& cursor, std::size_t max_bytes, Handover& handover);
+  // Returns a time from which on every record is in a block that `cursor` has passed.
+  [[nodiscard]] std::uint64_t find_complete_time(const Cursor& cursor);
+
   // The added blocks that have neither a seal nor a successor, by their hash.
   [[nodiscard]] const std::map<std::string, BlockId>& get_unsealed_blocks() const { return unsealed_blocks_; }
   [[nodiscard]] Database& get_database() { return database_; }
@@ -51,6 +67,7 @@ class Archive {
   Database database_;
   std::uint64_t max_bytes_;
   std::uint64_t min_free_bytes_;
+  DeletionOrder deletion_order_;
   std::uint64_t unchecked_bytes_ = 0;  // Added since the size was last read.
   std::map<std::string, BlockId> unsealed_blocks_;
 };

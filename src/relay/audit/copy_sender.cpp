@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kCopyTimeout = 2s;
 constexpr std::size_t kMaxQueuedLists = 200;
-constexpr std::size_t kMaxRequestBytes = kMaxHttpRequestBodyBytes - 1024;
 
 }  // namespace
 
@@ -46,7 +45,7 @@ void CopySender::probe_candidate(const std::string& address) {
 }
 
 void CopySender::add_blocks(BlockList list) {
-  if (list.ByteSizeLong() <= kMaxRequestBytes) {
+  if (list.ByteSizeLong() <= kMaxMessageBodyBytes) {
     enqueue_list(std::move(list));
     return;
   }
@@ -70,7 +69,7 @@ void CopySender::send_blocks() {
   if (is_sending_ || candidates_.empty()) {
     return;
   }
-  while (!queue_.empty() && request_.ByteSizeLong() + queue_.front().ByteSizeLong() <= kMaxRequestBytes) {
+  while (!queue_.empty() && request_.ByteSizeLong() + queue_.front().ByteSizeLong() <= kMaxMessageBodyBytes) {
     request_.MergeFrom(queue_.front());
     queue_.pop_front();
   }

@@ -21,6 +21,7 @@ class CopySender {
   void add_blocks(BlockList list);
   // Starts to send the queued blocks. Call it periodically; it also repeats a request that failed.
   void send_blocks();
+  [[nodiscard]] const std::vector<std::string>& get_candidates() const { return candidates_; }
   [[nodiscard]] bool is_idle() const { return !is_sending_; }
 
  private:

@@ -18,7 +18,11 @@ inline constexpr Duration kSealPeriod = 2s;  // Between two requests of a relay.
 inline constexpr const char* kRelaysPath = "/audit/relays";
 // On a relay.
 inline constexpr const char* kBlocksPath = "/audit/blocks";
+inline constexpr const char* kHandoverPath = "/audit/handover";
 inline constexpr const char* kQueryPath = "/audit/query";
+
+// It leaves room for the fields that frame a list.
+inline constexpr std::size_t kMaxMessageBodyBytes = kMaxHttpRequestBodyBytes - 1024;
 
 // The longest period that one query to a relay may cover.
 inline constexpr Duration kMaxQueryPeriod = 20s;

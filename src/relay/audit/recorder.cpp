@@ -4,6 +4,7 @@
 
 #include "foundation/base/write_file.h"
 #include "relay/audit/evidence.h"
+#include "relay/audit/handover_sender.h"
 #include "relay/audit/http_messages.h"
 
 namespace privacy_relay::audit {
@@ -15,9 +16,16 @@ constexpr std::size_t kBlockPeriodsPerCopy = 4;
 constexpr Duration kExitTimeout = 300ms;
 constexpr std::size_t kMaxWaitingTasks = 64;
 
-std::filesystem::path get_archive_path(const Config& config, const RelayAddress& relay) {
+const HttpResponse& get_busy_response() {
+  static const HttpResponse kResponse =
+      make_error_response(503, "the audit log's disk is too slow, or the relay is stopping");
+  return kResponse;
+}
+
+std::filesystem::path get_archive_path(const Config& config, const RelayAddress& relay,
+                                       const char* subdirectory = "") {
   const std::filesystem::path& directory = config.relay.audit_directory;
-  return (directory.empty() ? config.state_directory / "audit" : directory) /
+  return (directory.empty() ? config.state_directory / "audit" : directory) / subdirectory /
          (relay.name() + std::string(kArchiveExtension));
 }
 
@@ -30,10 +38,9 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
       controllers_(config.controllers),
       written_counter_(metrics.add_counter("audit_records_total", "Audit records written.")),
       dropped_counter_(get_dropped_record_counter(metrics)),
-      archive_(
-          get_archive_path(config, relay_),
-          metrics.add_gauge("audit_file_failed", "1 if the audit file is unwritable, or was found damaged."),
-          config.relay.audit_max_bytes),
+      archive_(get_archive_path(config, relay_), get_file_failure_gauge(metrics),
+               config.relay.audit_max_bytes),
+      adopted_archive_(get_archive_path(config, relay_, "adopted"), config.relay.audit_max_bytes, metrics),
       coverage_time_(read_unix_nanoseconds()),
       copy_sender_(loop_, metrics),
       controller_client_(loop_, Role::kController),
@@ -59,12 +66,27 @@ Recorder::Recorder(EventLoop& own_loop, EventLoop& server_loop, HttpServer& serv
 }
 
 Recorder::~Recorder() {
-  loop_.stop();
+  is_destroyed_ = true;
+  loop_.post([this] { stop_recording(); });
   thread_.join();
 }
 
+// The task follows those of every request that was accepted, so the handover includes their blocks.
+void Recorder::start_handover(std::function<void()> on_done) {
+  is_stopping_ = true;
+  loop_.post([this, on_done = std::move(on_done)] {
+    on_handover_done_ = on_done;
+    stop_recording();
+  });
+}
+
+void Recorder::stop_recording() {
+  if (std::exchange(is_recording_, false)) {
+    loop_.stop();
+  }
+}
+
 void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
-  static const HttpResponse kBusy = make_error_response(503, "the audit log's disk is too slow");
   server.add_route("POST", kBlocksPath, [this](const HttpRequest& request) {
     BlockList list;
     if (std::optional<HttpResponse> refusal = find_refusal(request, Role::kRelay, list)) {
@@ -75,9 +97,10 @@ void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
         })) {
       return make_error_response(400, "a block's header is malformed");
     }
-    const bool is_queued = post_task([this, list = std::move(list)] { archive_copies(list); });
+    const bool is_queued =
+        !is_stopping_ && post_task([this, list = std::move(list)] { archive_copies(list); });
     // A refusal sends the later blocks to another relay.
-    return is_queued && is_archive_writable_ ? HttpResponse{} : kBusy;
+    return is_queued && is_archive_writable_ ? HttpResponse{} : get_busy_response();
   });
   server.add_deferred_route(
       "POST", kQueryPath, [this, &server_loop](const HttpRequest& request, HttpReply reply) {
@@ -86,18 +109,35 @@ void Recorder::add_routes(EventLoop& server_loop, HttpServer& server) {
           reply(*refusal);
           return;
         }
-        // The reply stays on the server's thread, because destroying it also sends a response.
-        const std::uint64_t id = ++last_query_id_;
-        pending_replies_[id] = std::move(reply);
-        const auto finish_query = [this, id](const HttpResponse& response) {
-          pending_replies_.extract(id).mapped()(response);
-        };
-        if (!post_task([this, &server_loop, query, finish_query] {
-              server_loop.post([finish_query, response = answer_query(query)] { finish_query(response); });
-            })) {
-          finish_query(kBusy);
+        post_request(server_loop, std::move(reply), [this, query] { return answer_query(query); });
+      });
+  server.add_deferred_route(
+      "POST", kHandoverPath, [this, &server_loop](const HttpRequest& request, HttpReply reply) {
+        const auto handover = std::make_shared<Handover>();
+        if (const std::optional<HttpResponse> refusal = find_refusal(request, Role::kRelay, *handover)) {
+          reply(*refusal);
+        } else if (is_stopping_) {
+          reply(get_busy_response());
+        } else {
+          post_request(server_loop, std::move(reply),
+                       [this, handover] { return adopted_archive_.store_handover(*handover); });
         }
       });
+}
+
+void Recorder::post_request(EventLoop& server_loop, HttpReply reply,
+                            std::function<HttpResponse()> get_response) {
+  // The reply stays on the server's thread, because destroying it also sends a response.
+  const std::uint64_t id = ++last_request_id_;
+  pending_replies_[id] = std::move(reply);
+  const auto finish_request = [this, id](const HttpResponse& response) {
+    pending_replies_.extract(id).mapped()(response);
+  };
+  if (!post_task([&server_loop, get_response = std::move(get_response), finish_request] {
+        server_loop.post([finish_request, response = get_response()] { finish_request(response); });
+      })) {
+    finish_request(get_busy_response());
+  }
 }
 
 bool Recorder::post_task(std::function<void()> task) {
@@ -113,6 +153,15 @@ bool Recorder::post_task(std::function<void()> task) {
 }
 
 void Recorder::run_loop() {
+  record_frames();
+  report_stop();
+  if (on_handover_done_) {
+    hand_over_archives();
+    on_handover_done_();
+  }
+}
+
+void Recorder::record_frames() {
   const PeriodicTimer block_timer(loop_, kBlockPeriod, [this, period_count = std::size_t{0}]() mutable {
     archive_own_blocks(kSealPeriod);
     if (++period_count % kBlockPeriodsPerCopy == 0) {
@@ -121,13 +170,17 @@ void Recorder::run_loop() {
     }
   });
   const PeriodicTimer seal_timer(loop_, kSealPeriod, [this] { request_seals(); });
-  const auto contact_every_controller = [this] {
-    for (std::size_t index = 0; index < controllers_.size(); ++index) {
-      request_seals();
-    }
-  };
   contact_every_controller();
   loop_.run();
+}
+
+void Recorder::contact_every_controller() {
+  for (std::size_t index = 0; index < controllers_.size(); ++index) {
+    request_seals();
+  }
+}
+
+void Recorder::report_stop() {
   relay_.set_has_stopped(true);
   relay_.set_stop_unix_nanoseconds(read_unix_nanoseconds());
   archive_own_blocks(0s);
@@ -139,6 +192,23 @@ void Recorder::run_loop() {
                stop_report_count_ >= controllers_.size();
       },
       kExitTimeout);
+}
+
+void Recorder::hand_over_archives() {
+  std::vector<Archive*> archives = {archive_.find_open_file(), adopted_archive_.find_archive()};
+  std::erase(archives, nullptr);
+  HandoverSender sender(loop_, relay_.name(), archives, [this] { return is_destroyed_.load(); });
+  std::string error = "no other relay is known";
+  for (const std::string& address : std::vector(copy_sender_.get_candidates())) {
+    try {
+      spdlog::info("handed {} audit blocks over to {}", sender.send_archives(address), address);
+      return;
+    } catch (const std::runtime_error& exception) {
+      error = fmt::format("{}: {}", address, exception.what());
+    }
+  }
+  spdlog::warn("keep {}, because no relay has taken over its audit records: {}",
+               archive_.get_path().parent_path().string(), error);
 }
 
 void Recorder::archive_block(const Block& block) {
@@ -261,12 +331,13 @@ HttpResponse Recorder::answer_query(const Query& query) {
     archive_own_blocks(0s);
     EvidenceList list;
     list.set_relay_name(relay_.name());
+    const auto add_evidence = [&list](Evidence evidence) { *list.add_items() = std::move(evidence); };
     // A full disk can prevent opening the archive for writing.
     Archive* archive = archive_.find_open_file();
     std::optional<Database> reader;
     find_evidence(archive != nullptr ? archive->get_database()
                                      : reader.emplace(archive_.get_path(), Database::Access::kReadOnly),
-                  query, [&list](Evidence evidence) { *list.add_items() = std::move(evidence); });
+                  query, add_evidence);
     for (Interval& interval : archive != nullptr ? archive->list_coverage() : std::vector<Interval>()) {
       if (interval.last_unix_nanoseconds() == kUnboundedTime) {
         continue;  // See Archive::add_coverage(). No write of this process has succeeded.
@@ -276,8 +347,13 @@ HttpResponse Recorder::answer_query(const Query& query) {
       }
       *list.add_coverage() = interval;
     }
-    if (archive != nullptr) {
-      const std::vector<Interval> intervals = archive->list_copy_coverage(query);
+    Archive* adopted = adopted_archive_.find_archive();
+    if (adopted != nullptr) {
+      find_evidence(adopted->get_database(), query, add_evidence);
+    }
+    for (Archive* holder : {archive, adopted}) {
+      const std::vector<Interval> intervals =
+          holder != nullptr ? holder->list_copy_coverage(query) : std::vector<Interval>();
       list.mutable_copy_coverage()->Add(intervals.begin(), intervals.end());
     }
     return make_response(list);

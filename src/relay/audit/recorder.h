@@ -8,7 +8,7 @@
 #include "foundation/config/config.h"
 #include "foundation/database/recovering_file.h"
 #include "foundation/http/http_server.h"
-#include "relay/audit/archive.h"
+#include "relay/audit/adopted_archive.h"
 #include "relay/audit/block_builder.h"
 #include "relay/audit/copy_sender.h"
 
@@ -28,12 +28,22 @@ class Recorder {
   ~Recorder();
 
   [[nodiscard]] Sink& get_sink(std::size_t loop_index) { return builders_[loop_index]; }
+  // Call it on the server's thread, once no event loop emits frames. It refuses further blocks, sends
+  // everything that this relay holds to another one, and invokes `on_done` on its own thread. The destructor
+  // cancels that.
+  void start_handover(std::function<void()> on_done);
 
  private:
   void add_routes(EventLoop& server_loop, HttpServer& server);
   // Returns false, and does nothing, while too many tasks are waiting.
   [[nodiscard]] bool post_task(std::function<void()> task);
+  // Runs `get_response` on the recorder's thread.
+  void post_request(EventLoop& server_loop, HttpReply reply, std::function<HttpResponse()> get_response);
   void run_loop();
+  void record_frames();
+  void stop_recording();
+  void report_stop();
+  void hand_over_archives();
   void archive_block(const Block& block);
   void archive_copies(const BlockList& list);
   // If there is no block, the coverage is extended only if it is older than `max_coverage_age`.
@@ -41,6 +51,7 @@ class Recorder {
   void start_sync();
   [[nodiscard]] std::map<std::string, Archive::BlockId> list_unsealed_blocks();
   void request_seals();
+  void contact_every_controller();
   [[nodiscard]] HttpResponse answer_query(const Query& query);
 
   EventLoop& loop_;
@@ -52,6 +63,7 @@ class Recorder {
   prometheus::Counter& dropped_counter_;
   std::deque<BlockBuilder> builders_;
   RecoveringFile<Archive> archive_;
+  AdoptedArchive adopted_archive_;
   std::uint64_t coverage_time_;  // The Unix time at which the next covered interval starts.
   double dropped_count_ = 0;     // At coverage_time_.
   bool has_unsynced_writes_ = false;
@@ -60,9 +72,13 @@ class Recorder {
   HttpClient controller_client_;
   std::atomic<std::size_t> waiting_task_count_ = 0;
   std::atomic<bool> is_archive_writable_ = true;
+  std::atomic<bool> is_destroyed_ = false;
+  bool is_recording_ = true;
+  std::function<void()> on_handover_done_;
   // Used on the server's thread.
   std::map<std::uint64_t, HttpReply> pending_replies_;
-  std::uint64_t last_query_id_ = 0;
+  std::uint64_t last_request_id_ = 0;
+  bool is_stopping_ = false;
   std::atomic<TimePoint> progress_time_ = read_boot_clock();  // When no write or sync was last pending.
   PeriodicTimer stall_timer_;
   std::thread thread_;

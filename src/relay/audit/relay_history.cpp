@@ -9,6 +9,7 @@
 #include "foundation/base/types.h"
 #include "foundation/base/write_file.h"
 #include "relay/audit/evidence.h"
+#include "relay/audit/name_holders.h"
 
 namespace privacy_relay::audit {
 namespace {
@@ -19,10 +20,7 @@ constexpr std::size_t kMaxFileBytes = std::size_t{32} << 20U;
 constexpr std::uint64_t kSavePeriodNanoseconds = std::chrono::hours(1) / 1ns;
 // A connection is recorded at most this long after its start.
 constexpr std::uint64_t kMaxContactDelayNanoseconds = 1s / 1ns;
-// A relay asks one of at most 9 controllers every 2 s, in turn.
-constexpr std::uint64_t kMaxRequestPeriodNanoseconds = 20s / 1ns;
 constexpr int kMaxDowntimeCount = 32;
-constexpr int kMaxOverlapCount = 32;
 
 void add_downtime(RelayAddress& relay, std::uint64_t first_time, std::uint64_t last_time) {
   if (first_time >= last_time) {
@@ -36,22 +34,12 @@ void add_downtime(RelayAddress& relay, std::uint64_t first_time, std::uint64_t l
   interval.set_last_unix_nanoseconds(last_time);
 }
 
-// At the limit it merges the two oldest, because a forgotten one would confirm its period.
-void add_overlap(RelayAddress& relay, std::uint64_t first_time, std::uint64_t last_time) {
-  if (first_time >= last_time) {
-    return;
-  }
-  auto& overlaps = *relay.mutable_overlaps();
-  if (overlaps.empty() || overlaps.rbegin()->last_unix_nanoseconds() < first_time) {
-    overlaps.Add()->set_first_unix_nanoseconds(first_time);
-  }
-  Interval& overlap = *overlaps.rbegin();
-  overlap.set_first_unix_nanoseconds(std::min(overlap.first_unix_nanoseconds(), first_time));
-  overlap.set_last_unix_nanoseconds(std::max(overlap.last_unix_nanoseconds(), last_time));
-  if (overlaps.size() > kMaxOverlapCount) {
-    overlaps[1].set_first_unix_nanoseconds(overlaps[0].first_unix_nanoseconds());
-    overlaps.DeleteSubrange(0, 1);
-  }
+NameHolder create_holder(std::uint64_t disk_id, std::uint64_t first_time, std::uint64_t last_time) {
+  NameHolder holder;
+  holder.set_disk_id(disk_id);
+  holder.set_first_unix_nanoseconds(first_time);
+  holder.set_last_unix_nanoseconds(last_time);
+  return holder;
 }
 
 }  // namespace
@@ -72,10 +60,27 @@ RelayHistory::RelayHistory(std::filesystem::path path, std::chrono::nanoseconds 
     }
     start_time_ = list.start_unix_nanoseconds();
     for (const RelayAddress& relay : list.relays()) {
-      relays_[relay.name()] = relay;
+      restore_holders(relays_[relay.name()] = relay);
     }
   } catch (const std::runtime_error& error) {
     spdlog::error("the relay history in {} is ignored: {}", path_.string(), error.what());
+  }
+}
+
+void RelayHistory::restore_holders(RelayAddress& relay) const {
+  if (const RelayAddress& request = relay.last_request(); relay.has_last_request()) {
+    record_holder(relay, create_holder(request.disk_id(), request.start_unix_nanoseconds(), 0));
+    if (request.has_stopped()) {
+      stop_holder(relay, request.disk_id(), request.stop_unix_nanoseconds());
+    }
+    relay.clear_last_request();
+  }
+  // The file may lack the last contacts with an earlier process of this controller.
+  for (NameHolder& holder : *relay.mutable_holders()) {
+    if (!holder.is_closed()) {
+      holder.set_last_unix_nanoseconds(
+          std::max(holder.last_unix_nanoseconds(), get_lease_end(relay, process_start_time_)));
+    }
   }
 }
 
@@ -94,29 +99,29 @@ void RelayHistory::set_earlier_leases_ended(std::uint64_t unix_nanoseconds) {
 }
 
 void RelayHistory::record_request(const RelayAddress& request) {
-  RelayAddress relay = request;
-  relay.clear_overlaps();
-  if (const auto known = relays_.find(request.name()); known != relays_.end()) {
-    *relay.mutable_overlaps() = known->second.overlaps();
-    const RelayAddress& previous = known->second.last_request();
-    if (previous.disk_id() != request.disk_id()) {
-      next_save_time_ = 0;
-    }
-    // A relay of c7dc7ce reports neither its disk nor its stop, so it may still run elsewhere.
-    if (previous.disk_id() != request.disk_id() && known->second.has_last_request()) {
-      add_overlap(relay, std::max(previous.start_unix_nanoseconds(), request.start_unix_nanoseconds()),
-                  get_downtime_start(previous) + (previous.has_stopped() ? 0 : kMaxRequestPeriodNanoseconds));
-    }
+  record_contact(request);
+  RelayAddress& relay = relays_.at(request.name());
+  add_holder(relay, create_holder(request.disk_id(), request.start_unix_nanoseconds(), 0));
+  if (request.has_stopped()) {
+    stop_holder(relay, request.disk_id(), request.stop_unix_nanoseconds());
   }
-  RelayAddress& last_request = *relay.mutable_last_request();
-  last_request.Clear();
-  last_request.set_disk_id(request.disk_id());
-  last_request.set_start_unix_nanoseconds(request.start_unix_nanoseconds());
-  last_request.set_contact_unix_nanoseconds(read_unix_nanoseconds());
-  last_request.set_has_stopped(request.has_stopped());
-  last_request.set_stop_unix_nanoseconds(request.stop_unix_nanoseconds());
-  last_request.set_max_lease_nanoseconds(max_lease_nanoseconds_);
-  record_contact(std::move(relay));
+}
+
+void RelayHistory::record_lease_request(const std::string& name, std::uint64_t disk_id,
+                                        const std::string& lease_identity) {
+  if (!relays_.contains(name)) {
+    record_connection(name, false);
+  }
+  NameHolder holder = create_holder(disk_id, read_unix_nanoseconds(), 0);
+  holder.set_lease_identity(lease_identity);
+  add_holder(relays_.at(name), std::move(holder));
+}
+
+void RelayHistory::add_holder(RelayAddress& relay, NameHolder holder) {
+  holder.set_last_unix_nanoseconds(get_lease_end(relay, read_unix_nanoseconds()));
+  if (record_holder(relay, std::move(holder))) {
+    next_save_time_ = 0;
+  }
 }
 
 void RelayHistory::record_contact(RelayAddress relay) {
@@ -124,6 +129,8 @@ void RelayHistory::record_contact(RelayAddress relay) {
   const auto [entry, is_new] = relays_.try_emplace(relay.name());
   RelayAddress& known = entry->second;
   *relay.mutable_downtimes() = known.downtimes();
+  relay.mutable_overlaps()->Swap(known.mutable_overlaps());
+  relay.mutable_holders()->Swap(known.mutable_holders());
   relay.set_max_lease_nanoseconds(std::max(known.max_lease_nanoseconds(), max_lease_nanoseconds_));
   if (!is_new) {
     if (!known.has_stopped()) {
@@ -167,8 +174,11 @@ std::uint64_t RelayHistory::get_downtime_start(const RelayAddress& relay) const 
                                              : relay.contact_unix_nanoseconds();
   }
   // The file may lack the last contacts with an earlier process of this controller.
-  return std::max(relay.contact_unix_nanoseconds(), process_start_time_) +
-         std::max(relay.max_lease_nanoseconds(), max_lease_nanoseconds_);
+  return get_lease_end(relay, std::max(relay.contact_unix_nanoseconds(), process_start_time_));
+}
+
+std::uint64_t RelayHistory::get_lease_end(const RelayAddress& relay, std::uint64_t contact_time) const {
+  return contact_time + std::max(relay.max_lease_nanoseconds(), max_lease_nanoseconds_);
 }
 
 void RelayHistory::save_changes() {
@@ -180,12 +190,17 @@ void RelayHistory::save_changes() {
       write_.get();
       has_write_failed_ = false;
     }
-    if (const std::uint64_t now = read_unix_nanoseconds(); now >= next_save_time_) {
+    const std::uint64_t now = read_unix_nanoseconds();
+    for (auto& [name, relay] : relays_) {
+      next_save_time_ = close_expired_holders(relay, now) ? 0 : next_save_time_;
+    }
+    if (now >= next_save_time_) {
       next_save_time_ = now + kSavePeriodNanoseconds;
-      write_ = std::async(std::launch::async, [path = path_, content = get_list().SerializeAsString()] {
-        std::filesystem::create_directories(path.parent_path());
-        write_private_file(path, content);
-      });
+      write_ =
+          std::async(std::launch::async, [path = path_, content = get_stored_list().SerializeAsString()] {
+            std::filesystem::create_directories(path.parent_path());
+            write_private_file(path, content);
+          });
     }
   } catch (const std::system_error& error) {
     next_save_time_ = 0;
@@ -196,6 +211,15 @@ void RelayHistory::save_changes() {
 }
 
 RelayList RelayHistory::get_list() const {
+  RelayList list = get_stored_list();
+  for (RelayAddress& relay : *list.mutable_relays()) {
+    append_overlaps(relay);
+    relay.clear_holders();
+  }
+  return list;
+}
+
+RelayList RelayHistory::get_stored_list() const {
   RelayList list;
   list.set_start_unix_nanoseconds(start_time_);
   for (const auto& [name, relay] : relays_) {

@@ -22,6 +22,9 @@ class RelayHistory {
   // Completes a new history: since `unix_nanoseconds`, no lease of an earlier process has counted.
   void set_earlier_leases_ended(std::uint64_t unix_nanoseconds);
   void record_request(const RelayAddress& request);
+  // Every relay that emits a visible frame sends these. `disk_id` is that of RelayEndpoint.
+  void record_lease_request(const std::string& name, std::uint64_t disk_id,
+                            const std::string& lease_identity);
   // For a relay on the wire protocol, which may emit frames without ever requesting a seal.
   void record_connection(const std::string& name, bool is_ready);
   // Call it periodically. It writes the file on another thread if the file is outdated.
@@ -30,6 +33,11 @@ class RelayHistory {
 
  private:
   void record_contact(RelayAddress relay);
+  // Sets the end of `holder` to that of a lease that starts now.
+  void add_holder(RelayAddress& relay, NameHolder holder);
+  void restore_holders(RelayAddress& relay) const;
+  [[nodiscard]] RelayList get_stored_list() const;
+  [[nodiscard]] std::uint64_t get_lease_end(const RelayAddress& relay, std::uint64_t contact_time) const;
   // If the relay makes no further contact.
   [[nodiscard]] std::uint64_t get_downtime_start(const RelayAddress& relay) const;
 

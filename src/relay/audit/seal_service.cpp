@@ -15,6 +15,8 @@ constexpr std::size_t kMaxContactCount = 20'000;
 constexpr std::size_t kMaxContactBytes = 1024;
 constexpr int kMaxHashCount = 1024;
 constexpr int kCopyCandidateCount = 3;
+// A scale-in stops many relays at once.
+constexpr int kHandoverCandidateCount = 256;
 
 }  // namespace
 
@@ -49,9 +51,10 @@ SealService::SealService(Runtime& runtime, HttpServer& server, SealKey key,
 SealResponse SealService::handle_request(const SealRequest& request) {
   const RelayAddress& relay = request.relay();
   history_.record_request(relay);
-  // A relay without an address has no log, and so stores no copies.
-  if (!relay.http_address().empty() &&
-      (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name()))) {
+  if (relay.has_stopped()) {
+    contacts_.erase(relay.name());
+  } else if (!relay.http_address().empty() &&
+             (contacts_.size() < kMaxContactCount || contacts_.contains(relay.name()))) {
     contacts_[relay.name()] = {relay, runtime_.now()};
   }
   SealResponse response;
@@ -62,9 +65,10 @@ SealResponse SealService::handle_request(const SealRequest& request) {
   const auto position = static_cast<std::size_t>(
       std::ranges::lower_bound(ring_, std::array{relay.failure_domain(), relay.name(), std::string()}) -
       ring_.begin());
+  const int candidate_count = relay.has_stopped() ? kHandoverCandidateCount : kCopyCandidateCount;
   for (const bool is_same_domain : {false, true}) {
-    for (std::size_t offset = 0;
-         offset < ring_.size() && response.copy_addresses_size() < kCopyCandidateCount; ++offset) {
+    for (std::size_t offset = 0; offset < ring_.size() && response.copy_addresses_size() < candidate_count;
+         ++offset) {
       const auto& [failure_domain, name, address] =
           ring_[(position + ring_.size() / 2 + offset) % ring_.size()];
       if (name != relay.name() && (failure_domain == relay.failure_domain()) == is_same_domain) {

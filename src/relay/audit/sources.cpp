@@ -105,7 +105,8 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
     if (2 * confirming_counts[name] < known.lists.size() && !covers_period(coverage[name], relay, query)) {
       sources.push_back(fmt::format("relay {:?}", name));
     } else if (shared_names.contains(name)) {
-      sources.push_back(fmt::format("an earlier relay {:?} with another state_directory", name));
+      sources.push_back(
+          fmt::format("a relay {:?} with another state_directory, or of an earlier release", name));
     }
   }
   return sources;
