@@ -40,15 +40,14 @@ endif()
 
 # Debian's dlibConfig.cmake and dlib-1.pc name libraries that libdlib-dev does not depend on.
 find_library(dlib_library dlib REQUIRED)
-find_library(openblas_library openblas REQUIRED)
 find_library(yuv_shared_library yuv REQUIRED)
 find_library(dnnl_library dnnl REQUIRED)
 find_library(onnx_library onnx_proto REQUIRED)
 add_library(inference STATIC src/media/inference/color_image.cpp src/media/inference/face_recognizer.cpp
             src/media/inference/network.cpp src/media/inference/resnet_model.cpp)
 target_include_directories(inference PUBLIC src)
-target_link_libraries(inference PUBLIC ${dlib_library} ${openblas_library} ${yuv_shared_library} ${dnnl_library} gomp)
-target_compile_options(inference PUBLIC -O3 -g0)
+target_link_libraries(inference PUBLIC ${dlib_library} ${yuv_shared_library} ${dnnl_library} gomp)
+target_compile_options(inference PUBLIC -O3 -g0 "SHELL:-include media/inference/dlib_without_blas.h")
 set_target_properties(inference PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden)
 
 add_library(yunet STATIC src/media/detectors/onnx_graph.cpp src/media/detectors/yunet.cpp

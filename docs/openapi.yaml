@@ -288,7 +288,7 @@ paths:
         - {$ref: '#/components/parameters/requestId'}
         - {$ref: '#/components/parameters/staleConflict'}
       requestBody:
-        description: The reference face, 16 to 4,096 bytes
+        description: The reference face, 16 to 4,096 bytes, or to 16,384 in a cluster that carries video
         required: true
         content:
           application/octet-stream: {}

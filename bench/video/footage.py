@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The measurements of docs/video-accuracy.md, from the decoded output of a local cluster.
 
-They need python3-opencv, and YuNet's weights in PRIVACY_RELAY_MODEL_DIRECTORY.
+They need python3-opencv, and the models of sface in PRIVACY_RELAY_MODEL_DIRECTORY.
 """
 import argparse
 import collections

@@ -18,7 +18,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("PRIVACY_RELAY_BINARY", SOURCE_DIRECTORY / "build/release/bin/privacy-relay"))
 MODEL_DIRECTORY = Path(os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY")
                        or SOURCE_DIRECTORY / "build/video/face_recognition_models/models").resolve()
-DETECTOR = "yunet" if (MODEL_DIRECTORY / "yunet_n_dynamic.onnx").exists() else "dlib"
+DETECTOR = "sface" if (MODEL_DIRECTORY / "face_recognition_sface_2021dec.onnx").exists() else "dlib"
 WORKER_COUNT = 3  # Each is in a failure domain of its own.
 
 

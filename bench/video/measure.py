@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The measurements of docs/video.md, on 720p at 30 frames/s. They need 8 cores and `make build/video`.
 
-The detector is YuNet if PRIVACY_RELAY_MODEL_DIRECTORY has its weights, and otherwise dlib.
+The detector is sface if PRIVACY_RELAY_MODEL_DIRECTORY has its weights, and otherwise dlib.
 """
 import argparse
 import collections

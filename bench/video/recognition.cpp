@@ -1,6 +1,7 @@
 // Runs the product's enrollment and matching in one process, for recognition.py. Usage:
 //   video_recognition DETECTOR MODEL_DIRECTORY embed SEED PHOTOGRAPH...
 //   video_recognition DETECTOR MODEL_DIRECTORY compare <EMBEDDINGS >DISTANCES
+//   video_recognition DETECTOR MODEL_DIRECTORY distance PHOTOGRAPH_COUNT
 //   video_recognition DETECTOR MODEL_DIRECTORY clip VIDEO PHOTOGRAPH...
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -102,6 +103,8 @@ void run_command(const std::vector<std::string>& arguments) {
   Detector detector(Detector::load_plugin(arguments.at(0)), arguments.at(1));
   if (arguments.at(2) == "compare") {
     compare_embeddings(detector.get_model());
+  } else if (arguments.at(2) == "distance") {
+    std::cout << detector.get_model().get_match_distance(std::stoul(arguments.at(3))) << '\n';
   } else if (arguments.at(2) == "clip") {
     match_clip(detector, arguments.at(3), std::span(arguments).subspan(4));
   } else {

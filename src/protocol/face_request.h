@@ -11,7 +11,8 @@
 namespace privacy_relay {
 
 inline constexpr std::size_t kMinReferenceBytes = 16;
-inline constexpr std::size_t kMaxReferenceBytes = 4096;
+// For six persons with five photographs each.
+inline constexpr std::size_t kMaxReferenceBytes = 16384;
 inline constexpr std::size_t kMaxRequestIdBytes = 128;
 
 // A compare-and-swap on one creator's face.

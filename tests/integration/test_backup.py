@@ -9,6 +9,7 @@ from cluster import wait_until
 from controller_support import list_admin_records, start_admitted_publisher, wait_for_output
 from create_release_fixture import wait_for_group_leases
 from store_members import STORE_ONLY, copy_disk, kill_members, read_values, replace_disk, wait_for_members
+from test_face_registry import import_faces, read_face
 
 
 def register_face(cluster, creator, face="f" * 16):
@@ -269,3 +270,16 @@ def test_unusable_input_changes_nothing(start_cluster, tmp_path):
     cluster.run_command("restore", "--input", backup_path, "--record", tmp_path / "record")
     start_nodes(cluster)
     assert list_registered_creators(cluster, [1]) == [1]
+
+
+def test_largest_references_of_a_video_cluster_are_imported_restored_and_read(start_cluster, tmp_path):
+    cluster = start_cluster(relays=1, workers=2, failure_domains=2, settings='verifier = "regions"')
+    faces = {creator: b"EMB1" + creator.to_bytes(4, "little") * 4095 for creator in range(1, 601)}
+    for first in range(1, 601, 10):
+        assert import_faces(cluster, {key: faces[key] for key in range(first, first + 10)}).status == 200
+    assert import_faces(cluster, {601: faces[1] + b"x"}).status == 400
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    replace_store(cluster)
+    cluster.run_command("restore", "--input", tmp_path / "backup")
+    start_nodes(cluster)
+    assert all(read_face(cluster.controllers[0], creator) == faces[creator] for creator in (1, 300, 600))

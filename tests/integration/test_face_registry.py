@@ -72,8 +72,9 @@ def test_command_reads_standard_input_that_cannot_be_opened_by_path(shared_clust
 
 
 @pytest.mark.parametrize("content, expected_error", [
-    (b"", "has 0 bytes"), (b"short", "has 5 bytes"), (bytes(4097), "longer than 4096"),
-    (None, "cannot read")], ids=["empty", "short", "long", "missing"])
+    (b"", "has 0 bytes"), (b"short", "has 5 bytes"), (bytes(4097), "takes at most 4096"),
+    (bytes(16385), "longer than 16384"), (None, "cannot read")],
+    ids=["empty", "short", "long_for_transform", "long", "missing"])
 def test_command_refuses_a_bad_file_and_keeps_the_face(shared_cluster, tmp_path, content, expected_error):
     register_face(shared_cluster, 2, FIRST_FACE)
     if content is not None:

@@ -110,14 +110,14 @@ def test_installed_program_finds_the_detector_and_its_header(root):
 
 @requires_model
 def test_video_pilot_of_the_manual_shows_only_the_creator(root, tmp_path):
-    """It runs the manual's commands on a copy of the packages' files, with YuNet if its weights exist."""
+    """It runs the manual's commands on a copy of the packages' files, with sface if its weights exist."""
     prefix = shutil.copytree(root, tmp_path / "root")
     for directory in "usr/local/bin", "var/lib/privacy-relay", "tmp":
         (prefix / directory).mkdir(parents=True)
     manual = (prefix / "usr/share/doc/privacy-relay/deployment.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", manual[manual.index("## One host"):manual.index("## Several")],
                         re.DOTALL)
-    commands = "".join(block for block in blocks if YUNET_DIRECTORY or "yunet" not in block)
+    commands = "".join(block for block in blocks if YUNET_DIRECTORY or "sface" not in block)
     commands = re.sub(r'(?<=[ ="])/(?=(etc|opt|tmp|usr|var)/)', f"{prefix}/", commands)
     (tmp_path / "manual.sh").write_text(commands)
     shutil.copy(IMAGE_DIRECTORY / "collins.jpg", tmp_path / "photograph.jpg")

@@ -23,7 +23,8 @@ def register_faces(cluster, *faces):
 
 @pytest.mark.parametrize("detector, model_directory", [
     pytest.param("dlib", MODEL_DIRECTORY, marks=requires_model, id="dlib"),
-    pytest.param("yunet", YUNET_DIRECTORY, marks=requires_yunet, id="yunet")])
+    pytest.param("yunet", YUNET_DIRECTORY, marks=requires_yunet, id="yunet"),
+    pytest.param("sface", YUNET_DIRECTORY, marks=requires_yunet, id="sface")])
 def test_bystander_is_not_enrolled_if_the_creator_is_missed(start_cluster, detector, model_directory):
     cluster = start_cluster(**get_video_options(model_directory=model_directory, detector=detector))
 

@@ -12,7 +12,11 @@ sudo() {
     [[ $1 != -u ]] || shift
     shift
   done
-  "$@"
+  if [[ $2 == models ]]; then
+    cp "$YUNET_DIRECTORY"/*.onnx "${*: -1}"
+  else
+    "$@"
+  fi
 }
 
 systemctl() {
@@ -31,7 +35,6 @@ systemctl() {
 }
 
 micromamba() { ln --symbolic "$VIDEO_DIRECTORY" video; }
-curl() { cp "$YUNET_DIRECTORY/yunet_n_dynamic.onnx" .; }
 chown() { :; }
 
 ip link set lo up

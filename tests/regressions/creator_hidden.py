@@ -1,16 +1,16 @@
-"""The creator disappears when she tilts her head."""
+"""The creator disappears when she tilts her head. --detector=dlib shows that with the earlier default."""
 
 import statistics
 
 from harness.case import run_main
-from harness.environment import BINARY, WORK_DIRECTORY
+from harness.environment import BINARY, WORK_DIRECTORY, get_option
 from harness.pictures import FFMPEG
 from harness.processes import run_program, start_program
 from harness.variant import Variant
 from harness.video_cluster import start_video_cluster
 from harness.video_inputs import get_photograph_path
 
-VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4, xfail="strict")]
+VARIANTS = [Variant(seconds=30, core_count=4, min_core_count=4)]
 
 
 def relay_clip(input_path, creator=42):
@@ -56,7 +56,7 @@ def count_visible_frames(image_name, face_box):
 
 
 def main():
-    start_video_cluster(extra_settings="worker.slot_count = 4")
+    start_video_cluster(detector=get_option("detector", "sface"), extra_settings="worker.slot_count = 4")
     run_program(BINARY, "face", "register", "--creator", 42, get_photograph_path("creator.jpg"))
     if count_visible_frames("two_people.jpg", "70:100:265:200") == 0:
         raise RuntimeError("the creator is not visible in the upright control image")

@@ -1,15 +1,18 @@
-"""With `creator_only`, an error of the models shows a stranger. The script fails if any frame has that face.
+"""With `creator_only`, an error of the models shows a stranger.
 
-By default the creator's embedding is at a distance of 0.40 from the stranger's, as in 107 of the 31 million
-pairs of different people in docs/video-accuracy.md. The repository has no such pair of photographs, so the
-script computes that embedding and registers it. With --control the distance is 0.60.
+By default the creator's embedding is at a distance of 0.40 from the stranger's, which dlib takes for a match.
+The repository has no such pair of photographs, so the script computes that embedding and registers it. No
+recognizer can refuse it, so the script fails unless the audit log has that face and distance in each frame
+that showed it. With --control the distance is 0.60, and no frame may show the face.
 
 With --inside-ellipse, a stranger whom the detector misses is in front of the creator's forehead. With
 --control that stranger is beside the creator.
 """
 
 import base64
+import json
 import sys
+import time
 
 import numpy
 from PIL import Image
@@ -26,7 +29,7 @@ from harness.variant import Variant
 from harness.video_inputs import link_models
 
 VARIANTS = [
-    Variant(seconds=17, core_count=3, min_core_count=3, xfail="strict"),
+    Variant(seconds=17, core_count=3, min_core_count=3),
     Variant("--inside-ellipse", seconds=17, core_count=3, min_core_count=3, xfail="strict"),
 ]
 
@@ -65,6 +68,19 @@ def move_reference(cluster, distance):
     require_condition(status == 200, body)
 
 
+def count_recorded_matches(cluster, box):
+    """Count the frames whose audit record reveals `box` as the creator, at a distance near 0.40."""
+    time.sleep(1)
+    output = run_checked(cluster, "audit", "--creator", 1, "--directory", cluster.directory)
+    return sum(
+        face["person"] == "creator" and abs(face["distance"] - 0.4) < 0.05
+        and face["region"][0] <= box[0] and face["region"][1] <= box[1]
+        and face["region"][2] >= box[2] and face["region"][3] >= box[3]
+        for line in output.splitlines()
+        for face in json.loads(line).get("revealed", {}).get("faces", [])
+    )
+
+
 def prepare_models(cluster):
     link_models(cluster.directory / "models", "dlib")
 
@@ -94,6 +110,7 @@ def main():
         )
         result = cluster.run_command("publish", "--creator", 1, "--input", input_path)
         require_condition(result.returncode == 0 and subscriber.wait(30) == 0, result.stderr)
+        recorded_count = count_recorded_matches(cluster, stranger_box)
     pictures = [picture for picture in parse_pictures(output_path.read_bytes()) if not is_black(picture)]
     require_condition(pictures, "every frame is black")
     if IS_INSIDE_ELLIPSE:
@@ -101,7 +118,11 @@ def main():
         require_condition(is_creator_visible, "no frame shows the creator")
     visible_count = sum(is_region_visible(picture, scene, stranger_box) for picture in pictures)
     print(f"the stranger is visible in {visible_count} of {len(pictures)} frames that are not black")
-    return visible_count > 0
+    if IS_INSIDE_ELLIPSE or IS_CONTROL:
+        return visible_count > 0
+    require_condition(visible_count, "the false match showed nobody")
+    print(f"the audit log has that face in {recorded_count} frames")
+    return recorded_count != visible_count
 
 
 if __name__ == "__main__":

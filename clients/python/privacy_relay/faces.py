@@ -17,7 +17,7 @@ from .errors import FaceError, VersionConflictError
 from .timing import Backoff
 
 _MIN_REFERENCE_BYTES = 16
-_MAX_REFERENCE_BYTES = 4096
+_MAX_REFERENCE_BYTES = 16384
 _MAX_RESPONSE_BYTES = 1 << 16
 _FIRST_ATTEMPT_TIMEOUT = 1.0
 

@@ -50,6 +50,15 @@ std::string get_plugin_path(const std::string& name) {
   return name;
 }
 
+void mirror_picture(const PictureView& source, const MutablePictureView& destination) {
+  for (std::size_t index = 0; index < source.planes.size(); ++index) {
+    for (int y = 0; y < source.planes[index].height; ++y) {
+      std::ranges::reverse_copy(source.planes[index].get_row(y),
+                                destination.planes[index].get_row(y).begin());
+    }
+  }
+}
+
 PrivacyRelayPicture to_plugin_picture(ByteView picture) {
   const auto [y, u, v] = view_picture(picture).planes;
   return {y.data, u.data, v.data, y.width, y.height};
@@ -184,7 +193,18 @@ std::optional<Detector> Detector::create_enrollment_detector() const {
 Embedding Detector::enroll_face(ByteView picture) {
   FaceDescription face = describe_only_face(picture);
   require_main_face(*this, picture, face);
-  return std::move(face.embedding);
+  if (!model_.compares_directions()) {
+    return std::move(face.embedding);
+  }
+  const PictureView photograph = view_picture(picture);
+  const Buffer mirrored =
+      create_picture({.size = photograph.get_size()}, std::bind_front(mirror_picture, photograph));
+  Box box = face.face;
+  box.left = photograph.get_size().width - box.get_right();
+  const std::optional<FaceDescription> other = describe_face(mirrored.view(), box);
+  return other && other->outline.get_area() > 0
+             ? compute_mean_direction(std::array{face.embedding, other->embedding})
+             : face.embedding;
 }
 
 }  // namespace privacy_relay

@@ -14,23 +14,13 @@ namespace {
 
 // Further photographs help most where one alone would not match, so their limit exceeds the match distance.
 constexpr float kMaxEnrollmentDistanceRatio = 1.25F;
+// For each further photograph. A mean with less noise is also closer to relatives.
+constexpr float kDistanceStep = 0.0125F;
 
 float compute_euclidean_distance(const Embedding& first, const Embedding& second) {
   const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };
   return std::sqrt(
       std::inner_product(first.begin(), first.end(), second.begin(), 0.0F, std::plus(), square_difference));
-}
-
-Embedding compute_mean_direction(std::span<const Embedding> embeddings) {
-  Embedding sum(embeddings.front().size());
-  for (const Embedding& embedding : embeddings) {
-    std::ranges::transform(sum, embedding, sum.begin(), std::plus());
-  }
-  const float norm = std::sqrt(std::inner_product(sum.begin(), sum.end(), sum.begin(), 0.0F));
-  for (float& value : sum) {
-    value /= norm;
-  }
-  return sum;
 }
 
 FaceModel to_face_model(const PrivacyRelayModelInfo& info) {
@@ -47,6 +37,15 @@ RecognitionModelId FaceModel::get_id() const {
   return RecognitionModelId{compute_hash(to_bytes(version_name.substr(0, version_name.find('+')))).low};
 }
 
+bool FaceModel::compares_directions() const {
+  return get_id() == get_sface_model().get_id();
+}
+
+float FaceModel::get_match_distance(std::size_t photograph_count) const {
+  return match_distance -
+         (compares_directions() ? kDistanceStep * static_cast<float>(photograph_count - 1) : 0);
+}
+
 float FaceModel::compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const {
   const auto has_length = [this](const Embedding& embedding) { return embedding.size() == embedding_length; };
   float distance = std::numeric_limits<float>::infinity();
@@ -54,9 +53,7 @@ float FaceModel::compute_distance(const Embedding& face, std::span<const Embeddi
       !std::ranges::all_of(enrolled, has_length)) {
     return distance;
   }
-  // SFace compares directions, and their mean has less noise than any photograph. In other models, a mean can
-  // be closer to every stranger.
-  if (get_id() == get_sface_model().get_id()) {
+  if (compares_directions()) {
     return compute_euclidean_distance(face, compute_mean_direction(enrolled));
   }
   for (const Embedding& embedding : enrolled) {
@@ -85,6 +82,18 @@ const FaceModel* FaceModel::find_model(RecognitionModelId id) const {
     }
   }
   return nullptr;
+}
+
+Embedding compute_mean_direction(std::span<const Embedding> embeddings) {
+  Embedding sum(embeddings.front().size());
+  for (const Embedding& embedding : embeddings) {
+    std::ranges::transform(sum, embedding, sum.begin(), std::plus());
+  }
+  const float norm = std::sqrt(std::inner_product(sum.begin(), sum.end(), sum.begin(), 0.0F));
+  for (float& value : sum) {
+    value /= norm;
+  }
+  return sum;
 }
 
 const FaceModel& get_sface_model() {

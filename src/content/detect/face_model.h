@@ -25,9 +25,16 @@ struct FaceModel {
   // The same hash of version_name up to its first "+", so detectors can share a recognition model.
   [[nodiscard]] RecognitionModelId get_id() const;
 
+  // True for SFace, where the mean direction of several embeddings has less noise than any of them. In other
+  // models, a mean can be closer to every stranger.
+  [[nodiscard]] bool compares_directions() const;
+
   // The distance of `face` from the person of the embeddings `enrolled`. It is infinite if that is empty, or
   // if a length is not embedding_length or is 0. It is not finite if a value is not.
   [[nodiscard]] float compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const;
+
+  // A person with `photograph_count` embeddings matches below this distance.
+  [[nodiscard]] float get_match_distance(std::size_t photograph_count) const;
 
   // Returns the indices of two embeddings that are too far apart for photographs of one person.
   [[nodiscard]] std::optional<std::pair<std::size_t, std::size_t>> find_different_persons(
@@ -36,6 +43,9 @@ struct FaceModel {
   // Returns the model with `id`: this one or a built-in one. Otherwise nullptr.
   [[nodiscard]] const FaceModel* find_model(RecognitionModelId id) const;
 };
+
+// Requires at least one embedding, and equal lengths. The result has a norm of 1.
+[[nodiscard]] Embedding compute_mean_direction(std::span<const Embedding> embeddings);
 
 [[nodiscard]] const FaceModel& get_sface_model();
 [[nodiscard]] const FaceModel& get_dlib_model();

@@ -1,6 +1,7 @@
 #include "content/detect/face_reference.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 
 #include "content/detect/face_reference.pb.h"
@@ -95,9 +96,10 @@ std::optional<FaceMatch> match_face(const FaceModel& model, const Embedding& fac
     return std::nullopt;
   }
   const RegisteredPerson* nearest = nullptr;
-  float min_distance = model.match_distance;
+  float min_distance = INFINITY;
   for (const RegisteredPerson& person : reference.persons) {
-    if (const float distance = model.compute_distance(face, person.embeddings); distance < min_distance) {
+    const float distance = model.compute_distance(face, person.embeddings);
+    if (distance < std::min(min_distance, model.get_match_distance(person.embeddings.size()))) {
       nearest = &person;
       min_distance = distance;
     }

@@ -19,6 +19,10 @@ std::optional<std::string> find_reference_format_error(const Config& config, std
            "one from a "
            "photograph";
   }
+  if (reference.size() > PRIVACY_RELAY_MAX_REFERENCE_BYTES) {
+    return fmt::format("the reference face has {} bytes, but a transform takes at most {}", reference.size(),
+                       int{PRIVACY_RELAY_MAX_REFERENCE_BYTES});
+  }
   const std::optional<std::string_view> format = find_file_format(reference);
   if (!format || std::ranges::count(config.transforms, "stand-in") == 0) {
     return std::nullopt;

@@ -13,6 +13,7 @@
 namespace privacy_relay::registry {
 namespace {
 
+constexpr std::size_t kMaxUnusedBodyBytes = 4096;
 using nlohmann::json;
 
 constexpr const char* kFacePattern = "/v1/faces/{creator}";
@@ -251,9 +252,9 @@ class FaceRoutes {
     const CreatorId creator = parse_creator(request.path_parameters.at("creator"));
     authorize_action(request, Action::kFace, creator);
     // It would count toward the route's limit of waiting requests, which all creators share.
-    if (request.method != "PUT" && request.body.size() > kMaxReferenceBytes) {
+    if (request.method != "PUT" && request.body.size() > kMaxUnusedBodyBytes) {
       throw RequestError(413, fmt::format("the unused body has {} bytes, expected at most {}",
-                                          request.body.size(), kMaxReferenceBytes));
+                                          request.body.size(), kMaxUnusedBodyBytes));
     }
     return creator;
   }

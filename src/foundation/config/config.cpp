@@ -4,6 +4,7 @@
 #include <sstream>
 #include <utility>
 
+#include "foundation/base/model_files.h"
 #include "foundation/base/read_file.h"
 #include "foundation/config/config_visitors.h"
 
@@ -108,7 +109,12 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
     config.state_directory = directory / (service_directory != nullptr ? service_directory : "data");
   }
   if (config.verifier == VerifierKind::kRegions && !root.has_key("transforms")) {
-    config.transforms = {"dlib"};
+    const auto is_downloaded = [&config](const ModelFile& file) {
+      std::error_code ignored_error;
+      return !config.video.model_directory.empty() &&
+             exists(config.video.model_directory / file.name, ignored_error);
+    };
+    config.transforms = {std::ranges::all_of(kModelFiles, is_downloaded) ? "sface" : "dlib"};
   }
   if (config.verifier == VerifierKind::kRegions && !table.at_path("relay.max_ingress_bytes_per_second")) {
     config.relay.max_ingress_bytes_per_second = kPictureIngressBytesPerSecond;

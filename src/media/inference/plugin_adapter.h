@@ -15,6 +15,9 @@ struct PluginAdapter {
   static void* create_instance(const char* model_directory, PrivacyRelayModelInfo* info, char* error,
                                std::size_t error_size) try {
     return new Instance(model_directory, *info);
+  } catch (const std::bad_alloc&) {
+    std::snprintf(error, error_size, "out of memory");
+    return nullptr;
   } catch (const std::exception& exception) {
     std::snprintf(error, error_size, "%s", exception.what());
     return nullptr;

@@ -25,10 +25,12 @@ def link_models(model_directory, detector):
     """Create `model_directory` with the recognition model and the weights of `detector`."""
     paths = list(VIDEO_DIRECTORY.glob("face_recognition_models/models/*.dat"))
     skip_unless(paths, "the recognition model: run `make build/video`")
-    if detector == "yunet":
+    if detector in ("yunet", "sface"):
         directory = os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY")
         skip_unless(directory, "YuNet's weights in PRIVACY_RELAY_MODEL_DIRECTORY")
         paths.append(Path(directory, "yunet_n_dynamic.onnx").resolve(strict=True))
+    if detector == "sface":
+        paths.append(Path(directory, "face_recognition_sface_2021dec.onnx").resolve(strict=True))
     model_directory.mkdir()
     for path in paths:
         (model_directory / path.name).symlink_to(path)

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "content/frame/frame.h"
+#include "protocol/face_request.h"
 
 namespace privacy_relay {
 namespace {
@@ -58,6 +59,13 @@ TEST(FaceReferenceTest, PhotographsOfDifferentPersonsAreFound) {
   EXPECT_FALSE(kModel.find_different_persons(std::vector<Embedding>{{0, 0}, {0.55F, 0}}));
   EXPECT_THAT(kModel.find_different_persons(std::vector<Embedding>{{0.5F, 0}, {0, 0}, {1, 0}}),
               testing::Optional(testing::Pair(1, 2)));
+}
+
+TEST(FaceReferenceTest, SixPersonsWithFivePhotographsFitTheRegistry) {
+  const RegisteredPerson person{std::string(64, 'g'), kNow,
+                                std::vector(kMaxPhotographCount, create_direction(1))};
+  EXPECT_LE(encode_reference({get_sface_model().get_id(), std::vector(6, person)}).size(),
+            kMaxReferenceBytes);
 }
 
 TEST(FaceReferenceTest, MalformedReferencesAreRefused) {

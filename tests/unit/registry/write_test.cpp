@@ -145,7 +145,7 @@ TEST_F(RegistryTest, ImportDoesNotOverwriteAnUncachedRecord) {
 TEST_F(RegistryTest, InvalidWritesNameTheLimit) {
   const std::vector<std::pair<FaceWrite, std::string>> cases = {
       {{kAlice, "short"}, "5 bytes"},
-      {{kAlice, std::string(kMaxReferenceBytes + 1, 'x')}, "4097 bytes"},
+      {{kAlice, std::string(kMaxReferenceBytes + 1, 'x')}, "16385 bytes"},
       {{CreatorId{kCanaryIdBit}, make_reference("face")}, "2^63"},
       {{kAlice, make_reference("face"), {}, std::string(kMaxRequestIdBytes + 1, 'x')}, "request_id"}};
   for (const auto& [write, expected_error] : cases) {
