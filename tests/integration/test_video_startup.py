@@ -63,5 +63,5 @@ def test_node_with_little_address_space_starts_or_exits_with_the_cause(start_nod
     process = start_node(role, max_megabytes)
     if process.poll() is not None:
         error = process.stderr.read()
-        assert process.returncode == 1 and re.search("out of memory|failed to map|cannot start a thread", error)
+        assert process.returncode == 1 and re.search("out of memory|failed to map", error), error
     assert max_megabytes < 1024 or process.poll() is None

@@ -68,9 +68,15 @@ void add_tensors(const Tensor& first, const Tensor& second, const Tensor& sum, b
   }
 }
 
-// bf16 halves the memory traffic and doubles the rate of multiplications, if the CPU has its instructions.
+// bf16 halves the memory traffic, and multiplies faster with AMX and on AMD's CPUs. On Intel's without AMX it
+// takes 1.3 to 1.6 times as long as f32.
 dnnl::memory::data_type select_inner_type() {
-  const auto required = static_cast<unsigned>(dnnl::cpu_isa::avx512_core_bf16);
+  auto required = static_cast<unsigned>(dnnl::cpu_isa::avx512_core_amx);
+#if defined(__x86_64__)
+  if (__builtin_cpu_is("amd")) {
+    required = static_cast<unsigned>(dnnl::cpu_isa::avx512_core_bf16);
+  }
+#endif
   return (static_cast<unsigned>(dnnl::get_effective_cpu_isa()) & required) == required
              ? dnnl::memory::data_type::bf16
              : kFloat;
