@@ -10,3 +10,4 @@
 | Three cases of `test_status_page.py`: `test_undo_removes_only...`, `test_creator_id_is_neither...`, `test_token_that_expires...` | A refusal reads "NOT done" instead of "NOT confirmed" | [The page tells the two apart](page-outcomes.md) | The same tests |
 | `PredecessorTest.WaitsForARelayThatMayHaveAMajority`, now `WaitsForRelaysThatMayExtendTheHorizon` | Two of three relays are silent instead of one, and it waits 600 s instead of 200 s | With one, the wait now [ends by itself](lease-horizon.md) | `NoWriteIsAcknowledgedWhileTwoPredecessorsServeARelay`, with running predecessors |
 | `PredecessorTest.TwoReplacedControllersBothWaitForASilentRelay` | Requires a wait of 180 s instead of 200 s | The same | The same |
+| `test_members_start_with_host_names` | Passes `--bind` with the same host name | [That name may resolve to loopback](own-name-on-loopback.md) | The same test, and `own_name_resolves_to_loopback` |

@@ -205,7 +205,7 @@ def test_members_start_with_host_names(store):
         member.address, member.http_address = (
             address.replace("127.0.0.1", socket.gethostname())
             for address in (member.address, member.http_address))
-    restart_members(store)
+    restart_members(store, "--bind", socket.gethostname())
     assert wait_until(lambda: read_values(store.stores[1])) == {"test/key": "value"}
 
 

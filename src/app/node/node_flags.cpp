@@ -6,6 +6,7 @@
 #include <climits>
 #include <stdexcept>
 
+#include "app/node/listen_address.h"
 #include "foundation/base/address.h"
 
 namespace privacy_relay {
@@ -21,9 +22,17 @@ std::string find_address_error(const std::string& address) {
   }
 }
 
+std::string find_listen_error(const std::string& address) {
+  const std::string error = find_loopback_name_error(address);
+  return error.empty() ? ""
+                       : error + "; listen on an IP address or 0.0.0.0, and pass the name as --advertise";
+}
+
 CLI::Option* add_address_flag(CLI::App& command, const std::string& flag, std::string& address,
                               const std::string& description) {
-  return command.add_option(flag, address, description)->type_name("HOST:PORT")->check(find_address_error);
+  CLI::Option* option =
+      command.add_option(flag, address, description)->type_name("HOST:PORT")->check(find_address_error);
+  return flag.ends_with("-listen") ? option->check(find_listen_error) : option;
 }
 
 void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
@@ -56,8 +65,15 @@ std::string PoolNodeFlags::get_advertised_address() const {
 }
 
 std::string IndexedNodeFlags::get_bind_address(const std::string& configured_address) const {
-  return bind_host.empty() ? configured_address
-                           : format_address({bind_host, parse_address(configured_address).port});
+  if (!bind_host.empty()) {
+    return format_address({bind_host, parse_address(configured_address).port});
+  }
+  if (const std::string error = find_loopback_name_error(configured_address); !error.empty()) {
+    throw std::invalid_argument(
+        error +
+        "; correct /etc/hosts, or pass --bind 0.0.0.0, or --bind with that address for a local cluster");
+  }
+  return configured_address;
 }
 
 void IndexedNodeFlags::check_index(std::size_t entry_count, const std::string& table_name) const {
