@@ -6,6 +6,7 @@ import re
 import shlex
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 
@@ -32,6 +33,15 @@ def root(tmp_path_factory):
 def test_packages_follow_debian_policy(root):
     subprocess.run(["lintian", "--allow-root", "--fail-on", "error", *root.parent.glob("*.deb")], check=True)
     assert "Niels Lohmann" in (root / "usr/share/doc/privacy-relay/copyright").read_text()
+
+
+def test_neighbor_limits_fit_every_node_of_the_target(root):
+    cluster = tomllib.loads((SOURCE_DIRECTORY / "scenarios/full_scale.toml").read_text())["cluster"]
+    text = (root / "usr/lib/sysctl.d/50-privacy-relay.conf").read_text()
+    for family in ("ipv4", "ipv6"):
+        limits = [int(re.search(rf"(?m)^-?net\.{family}\.neigh\.default\.gc_thresh{level} = (\d+)$", text)[1])
+                  for level in (1, 2, 3)]
+        assert cluster["relays"] + cluster["workers"] < limits[0] < limits[1] < limits[2]
 
 
 def expand_unit_arguments(root, node):

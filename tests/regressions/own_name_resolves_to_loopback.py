@@ -38,8 +38,8 @@ def main():
     cluster.run_command("keys", "renew", "--host", cluster.host).check_returncode()
     for name, option in (("store-0", "--bind"), ("controller-0", "--bind"), ("relay-0", "--advertise"),
                          ("worker-0", "--advertise")):
-        if not is_refused([part.replace(f"{cluster.host}:", f"{HOST_NAME}:") for part in cluster.commands[name]],
-                          option):
+        command = [part.replace(f"{cluster.host}:", f"{HOST_NAME}:") for part in cluster.commands[name]]
+        if not is_refused(command, option):
             return True
     for name in cluster.list_nodes("store") + cluster.list_nodes("controller"):
         cluster.commands[name] += ["--bind", "0.0.0.0"]
