@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "foundation/base/backoff.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay {
@@ -59,7 +60,7 @@ class ControllerLinks::Link : public ConnectionHandler {
   }
 
   void on_message(Connection& /*connection*/, const Message& message) override {
-    reconnect_delay_ = kMinReconnectDelay;
+    backoff_.reset();
     for (Observer* observer : owner_.observers_) {
       observer->on_link_message(index_, message);
     }
@@ -77,9 +78,7 @@ class ControllerLinks::Link : public ConnectionHandler {
 
   void schedule_reconnect() {
     connection_.reset();
-    const Duration jitter(owner_.runtime_.generate_random() % to_wire_microseconds(reconnect_delay_) * 1000);
-    timer_->arm_at(owner_.runtime_.now() + reconnect_delay_ / 2 + jitter);
-    reconnect_delay_ = std::min(2 * reconnect_delay_, kMaxReconnectDelay);
+    timer_->arm_at(owner_.runtime_.now() + backoff_.take_jittered_delay(owner_.runtime_.generate_random()));
     if (std::exchange(is_reported_up_, false)) {
       for (Observer* observer : owner_.observers_) {
         observer->on_link_down(index_);
@@ -92,7 +91,7 @@ class ControllerLinks::Link : public ConnectionHandler {
   std::string address_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Connection> connection_;
-  Duration reconnect_delay_ = kMinReconnectDelay;
+  Backoff backoff_{kMinReconnectDelay, kMaxReconnectDelay};
   bool is_reported_up_ = false;
 };
 

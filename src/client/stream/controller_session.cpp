@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "foundation/base/backoff.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay {
@@ -113,9 +114,9 @@ class ControllerSession::PendingRequest : public PlacementRequest {
       session_.preferred_index_ = controller_index_;
     }
     if (++failure_count_ % session_.links_.size() == 0) {
-      const Duration jitter(session_.runtime_.generate_random() % (round_delay_ / 2).count());
-      retry_delay = std::max(retry_delay, round_delay_ - jitter);
-      round_delay_ = std::min(2 * round_delay_, kMaxRoundDelay);
+      const Duration round_delay = round_backoff_.take_delay();
+      const Duration jitter(session_.runtime_.generate_random() % (round_delay / 2).count());
+      retry_delay = std::max(retry_delay, round_delay - jitter);
     }
     timer_->arm_at(std::min(deadline_, session_.runtime_.now() + retry_delay));
   }
@@ -159,7 +160,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   std::size_t controller_index_;
   bool is_waiting_ = false;
   std::size_t failure_count_ = 0;
-  Duration round_delay_ = kMinRoundDelay;
+  Backoff round_backoff_{kMinRoundDelay, kMaxRoundDelay};
   std::string last_cause_ = "no response";
   std::string leader_cause_;
 };

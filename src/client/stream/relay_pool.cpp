@@ -25,7 +25,7 @@ RelayLink::RelayLink(RelayPool& pool, std::string address)
     : pool_(pool),
       address_(std::move(address)),
       pong_timeout_(kMinPongTimeout),
-      reconnect_delay_(kMinReconnectDelay),
+      backoff_(kMinReconnectDelay, kMaxReconnectDelay),
       liveness_timer_(pool.runtime_, kLivenessPeriod, [this] { check_liveness(); }) {}
 
 RelayLink::~RelayLink() {
@@ -104,7 +104,7 @@ void RelayLink::on_message(Connection& connection, const Message& message) {
     return;
   }
   record_input();
-  reconnect_delay_ = kMinReconnectDelay;
+  backoff_.reset();
   bool is_valid = message.type == MessageType::kPong;
   if (message.type == MessageType::kOutputFrame) {
     const auto header = parse_header<OutputFrameHeader>(message);
@@ -189,8 +189,7 @@ void RelayLink::disconnect(const std::optional<wire::Error>& error) {
   silence_ = {};
   ping_silence_.reset();
   receiver_count_ = 0;
-  reconnect_time_ = pool_.runtime_.now() + reconnect_delay_;
-  reconnect_delay_ = std::min(2 * reconnect_delay_, kMaxReconnectDelay);
+  reconnect_time_ = pool_.runtime_.now() + backoff_.take_delay();
   for (const auto& [subscription_id, entry] : std::exchange(subscriptions_, {})) {
     entry.observer->on_link_lost(error);
   }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "foundation/base/backoff.h"
 #include "protocol/client.pb.h"
 #include "protocol/client_messages.h"
 #include "protocol/runtime.h"
@@ -83,7 +84,7 @@ class RelayLink : private ConnectionHandler {
   Duration silence_{};
   std::optional<Duration> ping_silence_;  // The value of silence_ when the unanswered ping was sent.
   std::uint64_t received_bytes_ = 0;      // Of connection_, when silence_ was last reset.
-  Duration reconnect_delay_;
+  Backoff backoff_;
   TimePoint reconnect_time_;
   PeriodicTimer liveness_timer_;
 };

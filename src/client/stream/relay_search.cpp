@@ -31,7 +31,7 @@ RelaySearch::RelaySearch(Runtime& runtime, ControllerSession& controllers, Strea
       placement_time_(runtime.now()),
       contact_time_(outage_start_time),
       next_resume_time_(placement_time_),
-      resume_interval_(kMinResumeInterval) {}
+      resume_backoff_(kMinResumeInterval, kResumeDelay) {}
 
 std::optional<wire::Error> RelaySearch::advance(const std::vector<wire::RelayEndpoint>& candidates,
                                                 CurrentRelayState current_state) {
@@ -72,8 +72,7 @@ wire::ResumeRequest RelaySearch::create_resume_request() {
 void RelaySearch::handle_resume_response(const wire::PlacementResponse& response) {
   resume_request_.reset();
   const TimePoint now = runtime_.now();
-  next_resume_time_ = now + resume_interval_;
-  resume_interval_ = std::min(2 * resume_interval_, kResumeDelay);
+  next_resume_time_ = now + resume_backoff_.take_delay();
   leader_contact_time_ =
       response.has_error() ? std::nullopt : std::optional(leader_contact_time_.value_or(now));
   if (response.has_error()) {

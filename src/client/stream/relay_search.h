@@ -5,6 +5,7 @@
 
 #include "client/stream/relay_selector.h"
 #include "client/stream/stream_grant.h"
+#include "foundation/base/backoff.h"
 
 namespace privacy_relay {
 
@@ -37,7 +38,7 @@ class RelaySearch {
   TimePoint contact_time_;    // When the current relay was last responsive.
   std::unique_ptr<PlacementRequest> resume_request_;
   TimePoint next_resume_time_;
-  Duration resume_interval_;
+  Backoff resume_backoff_;
   std::optional<wire::Error> refusal_;
   std::optional<TimePoint> leader_contact_time_;  // Since when every request has brought a placement.
   std::set<std::string> unreachable_relays_;      // Also of earlier placements.

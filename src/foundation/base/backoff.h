@@ -19,7 +19,7 @@ class Backoff {
   // For nodes that fail together: 0.5 to 1.5 times take_delay(). `random` must be uniformly distributed.
   [[nodiscard]] Duration take_jittered_delay(std::uint64_t random) {
     const Duration delay = take_delay();
-    return delay / 2 + Duration(random % delay.count());
+    return delay / 2 + static_cast<std::int64_t>(random % (delay / 1us)) * 1us;
   }
   // Call it after a success.
   void reset() { delay_ = min_delay_; }
