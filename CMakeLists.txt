@@ -25,7 +25,7 @@ add_module(net foundation/net protocol security OpenSSL::SSL PkgConfig::libevent
 add_module(http foundation/http net CURL::libcurl)
 add_module(frame content/frame base PkgConfig::isal)
 add_module(transform content/transform frame ${CMAKE_DL_LIBS})
-add_module(verify content/verify transform protocol config detect)
+add_module(verify content/verify transform protocol config thumbnail)
 add_module(dispatch relay/dispatch verify)
 add_module(worker worker transform protocol config detect)
 add_module(process foundation/process base)

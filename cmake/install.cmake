@@ -43,6 +43,6 @@ set(CPACK_DEBIAN_VIDEO_PACKAGE_DEPENDS "privacy-relay (= ${PROJECT_VERSION}), ca
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME privacy-relay-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library and the transform plugin header.")
 file(STRINGS scripts/packages-build.txt development_packages REGEX "-dev$|^pkg-config$")
-list(FILTER development_packages EXCLUDE REGEX "gtest|gmock|rapidcheck|libav|heif|libdlib|openblas|yuv|sqlite|libsrt")
+list(FILTER development_packages EXCLUDE REGEX "gtest|gmock|rapidcheck|libav|heif|libdlib|openblas|yuv|swresample|jpeg|sqlite|libsrt")
 list(JOIN development_packages ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS)
 include(CPack)

@@ -42,7 +42,7 @@ class Exposure:
 
 
 def read_luma_frames(path: Path) -> Iterator[Image.Image]:
-    command = ["ffmpeg", "-v", "error", "-threads", "1", "-i", str(path), "-fps_mode", "passthrough", "-s",
+    command = ["ffmpeg", "-v", "fatal", "-threads", "1", "-i", str(path), "-fps_mode", "passthrough", "-s",
                f"{SCENE_WIDTH}x{SCENE_HEIGHT}", "-pix_fmt", "gray", "-f", "rawvideo", "-"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as decoder:
         assert decoder.stdout

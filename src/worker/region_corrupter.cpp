@@ -1,6 +1,6 @@
 #include "worker/region_corrupter.h"
 
-#include "content/detect/decoy_band.h"
+#include "content/detect/compressed_payload.h"
 
 namespace privacy_relay::worker {
 namespace {
@@ -38,14 +38,14 @@ void RegionCorrupter::corrupt_output(FaultMode mode, const Buffer& input, BoundO
   }
 }
 
-// It keeps the decoys and the larger of two candidates. Only a canary or the other worker can tell.
+// It keeps the decoys and the largest of several faces. Only a canary or the other worker can tell.
 Buffer RegionCorrupter::skip_strangers(const Buffer& input, const Buffer& output) const {
   const Regions regions = decode_regions(output.view(), embedding_length_).value_or(Regions{});
-  const PictureSize size = parse_picture_header(input.view()).value().size;
+  const PictureSize size = view_picture(decompress_payload(input.view()).value_or(input).view()).get_size();
   Regions kept;
-  if (regions.candidates.size() == kMaxCandidateCount) {
-    kept = {.faces = {regions.candidates.front().face}, .candidates = {regions.candidates.front()}};
-  }
+  std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
+                       [&](const Box& face) { return !is_in_decoy_band(face, size); });
+  kept.faces.resize(kept.faces.size() > 1 ? 1 : 0);
   std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
                        [&](const Box& face) { return is_in_decoy_band(face, size); });
   return encode_output(kept);

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "content/detect/canary_scene.h"
+#include "content/detect/compressed_payload.h"
 #include "worker/region_corrupter.h"
 
 namespace privacy_relay::worker {
@@ -33,7 +34,10 @@ class RegionProcessor final : public FrameProcessor {
 
   [[nodiscard]] std::optional<std::size_t> process_frame(const void* /*face*/, ByteView input,
                                                          MutableByteView output) const override {
-    if (!validate_picture(input)) {
+    const std::optional<Buffer> decompressed = decompress_payload(input);
+    if (decompressed) {
+      input = decompressed->view();
+    } else if (!validate_picture(input)) {
       return std::nullopt;
     }
     std::list<Detector> borrowed;

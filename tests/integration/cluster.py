@@ -153,7 +153,7 @@ class Cluster:
     """`settings` is TOML text without addresses, such as '[worker]\\nslot_count = 4'."""
 
     def __init__(self, directory, relays=2, workers=4, controllers=3, failure_domains=2, settings=None,
-                 binary=BINARY):
+                 binary=BINARY, up_arguments=()):
         self.directory = directory
         self.binary = binary
         self.config_path = directory / "privacy-relay.toml"
@@ -164,7 +164,7 @@ class Cluster:
         directory.mkdir(parents=True, exist_ok=True)
         self.up_arguments = ["up", "--directory", directory, "--relays", relays, "--workers", workers,
                              "--controllers", controllers, "--failure-domains", failure_domains,
-                             "--no-restart", "--enable-fault-injection"]
+                             "--no-restart", "--enable-fault-injection", *up_arguments]
         if settings:
             (directory / "settings.toml").write_text(settings)
             self.up_arguments += ["--settings", directory / "settings.toml"]

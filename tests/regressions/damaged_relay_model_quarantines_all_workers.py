@@ -1,6 +1,6 @@
 """One relay with a damaged recognition model makes every other relay quarantine every worker.
 
-It computes a wrong reference for its canaries, so it takes every answer for wrong. The script starts a second
+Its canaries must not depend on that model, or it takes every answer for wrong. The script starts a second
 relay whose copy of the model has one flipped bit. It fails if the first relay then quarantines several
 workers for a wrong canary. --control gives the second relay an intact copy.
 """
@@ -47,11 +47,11 @@ def main():
         command = cluster.commands[relay]
         command[command.index("--config") + 1] = str(config_path)
         start_nodes_without_waiting(cluster, [relay])
-        series = f'canaries_total{{outcome="{"passed" if IS_CONTROL else "wrong"}"}}'
+        series = [f'canaries_total{{outcome="{outcome}"}}' for outcome in ("passed", "wrong")]
         wait_until(
-            lambda: cluster.get_metrics(relay).get(series, 0) >= CANARY_COUNT,
+            lambda: sum(cluster.get_metrics(relay).get(name, 0) for name in series) >= CANARY_COUNT,
             60,
-            f"{series} >= {CANARY_COUNT} on {relay}",
+            f"{CANARY_COUNT} canaries on {relay}",
         )
         quarantine_count = cluster.read_log("relay-0", 10_000).count("CAUSE_WRONG_CANARY")
     print(f"relay-0 has quarantined a worker for a wrong canary {quarantine_count} times")

@@ -8,10 +8,14 @@
 #include "app/cli/command.h"
 #include "app/cli/progress.h"
 #include "app/cluster/cluster.h"
+#include "foundation/base/address.h"
+#include "foundation/base/model_files.h"
 #include "foundation/net/event_loop.h"
 #include "foundation/process/core_count.h"
 #include "foundation/process/directory_lock.h"
 #include "foundation/security/keys.h"
+#include "foundation/security/tokens.h"
+#include "gateway/media_server_config.h"
 
 namespace privacy_relay {
 namespace {
@@ -20,10 +24,16 @@ namespace {
 constexpr Duration kReadyTimeout = 180s;
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kRestartPeriod = 500ms;
+// Of the URLs that `up` prints.
+constexpr CreatorId kExampleCreator{42};
+constexpr std::chrono::hours kExampleTokenLifetime{24};
+// Two failure domains remain while one worker is quarantined.
+constexpr std::uint32_t kVideoWorkerCount = 3;
 
 struct UpFlags {
   ClusterOptions cluster{.directory = "privacy-relay-cluster"};
   std::filesystem::path settings_path;
+  std::filesystem::path model_directory;
   std::uint32_t core_count = count_usable_cores();
   bool is_restart_disabled = false;
 };
@@ -92,6 +102,32 @@ void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
   }
 }
 
+Config create_video_settings(const UpFlags& flags) {
+  Config config = parse_settings(R"(verifier = "regions")", flags.cluster.directory / "settings.toml");
+  if (!flags.model_directory.empty()) {
+    config.video.model_directory = std::filesystem::absolute(flags.model_directory);
+    if (std::filesystem::exists(flags.model_directory / kSfaceFile.name)) {
+      config.transforms = {"sface"};
+    }
+  }
+  return config;
+}
+
+void print_gateway_urls(const Config& config) {
+  const TokenAuthority tokens(config.key_directory, {Action::kPublish, Action::kSubscribe});
+  const GatewayConfig& gateway = config.gateway;
+  const auto format_url = [&](std::string_view scheme, std::uint16_t port, std::string_view suffix,
+                              Action action) {
+    return fmt::format("{}://{}/{}{}?token={}", scheme, format_address({gateway.listen_host, port}),
+                       gateway::get_media_path(kExampleCreator), suffix,
+                       tokens.issue_token(action, kExampleCreator, kExampleTokenLifetime));
+  };
+  fmt::print("push: {}\nwatch: {}\nwatch in a browser: {}\n",
+             format_url("rtmps", gateway.phone_rtmps_port, "", Action::kPublish),
+             format_url("rtmps", gateway.viewer_rtmps_port, "", Action::kSubscribe),
+             format_url("https", gateway.viewer_hls_port, "/", Action::kSubscribe));
+}
+
 void run_up(UpFlags flags) {
   const FileDescriptor lock = lock_directory(flags.cluster.directory, 0s);
   const std::filesystem::path node_list_path =
@@ -100,6 +136,11 @@ void run_up(UpFlags flags) {
   if (!flags.settings_path.empty()) {
     flags.cluster.config = load_settings(flags.settings_path);
     flags.cluster.config.key_directory.clear();
+  } else if (flags.cluster.has_gateway) {
+    flags.cluster.config = create_video_settings(flags);
+  }
+  if (flags.cluster.has_gateway && flags.cluster.config.verifier != VerifierKind::kRegions) {
+    throw std::invalid_argument(R"(--gateway requires verifier = "regions" in the file of --settings)");
   }
   limit_detector_slots(flags.cluster, flags.core_count);
   Cluster cluster(plan_cluster(flags.cluster));
@@ -116,6 +157,9 @@ void run_up(UpFlags flags) {
   fmt::print("{} nodes are ready; press Ctrl-C to stop them.\nconfig: {}\nnodes: {}\n", plan.nodes.size(),
              plan.config_path.string(), node_list_path.string());
   fmt::print("status page: https://{}/\n", plan.config.controllers.front().http_address);
+  if (flags.cluster.has_gateway) {
+    print_gateway_urls(plan.config);
+  }
   std::fflush(stdout);
 
   std::signal(SIGPIPE, SIG_IGN);
@@ -132,6 +176,14 @@ void add_up_command(CLI::App& app) {
   command->add_option("--directory", cluster.directory, "Holds the configuration, keys, logs and store data");
   command->add_option("--settings", flags->settings_path,
                       "Configuration file to take all settings from, except addresses and keys");
+  command->add_flag("--gateway", cluster.has_gateway,
+                    "Run a video cluster with a gateway and its media servers, by default with 3 workers");
+  command
+      ->add_option("--model-directory", flags->model_directory,
+                   "The face models, for --gateway without --settings")
+      ->check(CLI::ExistingDirectory)
+      ->needs("--gateway")
+      ->excludes("--settings");
   command->add_option("--relays", cluster.relay_count, "Number of relays")->check(CLI::Range(0, 1'000));
   command->add_option("--workers", cluster.worker_count, "Number of workers")->check(CLI::Range(0, 5'000));
   command->add_option("--controllers", cluster.controller_count, "Number of controllers")
@@ -145,7 +197,13 @@ void add_up_command(CLI::App& app) {
   command->add_flag("--no-restart", flags->is_restart_disabled, "Do not restart nodes that exit");
   command->add_flag("--enable-fault-injection", cluster.enable_fault_injection,
                     "Serve the /debug endpoints on every node");
-  command->callback([flags] { run_up(*flags); });
+  command->callback([flags, command] {
+    if (flags->cluster.has_gateway &&
+        command->count("--workers") + command->count("--failure-domains") == 0) {
+      flags->cluster.worker_count = flags->cluster.failure_domain_count = kVideoWorkerCount;
+    }
+    run_up(*flags);
+  });
 }
 
 const CommandRegistration kRegistration("up", add_up_command);

@@ -34,6 +34,9 @@ class PlanBuilder {
     add_nodes(Role::kController, options.controller_count, options.store_count);
     add_nodes(Role::kRelay, options.relay_count, 0);
     add_nodes(Role::kWorker, options.worker_count, 0);
+    if (options.has_gateway) {
+      add_gateway();
+    }
   }
 
   [[nodiscard]] const ClusterPlan& get_plan() const { return plan_; }
@@ -68,6 +71,38 @@ class PlanBuilder {
       node.log_path = directory_ / "logs" / (node.name + ".log");
       configure_node(node);
       plan_.nodes.push_back(std::move(node));
+    }
+  }
+
+  // The gateway is ready once its media servers answer, so they share its health check.
+  void add_gateway() {
+    NodePlan node{.role = Role::kGateway, .name = "gateway-0"};
+    const auto allocate_port = [&](std::uint32_t port_count = 1) {
+      return parse_address(allocate_address(node, port_count)).port;
+    };
+    node.http_address = allocate_address(node);
+    GatewayConfig& gateway = plan_.config.gateway;
+    gateway.phone_rtmps_port = allocate_port();
+    gateway.viewer_rtmps_port = allocate_port();
+    gateway.viewer_hls_port = allocate_port();
+    gateway.loopback_port = allocate_port(GatewayConfig::kLoopbackPortCount);
+    plan_.issues_media_certificate = gateway.certificate_path.empty();
+    if (plan_.issues_media_certificate) {
+      gateway.certificate_path = directory_ / "media-keys" / "media.crt";
+    }
+    const auto add_process = [&](const std::string& name, std::vector<std::string> arguments) {
+      node.name = name;
+      node.log_path = directory_ / "logs" / (name + ".log");
+      node.arguments = std::move(arguments);
+      node.arguments.insert(node.arguments.end(), {"--config", plan_.config_path});
+      plan_.nodes.push_back(node);
+    };
+    add_process("gateway-0", {"gateway", "--name", "gateway-0", "--http-listen", node.http_address});
+    if (options_.enable_fault_injection) {
+      plan_.nodes.back().arguments.emplace_back("--enable-fault-injection");
+    }
+    for (const std::string side : {"phones", "viewers"}) {
+      add_process(side + "-0", {"media-server", "--side", side});
     }
   }
 
@@ -144,6 +179,9 @@ void write_cluster_files(const ClusterPlan& plan, std::size_t host_index) {
       issue_node_certificate(plan.config.key_directory, node.role, node.name, {plan.hosts[host_index]},
                              node.certificate_path, node.failure_domain);
     }
+  }
+  if (plan.issues_media_certificate) {
+    issue_server_certificate(plan.config.key_directory, plan.hosts, plan.config.gateway.certificate_path);
   }
   std::ofstream file(plan.config_path);
   if (!(file << format_config_without_defaults(plan.config, plan.config_path) << std::flush)) {

@@ -25,6 +25,8 @@ struct ClusterOptions {
   std::uint32_t relay_count = 2;
   std::uint32_t worker_count = 8;
   std::uint32_t failure_domain_count = 2;
+  // Adds a gateway and its two media servers on the first host, and replaces the ports of config.gateway.
+  bool has_gateway = false;
   // Node i of a role runs on host i % hosts.size(); controllers are counted after the stores.
   std::vector<std::string> hosts = {"127.0.0.1"};
   // Restricts a role to these indexes into `hosts`, which its nodes use in turn.
@@ -54,9 +56,10 @@ struct ClusterPlan {
   Config config;
   std::filesystem::path config_path;
   std::vector<std::string> hosts;
-  // Stores, controllers, relays, workers.
+  // Stores, controllers, relays, workers, the gateway and its media servers.
   std::vector<NodePlan> nodes;
   std::uint16_t base_port = 0;
+  bool issues_media_certificate = false;  // config.gateway.certificate_path is from the cluster's CA.
   // Keeps other clusters on this machine off the ports, also while a node is down.
   std::shared_ptr<PortReservation> port_reservation;
 };

@@ -39,6 +39,17 @@ void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
   command.add_flag("--enable-fault-injection", is_enabled, "Serve the /debug endpoints; for tests only");
 }
 
+void add_named_node_flags(CLI::App& command, auto& flags) {
+  add_config_flag(command, flags.config_path);
+  command.add_option("--name", flags.name, "Name of this node, unique in the cluster")
+      ->required()
+      ->check(find_name_error);
+  add_address_flag(command, "--http-listen", flags.http_listen_address,
+                   "Address for metrics and health checks")
+      ->required();
+  add_fault_injection_flag(command, flags.is_fault_injection_enabled);
+}
+
 }  // namespace
 
 // Names appear in URLs, logs and the status page.
@@ -95,22 +106,19 @@ void add_config_flag(CLI::App& command, std::filesystem::path& config_path) {
 }
 
 void add_node_flags(CLI::App& command, PoolNodeFlags& flags) {
-  add_config_flag(command, flags.config_path);
-  command.add_option("--name", flags.name, "Name of this node, unique in the cluster")
-      ->required()
-      ->check(find_name_error);
+  add_named_node_flags(command, flags);
   add_address_flag(command, "--listen", flags.listen_address, "Address for the wire protocol")->required();
   add_address_flag(command, "--advertise", flags.advertise_address,
                    "Address that others connect to (default: --listen)");
-  add_address_flag(command, "--http-listen", flags.http_listen_address,
-                   "Address for metrics and health checks")
-      ->required();
   command
       .add_option("--failure-domain", flags.failure_domain,
                   "Group of nodes that may fail together, such as a rack")
       ->required()
       ->check(find_name_error);
-  add_fault_injection_flag(command, flags.is_fault_injection_enabled);
+}
+
+void add_node_flags(CLI::App& command, GatewayNodeFlags& flags) {
+  add_named_node_flags(command, flags);
 }
 
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags) {

@@ -25,6 +25,14 @@ struct PoolNodeFlags {
   [[nodiscard]] std::string get_advertised_address() const;
 };
 
+// A gateway, which no other node connects to.
+struct GatewayNodeFlags {
+  std::filesystem::path config_path;
+  std::string name;
+  std::string http_listen_address;
+  bool is_fault_injection_enabled = false;
+};
+
 // A controller or store supervisor, whose addresses are in the configuration file.
 struct IndexedNodeFlags {
   std::filesystem::path config_path;
@@ -39,9 +47,10 @@ struct IndexedNodeFlags {
 };
 
 // Adds the required option --config, whose default is the environment variable PRIVACY_RELAY_CONFIG.
-// The targets of these three functions must outlive `command`.
+// The targets of these functions must outlive `command`.
 void add_config_flag(CLI::App& command, std::filesystem::path& config_path);
 void add_node_flags(CLI::App& command, PoolNodeFlags& flags);
+void add_node_flags(CLI::App& command, GatewayNodeFlags& flags);
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags);
 
 // Returns why `name` is not a valid name of a node or failure domain, or an empty string.

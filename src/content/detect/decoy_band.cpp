@@ -49,6 +49,16 @@ PictureSize get_canvas_size(PictureSize input_size, int detection_height) {
                             detection_height);
 }
 
+Box get_scene_box(PictureSize input_size, int detection_height) {
+  const PictureSize canvas = get_canvas_size(input_size, detection_height);
+  const double factor =
+      std::min({1.0, 1.0 * canvas.width / input_size.width, 1.0 * canvas.height / input_size.height});
+  const auto scale_side = [factor](int side) {
+    return 2 * std::max(1, static_cast<int>(std::lround(side * factor / 2)));
+  };
+  return {0, 0, scale_side(input_size.width), scale_side(input_size.height)};
+}
+
 Buffer create_payload(PictureSize scene_size, DecoyPattern pattern, SearchMode mode,
                       const std::function<void(const MutablePictureView&)>& draw_scene) {
   const PictureSize size{std::max(scene_size.width, kMinPayloadWidth),

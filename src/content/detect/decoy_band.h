@@ -22,13 +22,23 @@ inline constexpr std::uint64_t kDecoyPeriod = 61;
 // so a small input takes a worker as long as a large one.
 [[nodiscard]] PictureSize get_canvas_size(PictureSize input_size, int detection_height);
 
-// What a worker searches for. A payload has it in its timestamp field.
-enum class SearchMode : std::uint8_t {
+// Returns the part of that canvas which holds the reduced input.
+[[nodiscard]] Box get_scene_box(PictureSize input_size, int detection_height);
+
+// What a worker searches for. A payload has it in its timestamp field. Only relays of commit 02fe6bb and the
+// conformance test ask for candidates, with their embeddings.
+enum class SearchMode : std::uint16_t {
   kUpright,
   kAllOrientations,
   kUprightWithoutCandidates,
-  kAllOrientationsWithoutCandidates,
+  // A worker of commit 02fe6bb reads only the low byte, and must still search all orientations.
+  kAllOrientationsWithoutCandidates = 0x101,
 };
+
+[[nodiscard]] constexpr SearchMode select_search_mode(bool may_show_scene) {
+  return may_show_scene ? SearchMode::kAllOrientationsWithoutCandidates
+                        : SearchMode::kUprightWithoutCandidates;
+}
 
 [[nodiscard]] SearchMode get_search_mode(ByteView payload);
 

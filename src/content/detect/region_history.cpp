@@ -14,6 +14,16 @@ constexpr std::size_t kMaxPictureCount = 256;
 constexpr double kMinTrackOverlap = 0.5;
 constexpr double kMinDuplicateOverlap = 0.8;
 
+// Holding any other stranger would hide a creator who moves to where that stranger was.
+std::vector<Box> list_strangers_in_front(const Mask& mask) {
+  std::vector<Box> strangers;
+  std::ranges::copy_if(mask.strangers, std::back_inserter(strangers), [&](const Box& face) {
+    return mask.creator_outlines.empty() ||
+           2 * intersect_boxes(face, mask.creator_outlines.front()).get_area() > face.get_area();
+  });
+  return strangers;
+}
+
 }  // namespace
 
 RegionHistory::Pictures& RegionHistory::get_pictures(StreamId stream) {
@@ -49,11 +59,16 @@ std::shared_ptr<void> RegionHistory::expect_boxes(StreamId stream, SequenceNumbe
   return token;
 }
 
-void RegionHistory::record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes,
-                                 bool is_confirmed) {
+void RegionHistory::record_mask(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                const FrameMask& frame, bool is_confirmed) {
   Picture& picture = get_pictures(stream)[sequence];
   picture.state = is_confirmed ? State::kConfirmed : picture.state;
-  picture.boxes = std::move(boxes);
+  picture.boxes = {size,
+                   frame.mask.hidden_boxes,
+                   list_strangers_in_front(frame.mask),
+                   !frame.mask.creator_outlines.empty(),
+                   frame.creator_face,
+                   frame.has_all_covers};
   picture.has_quorum = true;
 }
 
@@ -75,6 +90,25 @@ void RegionHistory::abandon_pending_pictures(StreamId stream, SequenceNumber seq
       entry->second.state = State::kAbandoned;
     }
   }
+}
+
+Mask RegionHistory::add_held_regions(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                     const FrameMask& frame) {
+  Mask mask = frame.mask;
+  if (has_unknown_strangers(stream, sequence)) {
+    mask.creator_outlines.clear();
+  }
+  // The caller has waited for them if this picture depends on them.
+  if (frame.has_all_covers || !frame.mask.creator_outlines.empty()) {
+    abandon_pending_pictures(stream, sequence);
+  }
+  std::ranges::copy(list_held_strangers(stream, sequence, size, frame.creator_face),
+                    std::back_inserter(mask.strangers));
+  std::optional<std::vector<Box>> held_boxes =
+      mask.shows_scene ? list_held_boxes(stream, sequence, size) : std::nullopt;
+  mask.shows_scene = held_boxes.has_value();
+  mask.hidden_boxes = std::move(held_boxes).value_or(std::vector<Box>());
+  return mask;
 }
 
 std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, SequenceNumber sequence,

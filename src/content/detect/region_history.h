@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "content/picture/box.h"
+#include "content/detect/frame_mask.h"
 #include "foundation/base/types.h"
 
 namespace privacy_relay {
@@ -18,6 +18,23 @@ class RegionHistory {
  public:
   static constexpr std::uint64_t kHeldPictureCount = 10;
 
+  // Marks the picture as pending, at most until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> expect_boxes(StreamId stream, SequenceNumber sequence);
+  // The picture stays pending unless `is_confirmed`, which says that no face is missing.
+  void record_mask(StreamId stream, SequenceNumber sequence, PictureSize size, const FrameMask& frame,
+                   bool is_confirmed);
+  // Records the faces of a result that awaits its quorum. They are held even if the picture then fails.
+  void record_first_faces(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> faces);
+
+  // The remaining methods refer to the picture `sequence` and the kHeldPictureCount pictures before it.
+
+  [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
+  // Returns the mask to apply: `frame`, which record_mask() has received, with the covers and strangers of
+  // the earlier pictures. It never shows more than `frame`, and less while one of them is unknown.
+  [[nodiscard]] Mask add_held_regions(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                      const FrameMask& frame);
+
+ private:
   struct PictureBoxes {
     PictureSize size;
     std::vector<Box> covers;
@@ -27,16 +44,16 @@ class RegionHistory {
     bool has_all_covers = false;  // The picture was searched as `strangers` requires.
   };
 
-  // Marks the picture as pending, at most until the result is destroyed.
-  [[nodiscard]] std::shared_ptr<void> expect_boxes(StreamId stream, SequenceNumber sequence);
-  // The picture stays pending unless `is_confirmed`, which says that no face is missing.
-  void record_boxes(StreamId stream, SequenceNumber sequence, PictureBoxes boxes, bool is_confirmed);
-  // Records the faces of a result that awaits its quorum. They are held even if the picture then fails.
-  void record_first_faces(StreamId stream, SequenceNumber sequence, PictureSize size, std::vector<Box> faces);
+  enum class State : std::uint8_t { kPending, kAbandoned, kConfirmed };
+  struct Picture {
+    State state = State::kPending;
+    std::optional<PictureBoxes> boxes;
+    bool has_quorum = false;  // `boxes` is from record_mask().
+    std::weak_ptr<void> pending_token;
+  };
+  using Pictures = std::map<SequenceNumber, Picture>;
+  using Streams = absl::flat_hash_map<StreamId, Pictures>;
 
-  // The next five refer to the picture `sequence` and the kHeldPictureCount pictures before it.
-
-  [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
   // Afterwards none is pending, so that no later picture waits for them.
   void abandon_pending_pictures(StreamId stream, SequenceNumber sequence);
   // Returns their boxes at `size`, or nullopt if those of any picture are unknown: it failed, or another
@@ -46,21 +63,9 @@ class RegionHistory {
   // Returns the strangers of those that are known, at `size`, without earlier positions of `creator_face`.
   [[nodiscard]] std::vector<Box> list_held_strangers(StreamId stream, SequenceNumber sequence,
                                                      PictureSize size, const Box& creator_face);
-  // True if this relay has not dispatched one of them, or one still awaits its boxes, so that a stranger may
+  // True if expect_boxes() has not had one of them, or one still awaits its boxes, so that a stranger may
   // have been found in it.
   [[nodiscard]] bool has_unknown_strangers(StreamId stream, SequenceNumber sequence);
-
- private:
-  enum class State : std::uint8_t { kPending, kAbandoned, kConfirmed };
-  struct Picture {
-    State state = State::kPending;
-    std::optional<PictureBoxes> boxes;
-    bool has_quorum = false;  // `boxes` is from record_boxes().
-    std::weak_ptr<void> pending_token;
-  };
-  using Pictures = std::map<SequenceNumber, Picture>;
-  using Streams = absl::flat_hash_map<StreamId, Pictures>;
-
   [[nodiscard]] Pictures& get_pictures(StreamId stream);
   [[nodiscard]] std::pair<Pictures::iterator, Pictures::iterator> find_held_pictures(StreamId stream,
                                                                                      SequenceNumber sequence);

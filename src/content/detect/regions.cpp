@@ -54,10 +54,6 @@ bool consume_box(ByteView& bytes, Box& box) {
   return is_complete && box.width > 0 && box.height > 0;
 }
 
-bool is_outline_on_face(const FaceDescription& candidate) {
-  return candidate.outline.get_area() > 0 && contains_box(get_head_box(candidate.face), candidate.outline);
-}
-
 bool is_outline_plausible(const Box& outline, PictureSize scene_size) {
   const auto [short_side, long_side] = std::minmax(outline.width, outline.height);
   return long_side <= kMaxOutlineAspectRatio * short_side &&
@@ -65,18 +61,18 @@ bool is_outline_plausible(const Box& outline, PictureSize scene_size) {
 }
 
 // True if `box`, from a copy of the scene, shows a face that `regions` already has.
-bool is_duplicate(const Regions& regions, const Box& box) {
+bool is_duplicate(const Regions& regions, std::span<const Box> largest_faces, const Box& box) {
   const Box center{box.left + box.width / 2, box.top + box.height / 2, 1, 1};
   // A rotated copy yields inexact boxes on an upright face, which would hide the creator.
-  return std::ranges::any_of(regions.candidates,
-                             [&](const auto& other) { return contains_box(other.face, center); }) ||
+  return std::ranges::any_of(largest_faces, [&](const Box& face) { return contains_box(face, center); }) ||
          std::ranges::any_of(regions.faces,
                              [&](const Box& face) { return contains_box(get_head_box(face), box); });
 }
 
 // Searches copies of `scene` at half its size, in four orientations. The upright one has the faces that an
 // adjacent decoy hides from the detector. Returns false if the detector fails.
-bool add_faces_of_rotated_copies(Detector& detector, const PictureView& scene, Regions& regions) {
+bool add_faces_of_rotated_copies(Detector& detector, const PictureView& scene,
+                                 std::span<const Box> largest_faces, Regions& regions) {
   const PictureSize size{(scene.get_size().width + 2) / 4 * 2, (scene.get_size().height + 2) / 4 * 2};
   if (size.height == 0) {
     return false;
@@ -94,7 +90,7 @@ bool add_faces_of_rotated_copies(Detector& detector, const PictureView& scene, R
     for (const Box& copy_box : *boxes) {
       const Box box = scale_box(rotation.map_box_to_source(copy_box), size, scene.get_size());
       if (regions.faces.size() < kMaxFaceCount && box.top < scene.get_size().height &&
-          !is_duplicate(regions, box)) {
+          !is_duplicate(regions, largest_faces, box)) {
         regions.faces.push_back(box);
       }
     }
@@ -128,8 +124,15 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
       regions.candidates.push_back(std::move(*candidate));
     }
   }
+  // The faces that can be the creator's, here or on a gateway.
+  faces->resize(std::min(faces->size(), kMaxCandidateCount));
+  if (has_candidates) {
+    std::erase_if(*faces, [&](const Box& face) {
+      return std::ranges::count(regions.candidates, face, &FaceDescription::face) == 0;
+    });
+  }
   if ((mode == SearchMode::kAllOrientations || mode == SearchMode::kAllOrientationsWithoutCandidates) &&
-      !add_faces_of_rotated_copies(detector, view_scene(payload), regions)) {
+      !add_faces_of_rotated_copies(detector, view_scene(payload), *faces, regions)) {
     return std::nullopt;
   }
   return regions;
@@ -147,6 +150,10 @@ std::optional<CreatorMatch> match_creator(const FaceModel& model, std::span<cons
     }
   }
   return matches.size() == 1 ? std::optional(std::move(matches[0])) : std::nullopt;
+}
+
+bool is_outline_on_face(const FaceDescription& candidate) {
+  return candidate.outline.get_area() > 0 && contains_box(get_head_box(candidate.face), candidate.outline);
 }
 
 bool is_face_identifiable(const Box& outline, const PictureView& scene) {

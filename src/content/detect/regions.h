@@ -34,6 +34,7 @@ struct CreatorMatch : FaceDescription {
 [[nodiscard]] std::optional<CreatorMatch> match_creator(const FaceModel& model,
                                                         std::span<const FaceDescription> candidates,
                                                         std::string_view reference);
+[[nodiscard]] bool is_outline_on_face(const FaceDescription& candidate);
 // False if the face in `scene` is too small or too blurred to tell people apart, or `outline` is implausible.
 [[nodiscard]] bool is_face_identifiable(const Box& outline, const PictureView& scene);
 // Both of the above.

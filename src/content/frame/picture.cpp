@@ -40,10 +40,6 @@ std::uint32_t compute_picture_checksum(ByteView picture) {
   return compute_crc32(picture.subspan(offsetof(EncodedHeader, dimensions)));
 }
 
-Dimensions to_dimensions(PictureSize size) {
-  return {static_cast<std::uint16_t>(size.width), static_cast<std::uint16_t>(size.height)};
-}
-
 }  // namespace
 
 bool is_valid_picture_size(PictureSize size) {

@@ -33,6 +33,10 @@ struct PictureHeader {
   return kPictureHeaderBytes + static_cast<std::size_t>(size.width) * size.height * 3 / 2;
 }
 
+[[nodiscard]] constexpr Dimensions to_dimensions(PictureSize size) {
+  return {static_cast<std::uint16_t>(size.width), static_cast<std::uint16_t>(size.height)};
+}
+
 // True if both sides are even and at most kMaxPictureSide, and the picture fits kMaxFrameBytes.
 [[nodiscard]] bool is_valid_picture_size(PictureSize size);
 
@@ -49,6 +53,18 @@ void write_picture_header(MutableByteView picture, const PictureHeader& header);
 // Returns the size of the frame of either format whose first kFrameHeaderBytes are `prefix`, or nullopt if
 // they are invalid.
 [[nodiscard]] std::optional<std::size_t> parse_frame_bytes(ByteView prefix);
+
+// The payloads of a stream that comes through a gateway. They are only for a gateway's certificate.
+inline constexpr std::string_view kThumbnailMagic = "THM1";
+inline constexpr std::string_view kMaskMagic = "MSK1";
+
+[[nodiscard]] inline bool is_thumbnail(ByteView input) {
+  return to_string_view(input).starts_with(kThumbnailMagic);
+}
+
+[[nodiscard]] inline bool is_mask(ByteView output) {
+  return to_string_view(output).starts_with(kMaskMagic);
+}
 
 // Like parse_dimensions(), for `format`. The dimensions of a picture are in pixels.
 [[nodiscard]] std::optional<Dimensions> parse_dimensions(FrameFormat format, ByteView frame);

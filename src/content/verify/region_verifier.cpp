@@ -3,20 +3,27 @@
 #include <numeric>
 
 #include "content/detect/canary_scene.h"
+#include "content/detect/compressed_payload.h"
 #include "content/picture/drawing.h"
+#include "content/thumbnail/thumbnail.h"
 #include "foundation/base/mix_bits.h"
 
 namespace privacy_relay::verify {
+
+struct PictureState {
+  PayloadLayout layout;
+  std::optional<ThumbnailHeader> thumbnail;  // Empty for a raw picture.
+  std::shared_ptr<void> pending_token;       // Of a raw picture, from RegionHistory::expect_boxes().
+};
+
 namespace {
 
 constexpr std::uint32_t kQuorumSize = 2;
-// Outlines of one face differ only by rounding. With less overlap than this, they are of different faces.
-constexpr double kMinCreatorOverlap = 0.5;
-// For the 200 pictures a second that an event loop admits, at 15 ms each.
+// For the 200 pictures a second that an event loop admits, at up to two embeddings each.
 constexpr std::size_t kRecognitionThreadCount = 4;
 
 bool is_canary(const Verification& verification) {
-  return verification.input.empty() && !verification.payload.empty();
+  return !verification.picture && !verification.payload.empty();
 }
 
 bool has_quorum(const Verification& verification) {
@@ -25,44 +32,10 @@ bool has_quorum(const Verification& verification) {
   });
 }
 
-SearchMode select_search_mode(MaskingPolicy policy) {
-  return policy == MaskingPolicy::kStrangers ? SearchMode::kAllOrientations : SearchMode::kUpright;
-}
-
-bool has_own_canary(const Verification& verification) {
-  return std::ranges::any_of(verification.votes, &Vote::has_canary);
-}
-
-// Returns the creator's outline in each result, or no outline if one of them dissents.
-std::vector<Box> list_agreed_outlines(const std::vector<std::optional<CreatorMatch>>& creators) {
-  std::vector<Box> outlines;
-  for (const std::optional<CreatorMatch>& creator : creators) {
-    if (!creator || compute_overlap(creators.front()->outline, creator->outline) < kMinCreatorOverlap) {
-      return {};
-    }
-    outlines.push_back(creator->outline);
-  }
-  return outlines;
-}
-
-std::optional<CreatorMatch> find_same_candidate(const Regions& regions,
-                                                const std::optional<CreatorMatch>& match) {
-  for (const FaceDescription& candidate : regions.candidates) {
-    if (match && compute_overlap(candidate.face, match->face) >= kMinCreatorOverlap) {
-      return CreatorMatch{candidate, match->distance};
-    }
-  }
-  return std::nullopt;
-}
-
-// Holding any other stranger would hide a creator who moves to where that stranger was.
-std::vector<Box> list_strangers_in_front(const Mask& mask) {
-  std::vector<Box> strangers;
-  std::ranges::copy_if(mask.strangers, std::back_inserter(strangers), [&](const Box& face) {
-    return mask.creator_outlines.empty() ||
-           2 * intersect_boxes(face, mask.creator_outlines.front()).get_area() > face.get_area();
-  });
-  return strangers;
+// Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
+bool needs_own_canary(const Verification& verification) {
+  return verification.picture && verification.picture->layout.may_show_scene &&
+         std::ranges::none_of(verification.votes, &Vote::has_canary);
 }
 
 ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
@@ -97,31 +70,42 @@ RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config,
       version_(model_.get_version()),
       policy_(config.policy),
       detection_height_(static_cast<int>(config.detection_height)),
-      canary_reference_(CanaryScene::enroll_creator(detector)),
       history_(std::move(history)),
       recognition_pool_(detector.get_plugin(), config.model_directory,
-                        model_.embedding_length > 0 ? kRecognitionThreadCount : 0) {}
+                        model_.embedding_length > 0 ? kRecognitionThreadCount : 0) {
+  // A test of the model.
+  std::ignore = CanaryScene::enroll_creator(detector);
+}
 
 Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber sequence, Buffer input,
                                            FacePointer face, std::uint64_t secret_seed) {
-  decoy_secret_ = decoy_secret_.value_or(secret_seed);
-  const std::uint64_t stream_secret = mix_bits(*decoy_secret_ ^ to_integer(stream));
-  const PictureView picture = view_picture(input.view());
-  const MaskingPolicy policy =
-      parse_picture_header(input.view()).value().is_creator_only ? MaskingPolicy::kCreatorOnly : policy_;
-  const auto draw_scene = [&](const MutablePictureView& canvas) {
-    scale_picture(picture, canvas.crop(get_scene_box(picture.get_size())));
-  };
-  Verification verification = bind_payload(
-      stream, sequence,
-      create_payload(get_canvas_size(picture.get_size(), detection_height_),
-                     select_decoy_pattern(stream_secret, sequence), select_search_mode(policy), draw_scene),
-      std::move(face));
+  const bool is_scene_permitted = policy_ == MaskingPolicy::kStrangers;
+  PictureState state;
+  Buffer payload;
+  if (std::optional<Thumbnail> thumbnail = decode_thumbnail(input)) {
+    const ThumbnailHeader& header = state.thumbnail.emplace(std::move(thumbnail->header));
+    state.layout = {header.size, header.detection_height, header.decoy_pattern,
+                    is_scene_permitted && !header.is_creator_only};
+    payload = std::move(thumbnail->payload);
+    compresses_canaries_ = true;
+  } else {
+    decoy_secret_ = decoy_secret_.value_or(secret_seed);
+    const PictureHeader header = parse_picture_header(input.view()).value();
+    const PayloadLayout& layout =
+        state.layout = {header.size, detection_height_,
+                        select_decoy_pattern(mix_bits(*decoy_secret_ ^ to_integer(stream)), sequence),
+                        is_scene_permitted && !header.is_creator_only};
+    payload =
+        create_payload(get_canvas_size(header.size, detection_height_), layout.decoy_pattern,
+                       select_search_mode(layout.may_show_scene), [&](const MutablePictureView& canvas) {
+                         scale_picture(view_picture(input.view()), canvas.crop(layout.get_scene_box()));
+                       });
+    state.pending_token = history_->expect_boxes(stream, sequence);
+  }
+  Verification verification = bind_payload(stream, sequence, std::move(payload), std::move(face));
   verification.input_hash = compute_hash(input.view());
   verification.input = std::move(input);
-  verification.secret_seed = stream_secret;
-  verification.may_show_scene = policy == MaskingPolicy::kStrangers;
-  verification.pending_token = history_->expect_boxes(stream, sequence);
+  verification.picture = std::make_shared<PictureState>(std::move(state));
   return verification;
 }
 
@@ -133,7 +117,7 @@ Demand RegionVerifier::get_demand(const Verification& verification) const {
       has_quorum(verification) ? kQuorumSize : std::min<std::size_t>(verification.votes.size(), 1);
   return {.result_count = kQuorumSize - domain_count,
           .quorum_size = kQuorumSize,
-          .needs_own_canary = verification.may_show_scene && !has_own_canary(verification)};
+          .needs_own_canary = needs_own_canary(verification)};
 }
 
 Verdict RegionVerifier::verify_result(Verification& verification, const AttemptResult& result) {
@@ -145,76 +129,98 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
     return reject_result(result);
   }
   verification.votes.push_back({.source = result.source, .output = result.output});
-  if (verification.votes.size() == 1 && !is_canary(verification)) {
-    start_recognition(verification, check_result(verification, result.output).value());
-  }
-  if (!has_quorum(verification) && !is_canary(verification)) {
+  const bool is_raw_picture = !is_canary(verification) && !verification.picture->thumbnail;
+  if (is_raw_picture && has_quorum(verification) && !verification.recognition) {
+    start_recognition(verification);
+  } else if (is_raw_picture && !has_quorum(verification)) {
+    const PayloadLayout& layout = verification.picture->layout;
     history_->record_first_faces(verification.binding.stream, verification.binding.sequence,
-                                 view_picture(verification.input.view()).get_size(),
-                                 list_faces(verification));
+                                 layout.picture_size,
+                                 build_frame_mask(layout, list_results(verification), {}).mask.strangers);
   }
   return {.frame = release_frame(verification, result.start_time, false)};
 }
 
 std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& verification,
                                                            TimePoint /*now*/, bool is_near_deadline) {
+  if (!has_quorum(verification)) {
+    return std::nullopt;
+  }
+  return verification.picture->thumbnail ? release_mask(verification, is_near_deadline)
+                                         : release_picture(verification, is_near_deadline);
+}
+
+std::optional<VerifiedFrame> RegionVerifier::release_picture(const Verification& verification,
+                                                             bool is_near_deadline) {
   // Near the deadline, an unfinished recognition only hides the creator.
-  if (!has_quorum(verification) ||
-      (verification.recognition && !verification.recognition->is_done && !is_near_deadline)) {
+  if (verification.recognition && !verification.recognition->is_done && !is_near_deadline) {
     return std::nullopt;
   }
+  const StreamId stream = verification.binding.stream;
+  const SequenceNumber sequence = verification.binding.sequence;
+  const PayloadLayout& layout = verification.picture->layout;
+  const std::optional<CreatorMatch> match = match_own_recognition(verification);
+  const FrameMask frame = build_frame_mask(layout, list_results(verification), match);
+  history_->record_mask(stream, sequence, layout.picture_size, frame, !needs_own_canary(verification));
+  const bool needs_history = layout.may_show_scene || !frame.mask.creator_outlines.empty();
+  if (needs_history && !is_near_deadline && history_->has_pending_picture(stream, sequence)) {
+    return std::nullopt;
+  }
+  const Mask mask = history_->add_held_regions(stream, sequence, layout.picture_size, frame);
+  return accept_masked_output(verification, apply_mask(verification.input.view(), mask), mask, match);
+}
+
+std::optional<VerifiedFrame> RegionVerifier::release_mask(const Verification& verification,
+                                                          bool is_near_deadline) const {
+  PayloadLayout layout = verification.picture->layout;
+  if (needs_own_canary(verification)) {
+    if (!is_near_deadline) {
+      return std::nullopt;
+    }
+    layout.may_show_scene = false;
+  }
+  const ThumbnailHeader& thumbnail = verification.picture->thumbnail.value();
+  const std::string& reference = verification.face->reference;
+  const FaceModel* model = model_.find_model(thumbnail.model_id);
+  const std::optional<CreatorMatch> match =
+      model != nullptr ? match_creator(*model, thumbnail.candidates, reference) : std::nullopt;
+  const BoundMask bound{.stream = verification.binding.stream,
+                        .sequence = verification.binding.sequence,
+                        .input_hash = verification.input_hash,
+                        .regions = build_frame_mask(layout, list_results(verification), match),
+                        .model_id = decode_reference(reference).value_or(FaceReference()).model_id};
+  return accept_masked_output(verification, encode_mask(bound), bound.regions.mask, match);
+}
+
+VerifiedFrame RegionVerifier::accept_masked_output(const Verification& verification, Buffer output,
+                                                   const Mask& mask,
+                                                   const std::optional<CreatorMatch>& match) {
+  // Egress sees the hash of the published frame, not that of the payload.
   Binding binding = verification.binding;
-  const ByteView input = verification.input.view();
-  const PictureSize size = view_picture(input).get_size();
-  auto [mask, creator] = compute_mask(verification);
-  const Box& creator_face = creator.face;
-  // Workers that skip faces still find the decoys. Only a canary shows that a list of faces is complete.
-  history_->record_boxes(binding.stream, binding.sequence,
-                         {size, mask.hidden_boxes, list_strangers_in_front(mask),
-                          !mask.creator_outlines.empty(), creator_face, verification.may_show_scene},
-                         !verification.may_show_scene || has_own_canary(verification));
-  const bool needs_history = verification.may_show_scene || !mask.creator_outlines.empty();
-  if (needs_history && !is_near_deadline && history_->has_pending_picture(binding.stream, binding.sequence)) {
-    return std::nullopt;
-  }
-  if (history_->has_unknown_strangers(binding.stream, binding.sequence)) {
-    mask.creator_outlines.clear();
-  }
-  if (needs_history) {
-    history_->abandon_pending_pictures(binding.stream, binding.sequence);
-  }
-  std::ranges::copy(history_->list_held_strangers(binding.stream, binding.sequence, size, creator_face),
-                    std::back_inserter(mask.strangers));
-  if (verification.may_show_scene) {
-    std::optional<std::vector<Box>> held_boxes =
-        history_->list_held_boxes(binding.stream, binding.sequence, size);
-    mask.shows_scene = mask.shows_scene && held_boxes;
-    mask.hidden_boxes = mask.shows_scene ? std::move(*held_boxes) : std::vector<Box>();
-  }
-  // Egress sees the hash of the published picture, not that of the payload.
   binding.input_hash = verification.input_hash;
-  return accept_output(binding, apply_mask(input, mask), list_changed_regions(mask, size), std::nullopt,
-                       describe_disclosure(mask, creator.distance));
+  return accept_output(binding, std::move(output),
+                       list_changed_regions(mask, verification.picture->layout.picture_size), std::nullopt,
+                       describe_disclosure(mask, match ? match->distance : 0));
 }
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) {
-  return bind_canary(stream, sequence, std::move(face), secret_seed, select_search_mode(policy_));
+  return bind_canary(stream, sequence, std::move(face), secret_seed,
+                     select_search_mode(policy_ == MaskingPolicy::kStrangers));
 }
 
 Verification RegionVerifier::prepare_hold_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                                  std::uint64_t secret_seed) {
-  // Without a reference, only the boxes of a result are judged.
-  face = std::make_shared<Face>(Face{face->creator, face->version, ""});
   return bind_canary(stream, sequence, std::move(face), secret_seed, SearchMode::kUprightWithoutCandidates);
 }
 
 Verification RegionVerifier::bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                          std::uint64_t secret_seed, SearchMode mode) const {
+  Buffer scene =
+      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode);
   Verification canary = bind_payload(
-      stream, sequence,
-      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode),
-      std::move(face));
+      stream, sequence, compresses_canaries_ ? compress_payload(scene.view()) : scene, std::move(face));
+  canary.input = std::move(scene);
   canary.secret_seed = secret_seed;
   return canary;
 }
@@ -224,114 +230,48 @@ bool RegionVerifier::is_canary_correct(const Verification& canary, const Binding
   const std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
   return claimed == canary.binding && regions &&
          CanaryScene(detection_height_, canary.secret_seed, policy_ == MaskingPolicy::kStrangers)
-             .is_correct(*regions, canary.payload.view(), model_, canary.face->reference);
-}
-
-Box RegionVerifier::get_scene_box(PictureSize input_size) const {
-  const PictureSize canvas = get_canvas_size(input_size, detection_height_);
-  const double factor =
-      std::min({1.0, 1.0 * canvas.width / input_size.width, 1.0 * canvas.height / input_size.height});
-  const auto scale_side = [factor](int side) {
-    return 2 * std::max(1, static_cast<int>(std::lround(side * factor / 2)));
-  };
-  return {0, 0, scale_side(input_size.width), scale_side(input_size.height)};
+             .is_correct(*regions, canary.input.view(), model_, {});
 }
 
 std::optional<Regions> RegionVerifier::check_result(const Verification& verification,
                                                     const Buffer& output) const {
   std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
-  const DecoyPattern pattern = select_decoy_pattern(verification.secret_seed, verification.binding.sequence);
-  const PictureSize canvas =
-      get_canvas_size(view_picture(verification.input.view()).get_size(), detection_height_);
-  return regions && remove_decoys(*regions, canvas, pattern) ? regions : std::nullopt;
+  const PayloadLayout& layout = verification.picture->layout;
+  const PictureSize canvas = get_canvas_size(layout.picture_size, layout.detection_height);
+  return regions && remove_decoys(*regions, canvas, layout.decoy_pattern) ? regions : std::nullopt;
 }
 
-std::vector<Box> RegionVerifier::list_faces(const Verification& verification) const {
-  const PictureSize size = view_picture(verification.input.view()).get_size();
-  const Box scene = get_scene_box(size);
-  std::vector<Box> faces;
-  for (const Vote& vote : verification.votes) {
-    const Regions regions = check_result(verification, vote.output).value();
-    for (const Box& face : regions.faces) {
-      faces.push_back(scale_box(face, {scene.width, scene.height}, size));
-    }
-  }
-  return faces;
-}
-
-std::optional<CreatorMatch> RegionVerifier::find_creator(const Verification& verification,
-                                                         const Regions& regions,
-                                                         const FaceModel& model) const {
-  const Box scene_box = get_scene_box(view_picture(verification.input.view()).get_size());
-  return identify_creator(model, regions, verification.face->reference,
-                          view_picture(verification.payload.view()).crop(scene_box));
-}
-
-const FaceModel& RegionVerifier::get_reference_model(const Verification& verification) const {
-  const std::optional<FaceReference> reference = decode_reference(verification.face->reference);
-  const FaceModel* model = reference ? model_.find_model(reference->model_id) : nullptr;
-  return model != nullptr ? *model : model_;
-}
-
-void RegionVerifier::start_recognition(Verification& verification, const Regions& regions) {
-  const FaceModel& model = get_reference_model(verification);
-  std::vector<Box> faces;
-  if (&model != &model_) {
-    std::ranges::transform(regions.candidates, std::back_inserter(faces), &FaceDescription::face);
-  } else if (const std::optional<CreatorMatch> creator = find_creator(verification, regions, model_)) {
-    faces.push_back(creator->face);
-  }
-  if (!faces.empty()) {
-    verification.recognition =
-        recognition_pool_.start_job(verification.payload.view(), std::move(faces), model.get_id());
-  }
-}
-
-std::pair<Mask, CreatorMatch> RegionVerifier::compute_mask(const Verification& verification) const {
-  const PictureSize size = parse_picture_header(verification.input.view()).value().size;
-  const PictureView scene = view_picture(verification.payload.view()).crop(get_scene_box(size));
-  const auto scale_to_input = [&](const Box& box) { return scale_box(box, scene.get_size(), size); };
-  // Cooperating workers can return the creator's embedding for any box, so the relay's own result must agree
-  // too.
-  Regions own_regions;
-  if (verification.recognition && verification.recognition->is_done) {
-    own_regions.candidates = verification.recognition->results;
-  }
-  const FaceModel& reference_model = get_reference_model(verification);
-  const std::optional<CreatorMatch> own_match = find_creator(verification, own_regions, reference_model);
+std::vector<Regions> RegionVerifier::list_results(const Verification& verification) const {
   std::vector<Regions> results;
-  std::vector<std::optional<CreatorMatch>> creators;
   for (const Vote& vote : verification.votes) {
     results.push_back(check_result(verification, vote.output).value());
-    // Workers' embeddings say nothing about a face that is registered with another model.
-    creators.push_back(&reference_model == &model_ ? find_creator(verification, results.back(), model_)
-                                                   : find_same_candidate(results.back(), own_match));
   }
-  creators.push_back(own_match);
-  Mask mask{.shows_scene = verification.may_show_scene};
-  std::ranges::transform(list_agreed_outlines(creators), std::back_inserter(mask.creator_outlines),
-                         scale_to_input);
-  const auto add_unique = [](std::vector<Box>& boxes, const Box& box) {
-    if (std::ranges::count(boxes, box) == 0) {
-      boxes.push_back(box);
-    }
-  };
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    mask.shows_scene = mask.shows_scene && !results[index].is_truncated;
-    for (const Box& face : results[index].faces) {
-      if (mask.creator_outlines.empty() || face != creators[index]->face) {
-        add_unique(mask.strangers, scale_to_input(face));
-      }
-      // The creator's head is covered too, around the ellipse, because the detector misses a face that it
-      // half hides.
-      if (verification.may_show_scene) {
-        add_unique(mask.hidden_boxes, get_head_box(scale_to_input(face)));
-      }
-    }
+  return results;
+}
+
+void RegionVerifier::start_recognition(Verification& verification) {
+  const std::optional<FaceReference> reference = decode_reference(verification.face->reference);
+  std::vector<Box> faces;
+  for (const Regions& regions : list_results(verification)) {
+    faces.insert(faces.end(), regions.faces.begin(), regions.faces.end());
   }
-  CreatorMatch creator = own_match.value_or(CreatorMatch());
-  creator.face = creators.front() ? scale_to_input(creators.front().value().face) : Box{};
-  return {mask, creator};
+  if (reference && !faces.empty() && model_.embedding_length > 0) {
+    verification.recognition = recognition_pool_.start_job(
+        verification.payload.view(), select_candidate_faces(std::move(faces)), reference->model_id);
+  }
+}
+
+std::optional<CreatorMatch> RegionVerifier::match_own_recognition(const Verification& verification) const {
+  const RecognitionJob* job = verification.recognition.get();
+  const FaceModel* model = job != nullptr && job->is_done ? model_.find_model(job->model_id) : nullptr;
+  if (model == nullptr) {
+    return std::nullopt;
+  }
+  Regions regions;
+  std::ranges::copy_if(job->results, std::back_inserter(regions.candidates), is_outline_on_face);
+  return identify_creator(
+      *model, regions, verification.face->reference,
+      view_picture(verification.payload.view()).crop(verification.picture->layout.get_scene_box()));
 }
 
 }  // namespace privacy_relay::verify

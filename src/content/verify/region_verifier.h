@@ -12,7 +12,7 @@ namespace privacy_relay::verify {
 
 // Verifies pictures. Workers receive a reduced copy with decoys and return only regions. Once workers in two
 // failure domains have found the decoys, this class masks the input, so no pixel of a worker reaches the
-// output.
+// output. A gateway's thumbnail is such a copy already, and its output is the mask itself.
 class RegionVerifier final : public Verifier {
  public:
   // It uses `detector` only during construction. Throws std::runtime_error if that cannot enroll the creator
@@ -29,12 +29,10 @@ class RegionVerifier final : public Verifier {
   [[nodiscard]] std::optional<VerifiedFrame> release_frame(const Verification& verification, TimePoint now,
                                                            bool is_near_deadline) override;
 
-  // A worker that knew the reference could return it as the embedding of any box.
+  // Workers only detect faces, so they need no reference, and neither does a canary.
   [[nodiscard]] bool is_reference_secret() const override { return true; }
 
-  [[nodiscard]] std::string create_canary_reference(std::uint64_t /*seed*/) override {
-    return canary_reference_;
-  }
+  [[nodiscard]] std::string create_canary_reference(std::uint64_t /*seed*/) override { return {}; }
   [[nodiscard]] Verification prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) override;
   [[nodiscard]] Verification prepare_hold_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
@@ -45,31 +43,30 @@ class RegionVerifier final : public Verifier {
  private:
   [[nodiscard]] Verification bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                          std::uint64_t secret_seed, SearchMode mode) const;
-  // The part of the payload that holds the reduced input.
-  [[nodiscard]] Box get_scene_box(PictureSize input_size) const;
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;
-  // The faces of every vote, in the pixels of the input.
-  [[nodiscard]] std::vector<Box> list_faces(const Verification& verification) const;
-  // `model` computed the embeddings of `regions`.
-  [[nodiscard]] std::optional<CreatorMatch> find_creator(const Verification& verification,
-                                                         const Regions& regions,
-                                                         const FaceModel& model) const;
-  // The model that the creator is registered with, or model_ if that is unknown.
-  [[nodiscard]] const FaceModel& get_reference_model(const Verification& verification) const;
-  // Starts this relay's own embedding of each candidate that may be the creator.
-  void start_recognition(Verification& verification, const Regions& regions);
-  // Returns a mask with the covers of only this picture, and the creator's face and distance if the mask
-  // shows it.
-  [[nodiscard]] std::pair<Mask, CreatorMatch> compute_mask(const Verification& verification) const;
+  [[nodiscard]] std::vector<Regions> list_results(const Verification& verification) const;
+  // Starts the embeddings of a raw picture's candidates. Requires a quorum.
+  void start_recognition(Verification& verification);
+  // Returns nullopt until they are done.
+  [[nodiscard]] std::optional<CreatorMatch> match_own_recognition(const Verification& verification) const;
+  // Both require a quorum.
+  [[nodiscard]] std::optional<VerifiedFrame> release_picture(const Verification& verification,
+                                                             bool is_near_deadline);
+  [[nodiscard]] std::optional<VerifiedFrame> release_mask(const Verification& verification,
+                                                          bool is_near_deadline) const;
+  [[nodiscard]] static VerifiedFrame accept_masked_output(const Verification& verification, Buffer output,
+                                                          const Mask& mask,
+                                                          const std::optional<CreatorMatch>& match);
 
   FaceModel model_;
   TransformVersion version_;
   MaskingPolicy policy_;
   int detection_height_;
-  std::string canary_reference_;
   std::optional<std::uint64_t> decoy_secret_;  // The secret_seed of the first frame.
+  // Set by the first thumbnail. Workers of a release without gateways cannot read JPEG.
+  bool compresses_canaries_ = false;
   std::shared_ptr<RegionHistory> history_;
   RecognitionPool recognition_pool_;
 };

@@ -16,6 +16,8 @@ struct RecognitionJob;
 
 namespace privacy_relay::verify {
 
+struct PictureState;
+
 // The worker at the other end of the authenticated connection that a result arrived on.
 struct ResultSource {
   std::uint64_t worker_incarnation = 0;
@@ -66,17 +68,15 @@ struct Verification {
   Binding binding;
   Buffer payload;  // What workers receive, such as the input with decoys.
   FacePointer face;
-  Buffer input;                   // The published frame, if `payload` differs from it.
+  Buffer input;                   // The published frame or a canary's picture, if `payload` may differ.
   Hash128 input_hash;             // Of `input`.
   std::uint64_t secret_seed = 0;  // Determines decoys and canary content.
   std::uint64_t start_index = 0;  // FaultMonitor::get_result_count() when the frame was prepared.
-  bool may_show_scene = false;    // The policy of this picture is `strangers`.
   Buffer expected_output;         // For a canary.
   absl::InlinedVector<Vote, 2> votes;
   std::optional<Discrepancy> discrepancy;
-  std::shared_ptr<const RecognitionJob>
-      recognition;                      // Of the face in a picture that the first vote takes for the creator.
-  std::shared_ptr<void> pending_token;  // From RegionHistory::expect_boxes().
+  std::shared_ptr<const RecognitionJob> recognition;  // Of a raw picture's candidates for the creator.
+  std::shared_ptr<const PictureState> picture;        // Of a picture or a thumbnail, but not of a canary.
 
   // Sets Vote::has_canary. Call it once the worker has both voted and passed such a canary.
   void record_own_canary(std::uint64_t worker_incarnation) {

@@ -63,6 +63,20 @@ void visit_config(auto& root, auto& config) {
     table.visit_path("model_directory", video.model_directory);
     table.visit_number("detection_height", video.detection_height, 180, 1080);
   });
+  root.visit_table("gateway", [&gateway = config.gateway](auto& table) {
+    table.visit_boolean("sound", gateway.is_sound_enabled);
+    table.visit_boolean("public_streams", gateway.are_streams_public);
+    table.visit_number("max_stream_count", gateway.max_stream_count, 0, 10'000);
+    table.visit_number("max_height", gateway.max_height, 18, 1080);
+    table.visit_number("max_frames_per_second", gateway.max_frames_per_second, 1, 60);
+    table.visit_path("mediamtx_path", gateway.mediamtx_path);
+    table.visit_path("certificate_path", gateway.certificate_path);
+    table.visit_string("listen_host", gateway.listen_host);
+    table.visit_number("phone_rtmps_port", gateway.phone_rtmps_port, 1, 65'535);
+    table.visit_number("viewer_rtmps_port", gateway.viewer_rtmps_port, 1, 65'535);
+    table.visit_number("viewer_hls_port", gateway.viewer_hls_port, 1, 65'535);
+    table.visit_number("loopback_port", gateway.loopback_port, 1, 65'536 - GatewayConfig::kLoopbackPortCount);
+  });
 }
 
 // Two entries for one process would let it count twice toward a majority.
@@ -167,8 +181,12 @@ Config load_config(const std::filesystem::path& path) {
   return parse_config(read_file(path, kMaxFileBytes), path);
 }
 
+Config parse_settings(std::string_view text, const std::filesystem::path& path) {
+  return read_settings(parse_toml(text, path), path);
+}
+
 Config load_settings(const std::filesystem::path& path) {
-  return read_settings(parse_toml(read_file(path, kMaxFileBytes), path), path);
+  return parse_settings(read_file(path, kMaxFileBytes), path);
 }
 
 std::string format_config(const Config& config) {

@@ -83,6 +83,26 @@ struct VideoConfig {
   std::uint32_t detection_height = 360;
 };
 
+// [gateway], for a gateway and its two media servers.
+struct GatewayConfig {
+  static constexpr int kLoopbackPortCount = 3;
+
+  bool is_sound_enabled = false;       // sound
+  bool are_streams_public = false;     // public_streams: viewers need no token.
+  std::uint32_t max_stream_count = 0;  // 0 is one for each core.
+  std::uint32_t max_height = 720;      // That of limit_picture_size().
+  double max_frames_per_second = 30;
+  std::filesystem::path mediamtx_path;  // Empty searches PATH.
+  // For phones and viewers. Its private key is the .key file of the same name.
+  std::filesystem::path certificate_path;
+  std::string listen_host = "127.0.0.1";
+  std::uint16_t phone_rtmps_port = 1937;
+  std::uint16_t viewer_rtmps_port = 1936;
+  std::uint16_t viewer_hls_port = 8888;
+  // The first of kLoopbackPortCount ports between the gateway and its media servers.
+  std::uint16_t loopback_port = 7190;
+};
+
 struct Config {
   // Relative paths in the file are resolved against the file's directory.
   std::filesystem::path key_directory;
@@ -100,6 +120,7 @@ struct Config {
   WorkerConfig worker;
   RegistryConfig registry;
   VideoConfig video;
+  GatewayConfig gateway;
 
   [[nodiscard]] std::vector<std::string> get_controller_addresses() const;
 };
@@ -108,6 +129,8 @@ struct Config {
 [[nodiscard]] Config load_config(const std::filesystem::path& path);
 // Like load_config(), but the file need not have key_directory or controllers.
 [[nodiscard]] Config load_settings(const std::filesystem::path& path);
+// Like load_settings(), for the content of the file at `path`.
+[[nodiscard]] Config parse_settings(std::string_view text, const std::filesystem::path& path);
 // Like load_config(), for the content of the file at `path`.
 [[nodiscard]] Config parse_config(std::string_view text, const std::filesystem::path& path);
 

@@ -23,6 +23,8 @@ struct HttpCall {
   std::function<void(std::string_view)> on_body_fragment;
   // For gRPC. All calls of one client must agree on it, because they share connections.
   bool uses_http2 = false;
+  // If set, the call is plain HTTP on this Unix socket, whose permissions replace the certificates.
+  std::string socket_path;
 };
 
 struct HttpResult {

@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::size_t kMaxResponseBodyBytes = std::size_t{256} << 20U;
 
+std::string format_url(const HttpCall& call) {
+  return fmt::format("{}://{}{}", call.socket_path.empty() ? "https" : "http", call.address, call.target);
+}
+
 }  // namespace
 
 Transfer::Transfer(HttpCall call, const TlsContext& tls_context, Role server_role)
@@ -24,7 +28,10 @@ Transfer::Transfer(HttpCall call, const TlsContext& tls_context, Role server_rol
   for (const auto& [name, value] : call_.headers) {
     add_header(name, value);
   }
-  curl_easy_setopt(handle, CURLOPT_URL, fmt::format("https://{}{}", call_.address, call_.target).c_str());
+  curl_easy_setopt(handle, CURLOPT_URL, format_url(call_).c_str());
+  if (!call_.socket_path.empty()) {
+    curl_easy_setopt(handle, CURLOPT_UNIX_SOCKET_PATH, call_.socket_path.c_str());
+  }
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, call_.method.c_str());
   curl_easy_setopt(handle, CURLOPT_NOBODY, call_.method == "HEAD" ? 1L : 0L);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_.get());
@@ -134,7 +141,7 @@ HttpResult Transfer::take_result(CURLcode code) {
 }
 
 HttpResult Transfer::make_failure(std::string_view cause) const {
-  return {.error = fmt::format("{} https://{}{}: {}", call_.method, call_.address, call_.target, cause),
+  return {.error = fmt::format("{} {}: {}", call_.method, format_url(call_), cause),
           .response = {.status = 0}};
 }
 

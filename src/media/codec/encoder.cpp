@@ -11,9 +11,8 @@ constexpr auto kKeyFramePeriod = 1s;
 // The limit of a network output: 3.7 Mbit/s for 720p.
 constexpr int kMaxBitRatePerPixel = 4;
 constexpr int kMinBitRateLimit = 1'000'000;
-constexpr int kAudioSampleRate = 44'100;
-// Bounds the work for a jump of a publisher's timestamps.
-constexpr std::int64_t kMaxSilenceSampleCount = std::int64_t{10} * kAudioSampleRate;
+constexpr int kAudioBitRate = 128'000;
+constexpr auto kInitialSilence = 110ms;
 
 // Null selects the container by the file name's extension.
 const char* get_container_name(const std::string& url) {
@@ -43,15 +42,16 @@ Box fit_box(PictureSize inner, PictureSize outer) {
 }  // namespace
 
 Encoder::Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path,
-                 bool is_audio_omitted)
+                 AudioTrack audio_track)
     : endpoint_(url, ca_path) {
   AVFormatContext* output = nullptr;
   check_status(avformat_alloc_output_context2(&output, nullptr, get_container_name(url), url.c_str()),
                "select a container for the output; use a name that ends in .mp4, .mkv, .ts or .flv");
   output_.reset(output);
   add_video_track(header, is_network_url(url));
-  if (url.starts_with("rtmp") && !is_audio_omitted) {
-    add_audio_track();
+  if (audio_track == AudioTrack::kAlways ||
+      (audio_track == AudioTrack::kOnlyForRtmp && url.starts_with("rtmp"))) {
+    add_audio_track(header.timestamp);
   }
   endpoint_.configure_context(*output);
   if ((output->oformat->flags & AVFMT_NOFILE) == 0) {
@@ -60,7 +60,8 @@ Encoder::Encoder(const std::string& url, const PictureHeader& header, const std:
   // A fragmented MP4 file stays playable if this process is killed.
   LibavOptions options = {{"movflags", "frag_keyframe+empty_moov+default_base_moof"},
                           {"flvflags", is_file(url) ? "0" : "no_duration_filesize"},
-                          {"flush_packets", "1"}};
+                          {"flush_packets", "1"},
+                          {"rtsp_transport", "tcp"}};
   check_status(endpoint_.call_with_timeout(avformat_write_header, output, options.get()), "start the output");
 }
 
@@ -85,18 +86,22 @@ void Encoder::add_video_track(const PictureHeader& header, bool is_bit_rate_limi
   open_track(video_, {{"preset", "superfast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}});
 }
 
-void Encoder::add_audio_track() {
+void Encoder::add_audio_track(std::chrono::microseconds start_time) {
   audio_.encoder = create_encoder(AV_CODEC_ID_AAC);
   AVCodecContext& encoder = *audio_.encoder;
-  av_channel_layout_default(&encoder.ch_layout, 2);
+  av_channel_layout_default(&encoder.ch_layout, kSoundChannelCount);
   audio_.frame->ch_layout = encoder.ch_layout;
   audio_.frame->format = encoder.sample_fmt = AV_SAMPLE_FMT_FLTP;
   audio_.frame->nb_samples = 1024;  // The frame size of AAC.
-  encoder.sample_rate = kAudioSampleRate;
-  encoder.time_base = {1, kAudioSampleRate};
-  open_track(audio_, {});
-  av_samples_set_silence(audio_.frame->data, 0, audio_.frame->nb_samples, 2, encoder.sample_fmt);
-  audio_.frame->pts = encoder.initial_padding;  // The first packet then has the timestamp 0.
+  encoder.sample_rate = kSoundSampleRate;
+  encoder.bit_rate = kAudioBitRate;
+  encoder.time_base = {1, kSoundSampleRate};
+  open_track(audio_, {{"aac_coder", "fast"}});
+  // The first packet then has the timestamp of the first picture.
+  sound_.emplace(SoundBuffer::to_position(start_time) + encoder.initial_padding);
+  // An RTSP server aligns the tracks by the arrival of their first packets. The encoder and the muxer each
+  // hold one back, so this silence sends the first one together with the first picture.
+  sound_->advance_to_picture(start_time + kInitialSilence);
 }
 
 void Encoder::open_track(Track& track, LibavOptions options) {
@@ -133,17 +138,22 @@ void Encoder::encode_picture(ByteView picture) {
     frame.pict_type = AV_PICTURE_TYPE_I;
     next_key_frame_time_ = header.timestamp + kKeyFramePeriod;
   }
-  if (audio_.encoder) {
-    encode_silence_until(header.timestamp);
-  }
   encode_frame(video_, &frame);
+  if (sound_) {
+    sound_->advance_to_picture(header.timestamp);
+    encode_sound(*sound_);
+  }
 }
 
-void Encoder::encode_silence_until(std::chrono::microseconds timestamp) {
-  const std::int64_t end = av_rescale_q(timestamp.count(), kMicrosecondTimeBase, audio_.encoder->time_base);
+void Encoder::encode_sound(SoundBuffer& sound) {
   AVFrame& frame = *audio_.frame;
-  for (frame.pts = std::max(frame.pts, end - kMaxSilenceSampleCount); frame.pts <= end;
-       frame.pts += frame.nb_samples) {
+  for (std::vector<std::int16_t> samples; !(samples = sound.take_samples(frame.nb_samples)).empty();) {
+    check_status(av_frame_make_writable(&frame), "allocate a frame");
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      reinterpret_cast<float*>(frame.data[index % kSoundChannelCount])[index / kSoundChannelCount] =
+          static_cast<float>(samples[index]) / -INT16_MIN;
+    }
+    frame.pts = sound.get_position() - frame.nb_samples;
     encode_frame(audio_, &frame);
   }
 }

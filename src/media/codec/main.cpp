@@ -4,6 +4,8 @@
 //                                                           writes pictures to standard output
 //   decode-paced, with the same arguments                   writes the byte of an InputPacing before them
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
+//   gateway-decode URL SOUND MAX_HEIGHT MAX_FRAMES_PER_SECOND, and gateway-encode URL SOUND
+//                                                           do the same with the records of codec_record.h
 // URL may be env:NAME.
 #include <poll.h>
 
@@ -17,6 +19,7 @@
 #include "foundation/process/core_dumps.h"
 #include "media/codec/decoder.h"
 #include "media/codec/encoder.h"
+#include "media/codec/gateway_codec.h"
 #include "media/codec/libav_log.h"
 
 namespace privacy_relay {
@@ -59,7 +62,8 @@ void encode_video(const std::string& url, const std::string& ca_path, bool is_au
   if (!read_picture(picture)) {
     return;
   }
-  Encoder encoder(url, parse_picture_header(picture).value(), ca_path, is_audio_omitted);
+  Encoder encoder(url, parse_picture_header(picture).value(), ca_path,
+                  is_audio_omitted ? AudioTrack::kNone : AudioTrack::kOnlyForRtmp);
   std::optional<Duration> black_start_time;
   Duration encoded_time{};
   do {
@@ -91,6 +95,13 @@ void run_command(std::vector<std::string> arguments) {
   } else if (arguments.size() > 2 && arguments[0] == "encode") {
     encode_video(resolve_environment_reference(arguments[1]), arguments[2],
                  arguments.size() > 3 && arguments[3] == "no-audio");
+  } else if (arguments.size() > 5 && arguments[0] == "gateway-decode") {
+    decode_to_records({.url = resolve_environment_reference(arguments[1]),
+                       .max_height = std::stoi(arguments[3]),
+                       .max_frames_per_second = std::stod(arguments[4])},
+                      arguments[2] == "sound");
+  } else if (arguments.size() > 3 && arguments[0] == "gateway-encode") {
+    encode_from_records(resolve_environment_reference(arguments[1]), arguments[2] == "sound");
   } else {
     throw std::invalid_argument("this program is internal; use privacy-relay publish or subscribe");
   }

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <csignal>
+
 #include "client/stream/frame_reader.h"
 #include "content/picture/input_pacing.h"
 #include "foundation/base/component_path.h"
@@ -34,6 +36,38 @@ std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url
   codec->start_process(
       url, {"encode", "env:PRIVACY_RELAY_CODEC_URL", ca_path, is_audio_omitted ? "no-audio" : ""}, false);
   return codec;
+}
+
+std::unique_ptr<CodecProcess> CodecProcess::start_gateway_decoder(const std::string& url, int max_height,
+                                                                  double max_frames_per_second,
+                                                                  bool has_sound) {
+  auto codec = std::make_unique<CodecProcess>();
+  codec->start_process(url,
+                       {"gateway-decode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : "",
+                        std::to_string(max_height), std::to_string(max_frames_per_second)},
+                       true);
+  return codec;
+}
+
+std::unique_ptr<CodecProcess> CodecProcess::start_gateway_encoder(const std::string& url, bool has_sound) {
+  auto codec = std::make_unique<CodecProcess>();
+  codec->start_process(url, {"gateway-encode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : ""},
+                       false);
+  return codec;
+}
+
+void CodecProcess::kill_process() const {
+  process_.value().send_signal(SIGKILL);
+}
+
+std::string CodecProcess::describe_failure(std::string_view name) {
+  if (finish()) {
+    return {};
+  }
+  const std::optional<int> exit_code = process_.value().wait_for_exit();
+  return !exit_code         ? fmt::format("the {} has not exited within {} s", name, kExitTimeout / 1s)
+         : *exit_code > 128 ? fmt::format("the {} was ended by signal {}", name, *exit_code - 128)
+                            : fmt::format("the {} has failed, and has logged the cause", name);
 }
 
 void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments,

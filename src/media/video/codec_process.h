@@ -36,6 +36,20 @@ class CodecProcess {
                                                                    const std::string& ca_path,
                                                                    bool is_audio_omitted);
 
+  // The pipes of these two carry the records of codec_record.h.
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_decoder(const std::string& url,
+                                                                           int max_height,
+                                                                           double max_frames_per_second,
+                                                                           bool has_sound);
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_encoder(const std::string& url,
+                                                                           bool has_sound);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  // Thread-safe. A blocked read or write of the pipe then returns.
+  void kill_process() const;
+  // Like finish(), but returns how the process called `name` has failed, or an empty string.
+  [[nodiscard]] std::string describe_failure(std::string_view name);
+
   // Opening this path gives the decoder's output or the encoder's input.
   [[nodiscard]] std::filesystem::path get_pipe_path() const;
   // Closes the pipe, which the caller must have closed too, and waits for the exit. Returns true for success.

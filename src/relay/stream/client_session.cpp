@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "content/frame/picture.h"
 #include "protocol/codec.h"
 #include "protocol/stream_token.h"
 
@@ -92,8 +93,13 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   if (!header || published_stream_ == nullptr) {
     return false;
   }
-  fail_on_error(published_stream_->ingest_frame(*header, message.body.slice(sizeof(InputFrameHeader)),
-                                                message.arrival_time, now));
+  Buffer input = message.body.slice(sizeof(InputFrameHeader));
+  // The relay believes a thumbnail's embeddings.
+  if (is_thumbnail(input.view()) && connection_->get_peer_role() != Role::kGateway) {
+    fail_on_error(make_error(wire::UNAUTHORIZED, "only a gateway's certificate may publish thumbnails"));
+    return true;
+  }
+  fail_on_error(published_stream_->ingest_frame(*header, std::move(input), message.arrival_time, now));
   if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
     // Only here: if a Pong postponed the next acknowledgment, each Ping could cause another.
     acknowledgment_time_ = now;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "content/frame/picture.h"
 #include "protocol/codec.h"
 
 namespace privacy_relay::relay {
@@ -56,6 +57,16 @@ EgressCost Egress::send_frames(EgressCursor& cursor, const OutputWindow& window,
       metrics_.unretained_frames.Increment(header.frame_count);
       send_frame(header, verify::BlackFrame{.reason = BlackReason::kNotRetained});
     } else if (const auto* verified = std::get_if<verify::VerifiedFrame>(&slot->output)) {
+      if (is_mask(verified->get_payload().view()) && connection_.get_peer_role() != Role::kGateway) {
+        cursor.has_failed = true;
+        send_failure(
+            cursor.subscription_id,
+            make_error(
+                wire::UNAUTHORIZED,
+                fmt::format("stream {} comes through a gateway, so watch it at that gateway's media server",
+                            to_integer(cursor.stream))));
+        break;
+      }
       header.dimensions = slot->dimensions;
       header.relay_delay_milliseconds = static_cast<std::uint16_t>(
           std::clamp<std::int64_t>((slot->emission_time - slot->arrival_time) / 1ms, 0, UINT16_MAX));

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "content/frame/picture.h"
+#include "content/thumbnail/thumbnail.h"
 #include "relay/stream/audit_record.h"
 
 namespace privacy_relay::relay {
@@ -13,11 +13,19 @@ constexpr double kFrameRateTolerance = 1.02;
 constexpr double kByteRateTolerance = 1.1;
 
 Dimensions get_input_dimensions(FrameFormat format, const InputFrameHeader& header, const Buffer& input) {
+  if (const std::optional<Thumbnail> thumbnail =
+          format == FrameFormat::kPicture ? decode_thumbnail(input) : std::nullopt) {
+    return to_dimensions(thumbnail->header.size);
+  }
   if (!input.empty() || format == FrameFormat::kPicture) {
     return parse_dimensions(format, input.view()).value_or(Dimensions{});
   }
   const std::size_t tile_count = get_tile_count(header.dimensions);
   return tile_count > 0 && tile_count <= kMaxTileCount ? header.dimensions : Dimensions{};
+}
+
+bool is_valid_input(FrameFormat format, const Buffer& input) {
+  return is_valid_frame(format, input.view()) || (format == FrameFormat::kPicture && decode_thumbnail(input));
 }
 
 }  // namespace
@@ -153,7 +161,7 @@ std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& sl
   if (!rate_limiter_.has_tokens(now)) {
     return BlackReason::kRateLimited;
   }
-  if (!is_valid_frame(get_frame_format(context_.options.verifier), input.view())) {
+  if (!is_valid_input(get_frame_format(context_.options.verifier), input)) {
     return BlackReason::kInvalidInput;
   }
   rate_limiter_.consume_tokens(1, input.size());

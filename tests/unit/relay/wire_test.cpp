@@ -104,6 +104,14 @@ TEST_F(WireTest, DuplicatesAreDroppedAndCounted) {
   EXPECT_EQ(relay.get_counter("duplicate_frames_total"), 6);
 }
 
+TEST_F(WireTest, ThumbnailFromAClientEndsItsConnection) {
+  send_frames(0, 0);
+  send_frame(1, Buffer::copy_from(to_bytes("THM1 with embeddings")));
+  EXPECT_EQ(collect_reasons(), Reasons{kVerified});
+  EXPECT_EQ(get_error(publisher).code(), wire::UNAUTHORIZED);
+  EXPECT_THAT(get_error(publisher).description(), HasSubstr("gateway's certificate"));
+}
+
 TEST_F(WireTest, OnlyPingsAfterAPublishTokenKeepAConnectionOpen) {
   for (const std::string token : {"token", PermissiveAuthorizer::kDeniedToken, ""}) {
     RecordingConnection& recording = client.connect(relay.address, Role::kRelay);

@@ -3,9 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "app/conformance/detector_checks.h"
-#include "content/detect/decoy_band.h"
+#include "content/detect/compressed_payload.h"
 #include "content/detect/portraits.h"
 #include "content/picture/drawing.h"
+#include "content/thumbnail/thumbnail.h"
 #include "worker/region_processor.h"
 
 namespace privacy_relay::verify {
@@ -61,12 +62,13 @@ class RegionVerifierTest : public testing::Test {
 
   // The regions that a correct worker returns for the current payload.
   [[nodiscard]] Regions find_correct_regions() const {
+    const Buffer payload = decompress_payload(verification.payload.view()).value_or(verification.payload);
     Regions regions{
         .faces = {kStrangerFace, kCreatorFace},
         .candidates = {{kStrangerFace, kStrangerFace, {3, 3}}, {kCreatorFace, kCreatorFace, {1.1F, 1}}}};
     for (int left = 0; left < 636; left += 106) {
       const Box slot{left, 374, 106, 106};
-      if (compute_mean_color(view_picture(verification.payload.view()).crop(slot)) != kGray) {
+      if (compute_mean_color(view_picture(payload.view()).crop(add_margin(slot, -0.2))) != kGray) {
         regions.faces.push_back(get_portrait_face(slot));
       }
     }
@@ -80,12 +82,24 @@ class RegionVerifierTest : public testing::Test {
     return regions;
   }
 
+  // An empty `box` omits the creator's face.
+  [[nodiscard]] Regions move_creator(const Box& box) const {
+    Regions regions{.faces = find_correct_regions().faces};
+    regions.faces[1] = box;
+    std::erase(regions.faces, Box{});
+    return regions;
+  }
+
   Verdict submit_result(const Regions& regions, const ResultSource& source) {
+    Verdict verdict = verifier->verify_result(
+        verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
     while (verification.recognition && !verification.recognition->is_done) {
       std::this_thread::yield();
     }
-    return verifier->verify_result(
-        verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
+    if (verification.recognition && !verdict.frame && verdict.wrong_worker_incarnations.empty()) {
+      verdict.frame = verifier->release_frame(verification, {}, false);
+    }
+    return verdict;
   }
 
   [[nodiscard]] bool is_visible(int x, int y) const {
@@ -132,6 +146,87 @@ class RegionVerifierTest : public testing::Test {
   std::uint64_t frame_count = 0;
 };
 
+class ThumbnailVerifierTest : public RegionVerifierTest {
+ protected:
+  void prepare_thumbnail() {
+    const Buffer payload =
+        create_payload({640, 360}, DecoyPattern{5}, SearchMode::kUprightWithoutCandidates,
+                       [](const MutablePictureView& scene) { fill_picture(scene, kGray); });
+    compressed_payload = compress_payload(payload.view());
+    input = Buffer::copy_from(to_bytes(encode_thumbnail(header, compressed_payload.view())));
+    prepare_frame();
+  }
+
+  BoundMask complete_thumbnail(bool does_first_worker_miss_creator = false) {
+    prepare_thumbnail();
+    const Regions regions{.faces = find_correct_regions().faces};
+    Regions first = regions;
+    std::erase(first.faces, does_first_worker_miss_creator ? kCreatorFace : Box{});
+    return decode_mask(submit_results(first, regions).value().get_payload().view()).value();
+  }
+
+  ThumbnailHeader header{
+      .size = {1280, 720},
+      .detection_height = 360,
+      .decoy_pattern = DecoyPattern{5},
+      .model_id = detector.get_model().get_id(),
+      .candidates = {{kStrangerFace, kStrangerFace, {3, 3}}, {kCreatorFace, kCreatorFace, {1, 1}}}};
+  Buffer compressed_payload;
+};
+
+TEST_F(ThumbnailVerifierTest, MaskIsBoundToTheWholeInputOfWhichWorkersGetOnlyThePayload) {
+  const BoundMask mask = complete_thumbnail();
+  EXPECT_EQ(to_string_view(verification.payload.view()), to_string_view(compressed_payload.view()));
+  EXPECT_EQ(std::tuple(mask.stream, mask.sequence, mask.input_hash),
+            std::tuple(StreamId{3}, SequenceNumber{frame_count - 1}, compute_hash(input.view())));
+  EXPECT_EQ(mask.model_id, header.model_id);
+  EXPECT_THAT(mask.regions.mask.creator_outlines, ElementsAre(Box{200, 200, 200, 200}));
+  EXPECT_THAT(mask.regions.mask.strangers, ElementsAre(Box{800, 200, 200, 200}));
+  EXPECT_FALSE(mask.regions.mask.shows_scene);
+}
+
+TEST_F(ThumbnailVerifierTest, CreatorNeedsOneMatchOfTheRegisteredModelAndAFaceFromEachWorker) {
+  EXPECT_TRUE(complete_thumbnail(true).regions.mask.creator_outlines.empty());
+  const ThumbnailHeader correct_header = header;
+  header.candidates[0].embedding = {1, 1};
+  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+  header = correct_header;
+  header.model_id = RecognitionModelId{1};
+  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+  header = correct_header;
+  face = std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{7}, ""});
+  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+}
+
+TEST_F(ThumbnailVerifierTest, WorkersEmbeddingsRevealNobodyAndMissingDecoysAreWrong) {
+  header.candidates.clear();
+  prepare_thumbnail();
+  expect_wrong_result({.faces = {kCreatorFace}});
+  const VerifiedFrame frame = submit_results(find_correct_regions(), find_correct_regions()).value();
+  EXPECT_TRUE(decode_mask(frame.get_payload().view()).value().regions.mask.creator_outlines.empty());
+}
+
+TEST_F(ThumbnailVerifierTest, SceneNeedsThePolicyOfBothStreamAndClusterAndACanary) {
+  use_policy(MaskingPolicy::kStrangers);
+  EXPECT_TRUE(complete_thumbnail().regions.mask.shows_scene);
+  prepare_thumbnail();
+  EXPECT_FALSE(submit_result(find_correct_regions(), kFirstSource).frame);
+  EXPECT_FALSE(submit_result(find_correct_regions(), kSecondSource).frame);
+  const VerifiedFrame unconfirmed = verifier->release_frame(verification, {}, true).value();
+  const FrameMask regions = decode_mask(unconfirmed.get_payload().view()).value().regions;
+  EXPECT_FALSE(regions.mask.shows_scene || regions.has_all_covers);
+  header.is_creator_only = true;
+  EXPECT_FALSE(complete_thumbnail().regions.mask.shows_scene);
+}
+
+TEST_F(ThumbnailVerifierTest, TruncatedThumbnailsAndPayloadsAreInvalid) {
+  prepare_thumbnail();
+  for (std::size_t size = 0; size <= input.size() - compressed_payload.size(); ++size) {
+    EXPECT_FALSE(decode_thumbnail(input.slice(0, size))) << size;
+  }
+  EXPECT_FALSE(decompress_payload(compressed_payload.view().first(compressed_payload.size() / 2)));
+}
+
 TEST_F(RegionVerifierTest, CreatorOnlyPictureObscuresItsSceneAndThoseOfTheNextTen) {
   use_policy(MaskingPolicy::kStrangers);
   const auto set_creator_only = [&](bool is_creator_only) {
@@ -177,16 +272,12 @@ TEST_F(RegionVerifierTest, DisclosureHasTheSceneTheOutlineAndTheRelaysOwnDistanc
   face = std::make_shared<Face>(
       Face{CreatorId{5}, FaceVersion{7}, encode_reference(detector.get_model(), {{1.25F, 1}})});
   complete_frame(find_correct_regions(), find_correct_regions());
-  Regions half = find_correct_regions();
-  half.candidates[1].outline.width = 50;
-  const VerifiedFrame frame = submit_results(find_correct_regions(), half).value();
+  const VerifiedFrame frame = submit_results(find_correct_regions(), find_correct_regions()).value();
   EXPECT_TRUE(frame.get_disclosure()->shows_scene);
   EXPECT_THAT(frame.get_disclosure()->faces,
-              ElementsAre(testing::FieldsAre(Box{200, 200, 100, 200}, "", 0.25F)));
+              ElementsAre(testing::FieldsAre(Box{200, 200, 200, 200}, "", 0.25F)));
   use_policy(MaskingPolicy::kCreatorOnly);
-  Regions unmatched = find_correct_regions();
-  unmatched.candidates.clear();
-  EXPECT_THAT(*submit_results(find_correct_regions(), unmatched).value().get_disclosure(),
+  EXPECT_THAT(*submit_results(find_correct_regions(), move_creator({})).value().get_disclosure(),
               testing::FieldsAre(false, testing::IsEmpty()));
 }
 
@@ -202,12 +293,10 @@ TEST_F(RegionVerifierTest, CreatorIsHiddenUnlessBothWorkersNameTheSameFace) {
   for (const MaskingPolicy policy : {MaskingPolicy::kCreatorOnly, MaskingPolicy::kStrangers}) {
     use_policy(policy);
     const bool shows_scene = policy == MaskingPolicy::kStrangers;
-    Regions dissent = find_correct_regions();
-    dissent.candidates[1].embedding = {1.6F, 1};
-    EXPECT_THAT(complete_frame(find_correct_regions(), dissent), ElementsAre(false, false, shows_scene));
-    dissent = find_correct_regions();
-    dissent.candidates = {{kStrangerFace, kStrangerFace, {1, 1}}};
-    EXPECT_THAT(complete_frame(dissent, find_correct_regions()), ElementsAre(false, false, shows_scene));
+    EXPECT_THAT(complete_frame(find_correct_regions(), move_creator({})),
+                ElementsAre(false, false, shows_scene));
+    EXPECT_THAT(complete_frame(move_creator({140, 100, 100, 100}), find_correct_regions()),
+                ElementsAre(false, false, shows_scene));
   }
 }
 
@@ -322,7 +411,7 @@ TEST_F(RegionVerifierTest, ImplausibleResultsAreWrong) {
   other_binding.face_version = FaceVersion{5};
   const Buffer correct = Buffer::copy_from(to_bytes(encode_regions(find_correct_regions())));
   EXPECT_FALSE(verifier->verify_result(verification, {other_binding, correct, kSecondSource}).frame);
-  EXPECT_TRUE(verifier->verify_result(verification, {verification.binding, correct, kSecondSource}).frame);
+  EXPECT_TRUE(submit_result(find_correct_regions(), kSecondSource).frame);
 }
 
 TEST_F(RegionVerifierTest, NobodyIsTheCreatorAfterADeletion) {
@@ -332,13 +421,10 @@ TEST_F(RegionVerifierTest, NobodyIsTheCreatorAfterADeletion) {
               ElementsAre(false, false, false));
 }
 
-TEST_F(RegionVerifierTest, OnlyPixelsInsideEveryWorkersEllipseAreVisible) {
-  Regions half = find_correct_regions();
-  half.candidates[1].outline.width = 50;
-  complete_frame(find_correct_regions(), half);
-  EXPECT_TRUE(is_visible(125, 150));
-  EXPECT_FALSE(is_visible(123, 103));
-  EXPECT_FALSE(is_visible(175, 150));
+TEST_F(RegionVerifierTest, OnlyPixelsInsideTheRelaysEllipseAreVisible) {
+  complete_frame(find_correct_regions(), find_correct_regions());
+  EXPECT_TRUE(is_visible(105, 150));
+  EXPECT_FALSE(is_visible(108, 108));
 }
 
 TEST_F(RegionVerifierTest, MatchWithAnOversizedElongatedOrSmallOutlineShowsNothing) {
@@ -354,7 +440,7 @@ TEST_F(RegionVerifierTest, MatchWithAnOversizedElongatedOrSmallOutlineShowsNothi
 TEST_F(RegionVerifierTest, WorkersThatReplayTheCreatorsEmbeddingRevealNothing) {
   Regions regions = find_correct_regions();
   regions.candidates = {{kStrangerFace, kStrangerFace, {1, 1}}};
-  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false));
+  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(true, false, false));
   regions = find_correct_regions();
   regions.candidates[1].outline = add_margin(kCreatorFace, 0.15);
   EXPECT_THAT(complete_frame(regions, regions), ElementsAre(true, false, false));
@@ -377,7 +463,7 @@ TEST_F(RegionVerifierTest, StrangerInFrontOfTheCreatorStaysHiddenForTenMoreFrame
 TEST_F(RegionVerifierTest, FrameWithoutAMatchHoldsItsStrangersButNotTheCreatorsFace) {
   Regions regions = find_correct_regions();
   regions.faces.push_back({170, 130, 40, 40});
-  regions.candidates.clear();
+  verification.face = std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{6}, ""});
   EXPECT_FALSE(complete_frame(regions, regions)[0]);
   for (int index = 1; index <= 11; ++index) {
     EXPECT_TRUE(complete_frame(find_correct_regions(), find_correct_regions())[0]);
@@ -408,9 +494,11 @@ TEST_F(RegionVerifierTest, FailedFrameNeitherDelaysTheNextNorHidesItsCreator) {
 }
 
 TEST_F(RegionVerifierTest, NobodyIsVisibleIfTwoFacesMatch) {
-  Regions regions = find_correct_regions();
-  regions.candidates[0].embedding = {1, 1};
-  EXPECT_THAT(complete_frame(regions, regions), ElementsAre(false, false, false));
+  // The detector gives every other position the creator's embedding. One worker's silence about it is no
+  // help.
+  Regions regions{.faces = find_correct_regions().faces};
+  regions.faces[0].left += 2;
+  EXPECT_THAT(complete_frame(omit_stranger(), regions), ElementsAre(false, false, false));
 }
 
 TEST_F(RegionVerifierTest, FaceWithoutDetailIsNeitherEnrolledNorMatched) {
@@ -437,7 +525,7 @@ TEST_F(RegionVerifierTest, PayloadHasAboutTheSameSizeForAnyInput) {
   }
 }
 
-TEST_F(RegionVerifierTest, PictureWithoutFacesTakesAsManyEmbeddingsAsACrowd) {
+TEST_F(RegionVerifierTest, WorkerComputesNoEmbeddingSoACrowdTakesNoLonger) {
   static std::size_t embedding_count = 0;
   for (PrivacyRelayDetector plugin : {kBlindDetector<0>, kBlindDetector<1>, kBlindDetector<9>}) {
     embedding_count = 0;
@@ -447,7 +535,7 @@ TEST_F(RegionVerifierTest, PictureWithoutFacesTakesAsManyEmbeddingsAsACrowd) {
     };
     Detector counting_detector(plugin, {});
     EXPECT_TRUE(find_regions(counting_detector, verification.payload.view()));
-    EXPECT_EQ(embedding_count, kMaxCandidateCount);
+    EXPECT_EQ(embedding_count, 0U);
   }
 }
 

@@ -1,0 +1,135 @@
+#include "content/thumbnail/thumbnail.h"
+
+#include <cstring>
+
+#include "content/thumbnail/thumbnail.pb.h"
+
+namespace privacy_relay {
+namespace {
+
+constexpr std::size_t kPrefixBytes = kThumbnailMagic.size() + sizeof(std::uint32_t);
+// Far beyond any picture, and small enough that no sum or product of two coordinates overflows.
+constexpr int kMaxCoordinate = 1 << 24;
+constexpr std::uint32_t kMinDetectionHeight = 180;
+constexpr std::uint32_t kMaxDetectionHeight = 1080;
+
+using WireBoxes = google::protobuf::RepeatedPtrField<wire::PixelBox>;
+
+void write_box(const Box& box, wire::PixelBox& message) {
+  message.set_left(box.left);
+  message.set_top(box.top);
+  message.set_width(box.width);
+  message.set_height(box.height);
+}
+
+void write_boxes(const std::vector<Box>& boxes, WireBoxes& messages) {
+  for (const Box& box : boxes) {
+    write_box(box, *messages.Add());
+  }
+}
+
+Box read_box(const wire::PixelBox& message) {
+  return {std::clamp(message.left(), -kMaxCoordinate, kMaxCoordinate),
+          std::clamp(message.top(), -kMaxCoordinate, kMaxCoordinate),
+          std::clamp(message.width(), 0, kMaxCoordinate), std::clamp(message.height(), 0, kMaxCoordinate)};
+}
+
+std::vector<Box> read_boxes(const WireBoxes& messages) {
+  std::vector<Box> boxes;
+  std::ranges::transform(messages, std::back_inserter(boxes), read_box);
+  return boxes;
+}
+
+}  // namespace
+
+std::string encode_thumbnail(const ThumbnailHeader& header, ByteView payload) {
+  wire::ThumbnailHeader message;
+  message.set_width(header.size.width);
+  message.set_height(header.size.height);
+  message.set_is_creator_only(header.is_creator_only);
+  message.set_detection_height(header.detection_height);
+  message.set_decoy_pattern(to_integer(header.decoy_pattern));
+  message.set_model_id(to_integer(header.model_id));
+  for (const FaceDescription& face : header.candidates) {
+    wire::CandidateFace& candidate = *message.add_candidates();
+    write_box(face.face, *candidate.mutable_face());
+    write_box(face.outline, *candidate.mutable_outline());
+    candidate.mutable_embedding()->Add(face.embedding.begin(), face.embedding.end());
+  }
+  const auto header_bytes = static_cast<std::uint32_t>(message.ByteSizeLong());
+  std::string frame(kThumbnailMagic);
+  frame.append(reinterpret_cast<const char*>(&header_bytes), sizeof(header_bytes));
+  message.AppendToString(&frame);
+  return frame.append(to_string_view(payload));
+}
+
+std::optional<Thumbnail> decode_thumbnail(const Buffer& frame) {
+  if (frame.size() < kPrefixBytes || frame.size() > kMaxFrameBytes || !is_thumbnail(frame.view())) {
+    return std::nullopt;
+  }
+  std::uint32_t header_bytes = 0;
+  std::memcpy(&header_bytes, frame.data() + kThumbnailMagic.size(), sizeof(header_bytes));
+  wire::ThumbnailHeader message;
+  if (header_bytes >= frame.size() - kPrefixBytes ||
+      !message.ParseFromArray(frame.data() + kPrefixBytes, static_cast<int>(header_bytes))) {
+    return std::nullopt;
+  }
+  ThumbnailHeader header{.size = {static_cast<int>(message.width()), static_cast<int>(message.height())},
+                         .is_creator_only = message.is_creator_only(),
+                         .detection_height = static_cast<int>(message.detection_height()),
+                         .decoy_pattern = static_cast<DecoyPattern>(message.decoy_pattern()),
+                         .model_id = RecognitionModelId{message.model_id()}};
+  for (const wire::CandidateFace& candidate : message.candidates()) {
+    header.candidates.push_back({read_box(candidate.face()),
+                                 read_box(candidate.outline()),
+                                 {candidate.embedding().begin(), candidate.embedding().end()}});
+  }
+  const auto is_in_range = [](const FaceDescription& candidate) {
+    constexpr Box kBounds{-kMaxPictureSide, -kMaxPictureSide, 3 * kMaxPictureSide, 3 * kMaxPictureSide};
+    return contains_box(kBounds, candidate.face) && is_outline_on_face(candidate);
+  };
+  const bool is_valid =
+      is_valid_picture_size(header.size) && message.detection_height() >= kMinDetectionHeight &&
+      message.detection_height() <= kMaxDetectionHeight && message.decoy_pattern() > 0 &&
+      message.decoy_pattern() <= kDecoyPeriod && header.candidates.size() <= kMaxCandidateCount &&
+      std::ranges::all_of(header.candidates, is_in_range);
+  return is_valid ? std::optional(Thumbnail{std::move(header), frame.slice(kPrefixBytes + header_bytes)})
+                  : std::nullopt;
+}
+
+Buffer encode_mask(const BoundMask& mask) {
+  const FrameMask& regions = mask.regions;
+  wire::BoundMask message;
+  message.set_stream_id(to_integer(mask.stream));
+  message.set_sequence(to_integer(mask.sequence));
+  message.set_input_hash_low(mask.input_hash.low);
+  message.set_input_hash_high(mask.input_hash.high);
+  message.set_shows_scene(regions.mask.shows_scene);
+  message.set_has_all_covers(regions.has_all_covers);
+  write_boxes(regions.mask.hidden_boxes, *message.mutable_hidden_boxes());
+  write_boxes(regions.mask.creator_outlines, *message.mutable_creator_outlines());
+  write_boxes(regions.mask.strangers, *message.mutable_strangers());
+  write_box(regions.creator_face, *message.mutable_creator_face());
+  message.set_model_id(to_integer(mask.model_id));
+  return Buffer::copy_from(to_bytes(std::string(kMaskMagic) + message.SerializeAsString()));
+}
+
+std::optional<BoundMask> decode_mask(ByteView bytes) {
+  wire::BoundMask message;
+  if (!is_mask(bytes) || !message.ParseFromArray(bytes.data() + kMaskMagic.size(),
+                                                 static_cast<int>(bytes.size() - kMaskMagic.size()))) {
+    return std::nullopt;
+  }
+  return BoundMask{.stream = StreamId{message.stream_id()},
+                   .sequence = SequenceNumber{message.sequence()},
+                   .input_hash = {message.input_hash_low(), message.input_hash_high()},
+                   .regions = {.mask = {.shows_scene = message.shows_scene(),
+                                        .hidden_boxes = read_boxes(message.hidden_boxes()),
+                                        .creator_outlines = read_boxes(message.creator_outlines()),
+                                        .strangers = read_boxes(message.strangers())},
+                               .creator_face = read_box(message.creator_face()),
+                               .has_all_covers = message.has_all_covers()},
+                   .model_id = RecognitionModelId{message.model_id()}};
+}
+
+}  // namespace privacy_relay

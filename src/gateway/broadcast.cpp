@@ -1,0 +1,195 @@
+#include "gateway/broadcast.h"
+
+#include <fmt/format.h>
+
+#include "content/detect/compressed_payload.h"
+
+namespace privacy_relay::gateway {
+namespace {
+
+// A media server waits 10 s for the answer to an authorization request.
+constexpr Duration kAdmissionTimeout = 5s;
+constexpr Duration kEndTimeout = 10s;
+// Two candidates' embeddings take about 1 KiB.
+constexpr std::size_t kThumbnailHeaderBytes = 4096;
+
+std::string describe_error(const wire::Error& error) {
+  return fmt::format("{}: {}", wire::ErrorCode_Name(error.code()), error.description());
+}
+
+}  // namespace
+
+class Broadcast::PublisherEvents final : public PublisherHandler {
+ public:
+  explicit PublisherEvents(Broadcast& broadcast) : broadcast_(broadcast) {}
+
+  void on_opened() override { broadcast_.handle_open(); }
+  void on_finished(const std::optional<wire::Error>& error) override {
+    const std::string failure = error ? describe_error(*error) : "";
+    broadcast_.publisher_.reset();
+    broadcast_.end(failure);
+  }
+
+ private:
+  Broadcast& broadcast_;
+};
+
+class Broadcast::SubscriptionEvents final : public SubscriptionHandler {
+ public:
+  explicit SubscriptionEvents(Broadcast& broadcast) : broadcast_(broadcast) {}
+
+  void on_frame(const OutputFrame& frame) override { broadcast_.handle_answer(frame); }
+  // The subscription resumes from its cursor, and the frame is black if that takes too long.
+  void on_protocol_violation(const OutputFrame& /*frame*/, SequenceNumber /*expected*/) override {}
+  void on_finished(const std::optional<wire::Error>& error) override {
+    const std::string failure = error ? describe_error(*error) : "";
+    broadcast_.subscription_.reset();
+    broadcast_.end(failure);
+  }
+
+ private:
+  Broadcast& broadcast_;
+};
+
+Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::function<void()> on_phase_change)
+    : context_(context),
+      options_(std::move(options)),
+      on_phase_change_(std::move(on_phase_change)),
+      deadline_timer_(context.loop.create_timer([this] { advance_output(); })),
+      publisher_events_(std::make_unique<PublisherEvents>(*this)),
+      subscription_events_(std::make_unique<SubscriptionEvents>(*this)) {
+  const double rate = context.config.gateway.max_frames_per_second;
+  const std::size_t frame_bytes =
+      estimate_compressed_bytes(static_cast<int>(context.config.video.detection_height)) +
+      kThumbnailHeaderBytes;
+  publisher_ = std::make_unique<Publisher>(
+      context.loop, context.controllers,
+      PublisherOptions{.creator = options_.creator,
+                       .frames_per_second = rate,
+                       .bytes_per_second = rate * static_cast<double>(frame_bytes),
+                       .get_token = context.create_token_provider(Action::kPublish),
+                       .admission_timeout = kAdmissionTimeout,
+                       .end_timeout = kEndTimeout,
+                       .format = FrameFormat::kPicture},
+      *publisher_events_);
+}
+
+Broadcast::~Broadcast() = default;
+
+template <typename Argument>
+std::function<void(Argument)> Broadcast::bind_to_loop(void (Broadcast::*method)(Argument)) {
+  return [&loop = context_.loop, self = std::weak_ptr(self_), method](Argument argument) {
+    loop.post([self, method, argument = std::move(argument)]() mutable {
+      if (const std::shared_ptr<Broadcast*> broadcast = self.lock()) {
+        ((*broadcast)->*method)(std::move(argument));
+      }
+    });
+  };
+}
+
+void Broadcast::handle_open() {
+  if (phase_ != Phase::kAdmitting) {
+    return;
+  }
+  const wire::Placement& placement = publisher_->get_placement();
+  stream_ = StreamId{placement.stream_id()};
+  gate_.emplace(stream_);
+  subscription_ = context_.subscriber.subscribe(
+      {.creator = options_.creator, .first_sequence = SequenceNumber{}, .placement = placement},
+      *subscription_events_);
+  try {
+    // The process loads its libraries while the phone starts to send.
+    output_ = std::make_unique<OutputStage>(options_.output_url, context_.config.gateway.is_sound_enabled,
+                                            bind_to_loop(&Broadcast::handle_output_end));
+    enter_phase(Phase::kAdmitted);
+  } catch (const std::runtime_error& error) {
+    end(error.what());
+  }
+}
+
+void Broadcast::start_media() {
+  try {
+    input_ = std::make_unique<InputStage>(
+        context_.config, InputOptions{options_.input_url, options_.policy, context_.loop.generate_random()},
+        context_.embedders,
+        InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
+                              bind_to_loop(&Broadcast::handle_input_end)});
+    enter_phase(Phase::kLive);
+  } catch (const std::runtime_error& error) {
+    end(error.what());
+  }
+}
+
+void Broadcast::publish_frame(PreparedFrame frame) {
+  if (phase_ != Phase::kLive) {
+    return;
+  }
+  // The deadline starts before a relay can judge the frame, so that no mask outlives a force-black by more.
+  const TimePoint now = context_.loop.now();
+  const ByteView thumbnail = to_bytes(frame.thumbnail);
+  context_.thumbnail_bytes.Increment(static_cast<double>(thumbnail.size()));
+  gate_.value().add_frame(publisher_->publish_frame(Buffer::copy_from(thumbnail)), std::move(frame.source),
+                          compute_hash(thumbnail), now);
+  advance_output();
+}
+
+void Broadcast::handle_answer(const OutputFrame& frame) {
+  const TimePoint now = context_.loop.now();
+  const std::optional<BoundMask> mask = frame.black_reason ? std::nullopt : decode_mask(frame.payload.view());
+  if (const std::optional<MaskGate::Resolution> resolution =
+          gate_.value().resolve_frame(frame.sequence, mask, now)) {
+    context_.mask_delay.Observe(to_seconds(resolution->delay));
+    if (input_) {
+      input_->set_face_hint(create_face_hint(mask.value(), resolution->size));
+    }
+  }
+  advance_output();
+}
+
+void Broadcast::handle_input_end(std::string failure) {  // NOLINT(performance-unnecessary-value-param)
+  input_.reset();
+  end(failure);
+}
+
+void Broadcast::handle_output_end(std::string failure) {  // NOLINT(performance-unnecessary-value-param)
+  output_.reset();
+  end(failure);
+}
+
+void Broadcast::end(const std::string& failure) {
+  if (phase_ < Phase::kEnding) {
+    failure_ = failure;
+    if (input_) {
+      input_->stop();
+    }
+    if (publisher_) {
+      publisher_->finish();
+    }
+    enter_phase(Phase::kEnding);
+  }
+  deadline_timer_->arm_at(context_.loop.now());
+}
+
+void Broadcast::advance_output() {
+  while (std::optional<EncoderInput> frame = gate_ ? gate_->pop_frame(context_.loop.now()) : std::nullopt) {
+    (frame->is_black() ? context_.black_frames : context_.verified_frames).Increment();
+    if (output_ && !output_->push_frame(std::move(*frame))) {
+      output_->stop();
+      end("the encoder has stopped reading pictures");
+    }
+  }
+  if (const std::optional<TimePoint> deadline = gate_ ? gate_->get_next_deadline() : std::nullopt) {
+    deadline_timer_->arm_at(*deadline);
+  } else if (phase_ == Phase::kEnding && output_) {
+    output_->finish();
+  } else if (phase_ == Phase::kEnding && !input_ && !publisher_) {
+    enter_phase(Phase::kEnded);
+  }
+}
+
+void Broadcast::enter_phase(Phase phase) {
+  phase_ = phase;
+  on_phase_change_();
+}
+
+}  // namespace privacy_relay::gateway

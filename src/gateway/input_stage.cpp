@@ -1,0 +1,108 @@
+#include "gateway/input_stage.h"
+
+#include <poll.h>
+
+#include "foundation/net/event_loop.h"
+#include "media/video/frame_pacer.h"
+
+namespace privacy_relay::gateway {
+namespace {
+
+// Sound that no picture follows is discarded beyond this: 2 s of samples.
+constexpr std::size_t kMaxWaitingSoundBytes =
+    sizeof(std::int16_t) * kSoundChannelCount * kSoundSampleRate * 2;
+
+// Waits for input, and if `pacer` has a picture, at most until that is due.
+bool wait_for_input(int descriptor, const FramePacer& pacer) {
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(pacer.get_retry_time() - read_boot_clock());
+  pollfd request{.fd = descriptor, .events = POLLIN};
+  return poll(&request, 1, pacer.is_empty() ? -1 : static_cast<int>(std::max(timeout, 0ms).count())) == 1;
+}
+
+}  // namespace
+
+EmbedderPool::EmbedderPool(const Config& config)
+    : plugin_(Detector::load_plugin(config.transforms.at(0))),
+      model_directory_(config.video.model_directory) {
+  std::ignore = acquire_embedder();
+}
+
+std::shared_ptr<FaceEmbedder> EmbedderPool::acquire_embedder() {
+  std::unique_ptr<FaceEmbedder> embedder;
+  if (const std::lock_guard lock(mutex_); !idle_embedders_.empty()) {
+    embedder = std::move(idle_embedders_.back());
+    idle_embedders_.pop_back();
+  }
+  if (!embedder) {
+    embedder = std::make_unique<FaceEmbedder>(plugin_, model_directory_);
+  }
+  return {embedder.release(), [this](FaceEmbedder* released) {
+            const std::lock_guard lock(mutex_);
+            idle_embedders_.emplace_back(released);
+          }};
+}
+
+InputStage::InputStage(const Config& config, InputOptions options, EmbedderPool& embedders,
+                       Callbacks callbacks)
+    : config_(config),
+      options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      decoder_(CodecProcess::start_gateway_decoder(options_.url, static_cast<int>(config.gateway.max_height),
+                                                   config.gateway.max_frames_per_second,
+                                                   config.gateway.is_sound_enabled)),
+      thread_([this, &embedders] {
+        try {
+          read_frames(embedders);
+          callbacks_.on_end(decoder_->describe_failure("decoder"));
+        } catch (const std::exception& error) {
+          stop();
+          callbacks_.on_end(error.what());
+        }
+      }) {}
+
+void InputStage::set_face_hint(FaceHint hint) {
+  const std::lock_guard lock(mutex_);
+  hint_ = std::move(hint);
+}
+
+FaceHint InputStage::get_face_hint() {
+  const std::lock_guard lock(mutex_);
+  return hint_;
+}
+
+void InputStage::read_frames(EmbedderPool& embedders) {
+  const std::shared_ptr<FaceEmbedder> embedder = embedders.acquire_embedder();
+  ThumbnailBuilder builder(*embedder, static_cast<int>(config_.video.detection_height),
+                           options_.decoy_secret);
+  const double rate = config_.gateway.max_frames_per_second;
+  FramePacer pacer(rate, rate * kMaxFrameBytes, InputPacing::kArrival, read_boot_clock());
+  std::vector<CodecRecord> sound;
+  std::size_t sound_bytes = 0;
+  while (true) {
+    if (wait_for_input(decoder_->get_descriptor(), pacer)) {
+      std::optional<CodecRecord> record = read_codec_record(decoder_->get_descriptor());
+      if (!record) {
+        return;
+      }
+      if (record->header.kind == CodecRecordKind::kPicture) {
+        if (!parse_picture_header(record->bytes)) {
+          throw std::runtime_error("the decoder has written an invalid picture");
+        }
+        pacer.push_frame(Buffer::copy_from(record->bytes));
+      } else if (config_.gateway.is_sound_enabled && sound_bytes < kMaxWaitingSoundBytes) {
+        sound_bytes += sizeof(CodecRecord) + record->bytes.size();
+        sound.push_back(std::move(*record));
+      }
+    }
+    if (const std::optional<Buffer> picture =
+            pacer.is_empty() ? std::nullopt : pacer.pop_frame(read_boot_clock())) {
+      const ByteView bytes = picture->view();
+      sound_bytes = 0;
+      callbacks_.on_frame({.source = {{bytes.begin(), bytes.end()}, std::exchange(sound, {})},
+                           .thumbnail = builder.build_thumbnail(bytes, options_.policy, get_face_hint())});
+    }
+  }
+}
+
+}  // namespace privacy_relay::gateway

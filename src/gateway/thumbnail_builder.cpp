@@ -1,0 +1,93 @@
+#include "gateway/thumbnail_builder.h"
+
+#include "content/detect/compressed_payload.h"
+#include "content/picture/drawing.h"
+
+namespace privacy_relay::gateway {
+namespace {
+
+// The search window has twice the side of the face, which every detector therefore sees with 96 pixels.
+constexpr PictureSize kWindowSize{192, 192};
+
+Box align_box(const Box& box) {
+  return {box.left & ~1, box.top & ~1, box.width & ~1, box.height & ~1};
+}
+
+Box move_box(const Box& box, int left, int top) {
+  return {box.left + left, box.top + top, box.width, box.height};
+}
+
+}  // namespace
+
+FaceHint create_face_hint(const BoundMask& mask, PictureSize size) {
+  const FrameMask& regions = mask.regions;
+  const std::optional<Box> creator =
+      regions.creator_face.get_area() > 0 ? std::optional(regions.creator_face) : std::nullopt;
+  return {size, select_candidate_faces(regions.mask.strangers, creator), mask.model_id};
+}
+
+std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint) {
+  const PictureView input = view_picture(picture);
+  const PictureSize size = input.get_size();
+  ThumbnailHeader header{
+      .size = size,
+      .is_creator_only =
+          policy == MaskingPolicy::kCreatorOnly || parse_picture_header(picture).value().is_creator_only,
+      .detection_height = detection_height_,
+      .decoy_pattern = select_decoy_pattern(decoy_secret_, SequenceNumber{thumbnail_count_++}),
+      .model_id = hint.model_id};
+  const Box scene_box = get_scene_box(size, detection_height_);
+  const Buffer payload =
+      create_payload(get_canvas_size(size, detection_height_), header.decoy_pattern,
+                     select_search_mode(!header.is_creator_only),
+                     [&](const MutablePictureView& canvas) { scale_picture(input, canvas.crop(scene_box)); });
+  const PictureView scene = view_picture(payload.view()).crop(scene_box);
+  for (const Box& previous_face :
+       hint.size == size && embedder_.has_model(hint.model_id) ? hint.faces : std::vector<Box>()) {
+    std::optional<FaceDescription> candidate = describe_face_near(picture, previous_face, hint.model_id);
+    if (!candidate) {
+      continue;
+    }
+    candidate->face = scale_box(candidate->face, size, scene.get_size());
+    candidate->outline = scale_box(candidate->outline, size, scene.get_size());
+    // Two windows can find one face, and two matching candidates would hide the creator.
+    if (is_outline_on_face(*candidate) && is_face_identifiable(candidate->outline, scene) &&
+        std::ranges::none_of(header.candidates, std::bind_front(is_same_face, candidate->face),
+                             &FaceDescription::face)) {
+      header.candidates.push_back(std::move(*candidate));
+    }
+  }
+  return encode_thumbnail(header, compress_payload(payload.view()).view());
+}
+
+std::optional<FaceDescription> ThumbnailBuilder::describe_face_near(ByteView input, const Box& previous_face,
+                                                                    RecognitionModelId model_id) {
+  const PictureView picture = view_picture(input);
+  const int side = 2 * std::max(previous_face.width, previous_face.height);
+  const Box area = align_box({previous_face.left + (previous_face.width - side) / 2,
+                              previous_face.top + (previous_face.height - side) / 2, side, side});
+  const Box visible = intersect_boxes(area, {0, 0, picture.get_size().width, picture.get_size().height});
+  const auto map_to_window = [&](const Box& box) {
+    return scale_box(move_box(box, -area.left, -area.top), {side, side}, kWindowSize);
+  };
+  const auto map_to_picture = [&](const Box& box) {
+    return move_box(scale_box(box, kWindowSize, {side, side}), area.left, area.top);
+  };
+  if (map_to_window(visible).get_area() == 0) {
+    return std::nullopt;
+  }
+  const Buffer window = create_picture({.size = kWindowSize}, [&](const MutablePictureView& canvas) {
+    fill_picture(canvas, kGray);
+    scale_picture(picture.crop(visible), canvas.crop(map_to_window(visible)));
+  });
+  const std::vector<Box> faces =
+      embedder_.get_detector().detect_faces(window.view()).value_or(std::vector<Box>());
+  if (faces.empty()) {
+    return std::nullopt;
+  }
+  const Box face =
+      std::ranges::max(faces, {}, std::bind_front(compute_overlap, map_to_window(previous_face)));
+  return embedder_.embed_face(input, map_to_picture(face), model_id);
+}
+
+}  // namespace privacy_relay::gateway

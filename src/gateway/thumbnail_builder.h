@@ -1,0 +1,40 @@
+#pragma once
+
+#include "content/detect/face_embedder.h"
+#include "content/thumbnail/thumbnail.h"
+#include "foundation/config/config.h"
+
+namespace privacy_relay::gateway {
+
+// Where the latest mask has faces. It only directs the search: a wrong hint hides the creator.
+struct FaceHint {
+  PictureSize size;
+  std::vector<Box> faces;  // At most kMaxCandidateCount.
+  RecognitionModelId model_id{};
+};
+
+// Selects the creator's face, and then the largest other ones.
+[[nodiscard]] FaceHint create_face_hint(const BoundMask& mask, PictureSize size);
+
+// Turns the pictures of one stream into the frames that the gateway publishes.
+class ThumbnailBuilder {
+ public:
+  // `decoy_secret` must be unpredictable to workers. `embedder` must outlive this object.
+  ThumbnailBuilder(FaceEmbedder& embedder, int detection_height, std::uint64_t decoy_secret)
+      : embedder_(embedder), detection_height_(detection_height), decoy_secret_(decoy_secret) {}
+
+  // `picture` must be valid.
+  [[nodiscard]] std::string build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint);
+
+ private:
+  // Returns the face that is now nearest to `previous_face`, in the pixels of the picture `input`.
+  [[nodiscard]] std::optional<FaceDescription> describe_face_near(ByteView input, const Box& previous_face,
+                                                                  RecognitionModelId model_id);
+
+  FaceEmbedder& embedder_;
+  int detection_height_;
+  std::uint64_t decoy_secret_;
+  std::uint64_t thumbnail_count_ = 0;
+};
+
+}  // namespace privacy_relay::gateway

@@ -1,0 +1,113 @@
+#include "media/codec/gateway_codec.h"
+
+extern "C" {
+#include <libswresample/swresample.h>
+}
+
+#include "content/picture/drawing.h"
+#include "foundation/base/system_clock.h"
+#include "media/codec/encoder.h"
+#include "media/codec/libav_log.h"
+
+namespace privacy_relay {
+namespace {
+
+void write_record(const CodecRecordHeader& header, ByteView bytes) {
+  if (!write_codec_record(STDOUT_FILENO, header, bytes)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to the gateway");
+  }
+}
+
+// Converts the packets of one audio stream to the samples of codec_record.h.
+class SoundDecoder {
+ public:
+  // A packet that cannot be decoded becomes silence, and only the first is logged.
+  void decode_packet(const AVStream& stream, const AVPacket& packet, std::chrono::microseconds timestamp) {
+    try {
+      if (!decoder_) {
+        open_decoder(stream);
+      }
+      check_status(avcodec_send_packet(decoder_.get(), &packet), "decode the input's sound");
+      while (avcodec_receive_frame(decoder_.get(), frame_.get()) >= 0) {
+        write_frame(timestamp);
+        timestamp +=
+            std::chrono::microseconds(av_rescale(frame_->nb_samples, 1'000'000, frame_->sample_rate));
+      }
+    } catch (const std::runtime_error& error) {
+      if (!std::exchange(has_failed_, true)) {
+        write_log_line(error.what());
+      }
+    }
+  }
+
+ private:
+  void open_decoder(const AVStream& stream) {
+    const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
+    check_status(codec == nullptr ? AVERROR_DECODER_NOT_FOUND : 0, "decode the input's sound");
+    CodecContext decoder(avcodec_alloc_context3(codec));
+    check_status(avcodec_parameters_to_context(decoder.get(), stream.codecpar),
+                 "configure the sound's decoder");
+    check_status(avcodec_open2(decoder.get(), codec, nullptr), "open the sound's decoder");
+    decoder_ = std::move(decoder);
+  }
+
+  void write_frame(std::chrono::microseconds timestamp) {
+    const LibavFrame output(av_frame_alloc());
+    av_channel_layout_default(&output->ch_layout, kSoundChannelCount);
+    output->sample_rate = kSoundSampleRate;
+    output->format = AV_SAMPLE_FMT_S16;
+    const int status = swr_convert_frame(resampler_.get(), output.get(), frame_.get());
+    if (status < 0) {
+      swr_close(resampler_.get());  // The next frame configures it again, as after a change of the rate.
+    }
+    check_status(status, "resample the input's sound");
+    write_record({.kind = CodecRecordKind::kSound, .timestamp = timestamp},
+                 {output->data[0], sizeof(std::int16_t) * kSoundChannelCount * output->nb_samples});
+  }
+
+  CodecContext decoder_;
+  LibavFrame frame_{av_frame_alloc()};
+  std::unique_ptr<SwrContext, LibavDeleter<swr_free>> resampler_{swr_alloc()};
+  bool has_failed_ = false;
+};
+
+}  // namespace
+
+void decode_to_records(DecoderOptions options, bool has_sound) {
+  SoundDecoder sound;
+  if (has_sound) {
+    options.on_audio_packet = std::bind_front(&SoundDecoder::decode_packet, &sound);
+  }
+  decode_video(options, [](const Buffer& picture) { write_record({}, picture.view()); });
+}
+
+void encode_from_records(const std::string& url, bool has_sound) {
+  std::optional<Encoder> encoder;
+  std::vector<CodecRecord> sound;
+  while (std::optional<CodecRecord> record = read_codec_record(STDIN_FILENO)) {
+    if (record->header.kind == CodecRecordKind::kSound) {
+      sound.push_back(std::move(*record));
+      continue;
+    }
+    const PictureHeader header = parse_picture_header(record->bytes).value();
+    if (!encoder) {
+      encoder.emplace(url, header, "", has_sound ? AudioTrack::kAlways : AudioTrack::kNone);
+    }
+    // This process may have been paused or slow, and a force-black may have been acknowledged meanwhile.
+    if (TimePoint(read_clock(CLOCK_BOOTTIME)) > record->header.expiry) {
+      fill_picture(view_samples(MutableByteView(record->bytes).subspan(kPictureHeaderBytes), header.size),
+                   kBlack);
+      sound.clear();
+    }
+    for (const CodecRecord& piece : std::exchange(sound, {})) {
+      encoder->add_sound(piece.header.timestamp, {reinterpret_cast<const std::int16_t*>(piece.bytes.data()),
+                                                  piece.bytes.size() / sizeof(std::int16_t)});
+    }
+    encoder->encode_picture(record->bytes);
+  }
+  if (encoder) {
+    encoder->finish();
+  }
+}
+
+}  // namespace privacy_relay

@@ -1,0 +1,146 @@
+"""A cluster with a gateway, ffmpeg as its phones and viewers, and the analysis of what a viewer receives."""
+import subprocess
+import tomllib
+from dataclasses import dataclass
+
+import numpy
+import pytest
+from PIL import Image
+
+from cluster import start_child, wait_until
+from video_support import MEDIAMTX, get_video_options, probe_video, run_ffmpeg
+
+import clip
+import exposure
+
+requires_mediamtx = pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")
+FRAME_RATE = 5
+SAMPLE_RATE = 48_000
+# The clip alternates between these two moments of its scene, so that a mask of another frame exposes a face.
+ACTORS, SCENE_SECONDS = clip.SCENES["close"], (0, 3)
+
+
+class Gateway:
+    """`settings` are the keys of [gateway], and `video_options` the arguments of get_video_options()."""
+
+    def __init__(self, start_cluster, settings="", relays=1, **video_options):
+        options = get_video_options(**video_options)
+        options["settings"] += f"""
+            [gateway]
+            mediamtx_path = "{MEDIAMTX}"
+            max_frames_per_second = {FRAME_RATE}
+            {settings}
+        """
+        self.cluster = start_cluster(**{**options, "relays": relays}, up_arguments=["--gateway"])
+        self.node = self.cluster.get_node("gateway-0")
+        self.config = tomllib.loads(self.cluster.config_path.read_text())["gateway"]
+
+    def format_push_url(self, creator=42, token=None, query=""):
+        token = self.cluster.issue_token("publish", creator) if token is None else token
+        return f"rtmps://127.0.0.1:{self.config['phone_rtmps_port']}/live/{creator}?token={token}{query}"
+
+    def format_watch_url(self, creator=42, token=None, protocol="rtmps"):
+        token = self.cluster.issue_token("subscribe", creator) if token is None else token
+        scheme, suffix = ("https", "/index.m3u8") if protocol == "hls" else (protocol, "")
+        port = self.config[f"viewer_{protocol}_port"]
+        return f"{scheme}://127.0.0.1:{port}/live/{creator}{suffix}?token={token}"
+
+    def start_ffmpeg(self, *arguments):
+        process = start_child(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *arguments])
+        self.cluster.processes.append(process)
+        return process
+
+    def start_phone(self, clip_path, url=None, container="flv"):
+        return self.start_ffmpeg("-re", "-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", container,
+                                 url or self.format_push_url())
+
+    def start_viewer(self, name, url=None):
+        """Return once the viewer records to the file `name` in the cluster's directory."""
+        path = self.cluster.directory / name
+        viewer = self.start_ffmpeg("-analyzeduration", 1_500_000, "-i", url or self.format_watch_url(),
+                                   "-c", "copy", "-flush_packets", 1, "-f", "mpegts", path)
+        wait_until(lambda: path.exists() and path.stat().st_size > 0, description=f"the recording {name}")
+        return Viewer(viewer, path)
+
+    def count_frames(self, outcome):
+        return self.node.get_metric("gateway_frames_total", outcome=outcome)
+
+    def wait_for_frames(self, count, outcome="verified"):
+        expected_count = self.count_frames(outcome) + count
+        wait_until(lambda: self.count_frames(outcome) >= expected_count, 30, f"{count} {outcome} frames")
+
+    def wait_for_log(self, text):
+        wait_until(lambda: text in self.node.log_path.read_text(), description=f"{text!r} in the log")
+
+    def list_codec_pids(self, command):
+        """`command` is gateway-decode or gateway-encode. The oldest process is first."""
+        output = subprocess.check_output(["ps", "--ppid", str(self.node.pid), "-o", "pid=,args=", "--sort",
+                                          "start_time"], text=True)
+        return [int(line.split()[0]) for line in output.splitlines() if command in line]
+
+
+@dataclass
+class Viewer:
+    process: subprocess.Popen
+    path: object
+
+    def get_position(self):
+        """Return the number of pictures received so far."""
+        return sum(packet["codec_type"] == "video" for packet in probe_video(self.path)["packets"])
+
+    def stop(self):
+        assert self.process.poll() is None, "the viewer was disconnected"
+        self.process.terminate()
+        self.process.wait(10)
+
+
+def write_scene_clip(path, encoder="libx264"):
+    """Write 4 s of the scene, with a continuous tone."""
+    stills = [clip.render_frame(ACTORS, seconds, 360).tobytes() for seconds in SCENE_SECONDS]
+    raw_path = path.with_suffix(".rgb")
+    raw_path.write_bytes(b"".join(stills[index // 2 % 2] for index in range(4 * FRAME_RATE)))
+    run_ffmpeg("-f", "rawvideo", "-pixel_format", "rgb24", "-video_size", "640x360", "-framerate", FRAME_RATE,
+               "-i", raw_path, "-f", "lavfi", "-i", "sine=duration=4", "-vf", "scale=out_color_matrix=bt709",
+               "-pix_fmt", "yuv420p", "-colorspace", "bt709", "-c:v", encoder, "-tune", "zerolatency",
+               "-crf", 18, "-g", FRAME_RATE, "-x265-params", "log-level=error", path)
+
+
+@dataclass
+class Picture:
+    seconds: float
+    mean_luma: float
+    is_black: bool
+    shows_creator: bool
+    shows_stranger: bool
+    shows_scene: bool
+
+
+def read_pictures(path):
+    """Judge each picture against both moments of the scene, without a face detector."""
+    size = (clip.SCENE_WIDTH, clip.SCENE_HEIGHT)
+    sources = {seconds: clip.render_frame(ACTORS, seconds, 360).convert("L").resize(size, Image.BICUBIC)
+               for seconds in SCENE_SECONDS}
+    times = [float(packet["pts_time"]) for packet in probe_video(path)["packets"]
+             if packet["codec_type"] == "video"]
+    pictures = []
+    for time, output in zip(times, exposure.read_luma_frames(path)):
+        shows_creator = shows_stranger = False
+        for seconds, source in sources.items():
+            for index, actor in enumerate(ACTORS):
+                quarters = exposure.find_exposed_quarters(source, output, actor, ACTORS[index + 1:], seconds)
+                shows_creator |= actor.is_creator and all(quarters)
+                shows_stranger |= not actor.is_creator and any(quarters)
+        background = (10, 270, 90, 370)  # No cover reaches it.
+        expected, actual = (exposure.extract_detail(image, background) for image in (sources[0], output))
+        shows_scene = (expected * actual).sum() > 0.7 * (expected * expected).sum()
+        is_black = output.getextrema()[1] <= exposure.MAX_BLACK_LUMA
+        pictures.append(
+            Picture(time, numpy.mean(output), is_black, shows_creator, shows_stranger, shows_scene))
+    return pictures
+
+
+def read_loud_times(path):
+    """Return the time of each loud sample, on the timeline of read_pictures()."""
+    output = run_ffmpeg("-copyts", "-i", path, "-vn", "-ac", 1, "-ar", SAMPLE_RATE, "-f", "s16le",
+                        "-af", "aresample=async=1:min_hard_comp=0.005:first_pts=0", "-")
+    return numpy.flatnonzero(numpy.abs(numpy.frombuffer(output, numpy.int16)) > 1000) / SAMPLE_RATE

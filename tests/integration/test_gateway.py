@@ -1,0 +1,183 @@
+"""From a phone through MediaMTX and the gateway to a viewer, whose recording is decoded and judged."""
+import os
+import signal
+import time
+
+import numpy
+import pytest
+
+from cluster import wait_until
+from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
+                             write_scene_clip)
+from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, probe_video, requires_yunet,
+                           run_ffmpeg)
+
+pytestmark = [pytest.mark.cpu_intensive, requires_mediamtx]
+HISTORY_FRAME_COUNT = 10
+
+
+@pytest.fixture(scope="module")
+def clip_path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clip") / "clip.mp4"
+    write_scene_clip(path)
+    return path
+
+
+def start_broadcast(gateway, clip_path):
+    """Return a phone, and a viewer whose recording starts after the creator has been found."""
+    gateway.cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
+    phone = gateway.start_phone(clip_path)
+    gateway.wait_for_frames(3)
+    return phone, gateway.start_viewer("viewer.ts")
+
+
+def test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie(start_cluster, clip_path):
+    gateway = Gateway(start_cluster, relays=2, model_directory=MODEL_DIRECTORY)
+    _, viewer = start_broadcast(gateway, clip_path)
+    hls_viewer = gateway.start_viewer("hls.ts", gateway.format_watch_url(protocol="hls"))
+    result = gateway.cluster.run_command("subscribe", "--creator", 42, "--format", "json", check=False)
+    assert result.returncode == 1 and "comes through a gateway" in result.stderr and not result.stdout
+
+    max(gateway.cluster.relays, key=lambda relay: relay.get_metric("verified_frames_total")).kill()
+    gateway.wait_for_frames(HISTORY_FRAME_COUNT)
+    healthy_count = viewer.get_position()
+    for worker, mode in zip(gateway.cluster.workers, ["stale", "no_model"]):
+        worker.set_fault(mode)
+    gateway.wait_for_frames(FRAME_RATE, "black")
+    for recording in (viewer, hls_viewer):
+        recording.stop()
+        assert [stream["codec_name"] for stream in probe_video(recording.path)["streams"]] == ["h264"]
+
+    pictures, hls_pictures = read_pictures(viewer.path), read_pictures(hls_viewer.path)
+    assert not any(picture.shows_stranger or picture.shows_scene for picture in pictures + hls_pictures)
+    assert healthy_count > HISTORY_FRAME_COUNT
+    assert all(picture.shows_creator for picture in pictures[:healthy_count])
+    assert any(picture.shows_creator for picture in hls_pictures) and pictures[-1].is_black
+
+
+@requires_yunet
+def test_policy_is_chosen_for_each_stream(start_cluster, clip_path):
+    gateway = Gateway(start_cluster, policy="strangers", model_directory=YUNET_DIRECTORY, detector="sface")
+    phone, viewer = start_broadcast(gateway, clip_path)
+    gateway.wait_for_frames(HISTORY_FRAME_COUNT)
+    gateway.cluster.workers[0].set_fault("skip_face")
+    gateway.wait_for_frames(HISTORY_FRAME_COUNT)
+    strangers_count = viewer.get_position()
+    # The first phone is still connected, as after a change of network.
+    gateway.start_phone(clip_path, gateway.format_push_url(query="&policy=creator_only"))
+    phone.wait(20)
+    gateway.wait_for_frames(2 * HISTORY_FRAME_COUNT)
+    viewer.stop()
+
+    pictures = read_pictures(viewer.path)
+    assert not any(picture.shows_stranger for picture in pictures)
+    is_complete = [picture.shows_creator and picture.shows_scene for picture in pictures[:strangers_count]]
+    assert sum(is_complete) >= FRAME_RATE
+    assert all(picture.shows_creator and not picture.shows_scene for picture in pictures[-FRAME_RATE:])
+
+
+def test_sound_stops_with_the_masks(start_cluster, tmp_path):
+    # Each second starts with one white picture and 100 ms of a tone.
+    run_ffmpeg("-f", "lavfi", "-i", f"color=gray:320x180:rate={FRAME_RATE}:duration=120,"
+               f"drawbox=color=white:thickness=fill:enable='not(mod(n,{FRAME_RATE}))'",
+               "-f", "lavfi", "-i", "aevalsrc='0.5*sin(2*PI*880*t)*lt(mod(t,1),0.1)':duration=120",
+               "-tune", "zerolatency", "-g", FRAME_RATE, tmp_path / "flashes.mp4")
+    gateway = Gateway(start_cluster, "sound = true")
+    phone = gateway.start_phone(tmp_path / "flashes.mp4")
+    gateway.wait_for_frames(1)
+    viewer = gateway.start_viewer("viewer.ts")
+    gateway.wait_for_frames(2 * FRAME_RATE)
+    phone.send_signal(signal.SIGSTOP)
+    time.sleep(1)
+    phone.send_signal(signal.SIGCONT)
+    gateway.wait_for_frames(3 * FRAME_RATE)
+
+    gateway.cluster.run_command("admin", "force-black", 42)
+    gateway.wait_for_frames(2 * FRAME_RATE, "black")
+    gateway.cluster.run_command("admin", "force-black", 42, "--undo")
+    gateway.wait_for_frames(2 * FRAME_RATE)
+    gateway.node.set_partitioned(True)
+    gateway.wait_for_frames(3 * FRAME_RATE, "black")
+    viewer.stop()
+
+    assert sorted(stream["codec_name"] for stream in probe_video(viewer.path)["streams"]) == ["aac", "h264"]
+    pictures, loud_times = read_pictures(viewer.path), read_loud_times(viewer.path)
+    tone_times = loud_times[numpy.diff(loud_times, prepend=-1) > 0.5]
+    # A black picture discards the sound that arrived with it.
+    flash_times = [picture.seconds for before, picture, after in zip(pictures, pictures[1:], pictures[2:])
+                   if picture.mean_luma > 200 and not before.is_black and not after.is_black]
+    offsets = [min(tone_times - seconds, key=abs) for seconds in flash_times]
+    print("sound after picture:", offsets)
+    assert len(offsets) >= 5 and max(offsets) - min(offsets) <= 0.045
+    silent_spans = [(first.seconds, second.seconds)
+                    for first, second, third in zip(pictures, pictures[1:], pictures[2:])
+                    if first.is_black and second.is_black and third.is_black]
+    assert len(silent_spans) >= 3 * FRAME_RATE
+    assert not any(((start <= loud_times) & (loud_times <= end)).any() for start, end in silent_spans)
+
+
+def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_path):
+    gateway = Gateway(start_cluster, "max_stream_count = 1")
+    cluster = gateway.cluster
+    assert "push: rtmps://127.0.0.1:" in (cluster.directory / "up.log").read_text()
+    gateway.start_phone(clip_path)
+    gateway.wait_for_frames(1)
+    publish_token, subscribe_token = (cluster.issue_token(action, 42) for action in ("publish", "subscribe"))
+    phones_url, viewers_url = (f"rtsp://127.0.0.1:{gateway.config['loopback_port'] + offset}/live/42?token="
+                               for offset in (1, 2))
+    push_urls = {"max_stream_count = 1 streams": gateway.format_push_url(43),
+                 "not valid for creator 44": gateway.format_push_url(44, publish_token),
+                 "key for the action publish": gateway.format_push_url(42, subscribe_token),
+                 "is not permitted": gateway.format_push_url(query="&policy=strangers"),
+                 "only the gateway may publish": gateway.format_watch_url(42, publish_token)}
+    read_urls = {"only the gateway may read": phones_url + subscribe_token,
+                 "key for the action subscribe": viewers_url + publish_token,
+                 "the token is missing": gateway.format_watch_url(token="")}
+    refusals = {cause: gateway.start_phone(clip_path, url) for cause, url in push_urls.items()} | {
+        cause: gateway.start_ffmpeg("-i", url, "-f", "null", "-") for cause, url in read_urls.items()}
+    for cause, client in refusals.items():
+        assert client.wait(30) != 0, cause
+        gateway.wait_for_log(cause)
+    log = gateway.node.log_path.read_text()
+    assert log.count("admitted stream") == 1 and publish_token not in log and subscribe_token not in log
+    assert cluster.get_node("phones-0").log_path.read_text().count("is publishing") == 1
+    gateway.wait_for_frames(1)
+
+
+def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, clip_path):
+    gateway = Gateway(start_cluster, model_directory=MODEL_DIRECTORY)
+    phone, viewer = start_broadcast(gateway, clip_path)
+    other_phone = gateway.start_phone(clip_path, gateway.format_push_url(43))
+    wait_until(lambda: len(gateway.list_codec_pids("gateway-decode")) == 2)
+
+    os.kill(gateway.list_codec_pids("gateway-decode")[1], signal.SIGKILL)
+    gateway.wait_for_log("of creator 43 has failed: the decoder was ended by signal 9")
+    assert other_phone.wait(20) != 0 and phone.poll() is None
+    gateway.wait_for_frames(FRAME_RATE)
+
+    # The pictures that wait for a paused encoder expire.
+    encoder_pid, = gateway.list_codec_pids("gateway-encode")
+    os.kill(encoder_pid, signal.SIGSTOP)
+    gateway.wait_for_frames(FRAME_RATE + 1)
+    paused_count = viewer.get_position()
+    os.kill(encoder_pid, signal.SIGCONT)
+    gateway.wait_for_frames(FRAME_RATE)
+    resumed_count = viewer.get_position()
+
+    os.kill(encoder_pid, signal.SIGKILL)
+    gateway.wait_for_log("of creator 42 has failed: the encoder was ended by signal 9")
+    assert phone.wait(20) != 0
+    phone = gateway.start_phone(clip_path)
+    gateway.wait_for_frames(FRAME_RATE)
+    gateway.node.kill()
+    gateway.node.start()
+    assert phone.wait(20) != 0
+    phone = gateway.start_phone(clip_path)
+    gateway.wait_for_frames(2 * FRAME_RATE)
+    viewer.stop()
+    assert gateway.node.drain() == 0 and phone.wait(20) != 0
+
+    pictures = read_pictures(viewer.path)
+    assert not any(picture.shows_stranger for picture in pictures)
+    assert sum(picture.is_black for picture in pictures[paused_count:resumed_count]) >= FRAME_RATE - 1
+    assert all(picture.shows_creator for picture in pictures[-3:])
