@@ -38,6 +38,13 @@ Read from the source of 1.17:
 | WHIP or RTSP | The phone's own numbers, so every loss. One payload above `udpMaxPayloadSize` - 12 makes the server repacketize from then on. |
 | SRT | New numbers after the incomplete frame was dropped. The loss is hidden, so the example passes `--creator-only`. |
 
+Chromium over WHIP showed two things that no clip had, in four sessions of 30 s on loopback:
+
+- Each session had a frame without its last packets and without a gap. Chromium discards what its pacer holds when a key frame is requested, and numbers packets after
+  the pacer. I first suspected my depacketizer, but ffmpeg's copy had the same error. The end bit of the fragments now shows it, which matters for H.265, whose decoder may not notice.
+- Two sessions had a gap of one packet without a loss, because MediaMTX discards padding. That obscured up to 2 s. A gap of n packets between two frames holds at most n frames,
+  so H.264's frame number is conclusive if it and 16 both exceed n. H.265 still takes such a gap for a loss.
+
 ## Options for RTP
 
 | Option | Verdict |

@@ -17,6 +17,19 @@ Raw H.264 and H.265 use the rate of their bitstream. For a live one, I considere
 After a stall that timeline stays ahead by the length of the stall, which is a lasting delay. So arrival times apply only without a declared rate.
 libav 5.1 does not set `AVFMT_NOTIMESTAMPS` for raw H.264, as I had assumed; such a demuxer is recognized by its option `framerate`.
 
+## Sound behind MediaMTX
+
+MediaMTX gives each RTP track a random origin, and relates the tracks by their arrival, in both `RTP-Info` and RTCP. Its SRT and RTMP readers keep the sender's timestamps,
+but hide losses. The error of the sound, for a flash and a noise burst that ffmpeg sends in real time, in one run each:
+
+| The sender | From `RTP-Info`, ms | With `TrackAligner`, ms |
+| --- | --- | --- |
+| RTMP; with B-frames | 31; 51 | 0; 0 |
+| SRT, whose muxer batches audio | 375; 520 with B-frames | 0; 1 with H.265 |
+
+`TrackAligner` reads the stream over SRT too, until it has matched one frame of each track by content. That takes up to a key frame interval and 0.9 s.
+Reading only over SRT would add its latency of 120 ms to every picture, and libav 5.1 cannot read H.265 from RTMP.
+
 ## Truncation
 
 Most demuxers of libav report a truncated file like a complete one. The old checks were a log line for Matroska and the sample index for MP4.

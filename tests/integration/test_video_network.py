@@ -1,11 +1,13 @@
 """privacy-relay-codec and network peers on loopback: certificates, secrets, timeouts and platform rules."""
 import contextlib
+import re
 import socket
 import ssl
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +30,13 @@ def video():
 @pytest.fixture(scope="module")
 def pictures(video):
     return run_codec(*DECODE_PIPE, input=video)
+
+
+def can_verify_hosts():
+    """With another TLS library, as in scripts/test-ffmpeg-7, the codec refuses every server."""
+    libraries = subprocess.check_output(["ldd", CODEC], text=True)
+    library_path = re.search(r"libavformat\S* => (\S+)", libraries)[1]
+    return b"--enable-gnutls" in Path(library_path).read_bytes()
 
 
 def find_free_ports(count):
@@ -58,6 +67,7 @@ def serve_response(response, tls_context=None):
         thread = threading.Thread(target=answer_request)
         thread.start()
         yield server.getsockname()[1], requests
+        server.shutdown(socket.SHUT_RD)  # Ends the wait for a client that has not connected.
         thread.join()
 
 
@@ -80,7 +90,7 @@ def certificate(tmp_path):
 def test_only_a_verified_server_gets_a_request(certificate, pictures, scheme, command, limits):
     ca_path, context = certificate
     for host, ca_arguments, is_trusted in [("localhost", [], False), ("127.0.0.1", [ca_path], False),
-                                           ("localhost", [ca_path], True)]:
+                                           ("localhost", [ca_path], can_verify_hosts())]:
         with serve_response(b"", context) as (port, requests):
             subprocess.run([CODEC, command, f"{scheme}://{host}:{port}/live/key", *map(str, limits),
                             *ca_arguments], input=pictures, timeout=30)
@@ -89,7 +99,7 @@ def test_only_a_verified_server_gets_a_request(certificate, pictures, scheme, co
 
 def test_redirection_is_verified(certificate, video, pictures):
     ca_path, context = certificate
-    for host, expected in ("127.0.0.1", b""), ("localhost", pictures):
+    for host, expected in ("127.0.0.1", b""), ("localhost", pictures if can_verify_hosts() else b""):
         with serve_response(create_response(video), context) as (port, _):
             redirection = f"HTTP/1.1 302 Found\r\nLocation: https://{host}:{port}/\r\n\r\n".encode()
             with serve_response(redirection, context) as (first_port, _):
@@ -115,7 +125,7 @@ def test_failed_connection_logs_no_secret(pictures, template):
         closed.bind(("127.0.0.1", 0))
         url = template.format(f"127.0.0.1:{closed.getsockname()[1]}")
         for log in get_codec_error("decode", url, 720, 30), get_codec_error("encode", url, input=pictures):
-            assert "failed" in log and "hunter2" not in log
+            assert re.search("failed|cannot verify", log) and "hunter2" not in log
 
 
 def test_truncated_download_is_an_error(video, pictures):

@@ -64,6 +64,25 @@ def test_reordered_and_repeated_packets_are_no_loss(tmp_path):
     assert clip.classify_reception(packets) == "i" * FRAME_COUNT
 
 
+def test_discarded_padding_between_frames_is_no_loss(tmp_path):
+    """A frame number of 1 could also follow a lost key frame."""
+    clip = Clip(tmp_path, "h264")
+    for index, expected in (5, "i{60}"), (12, "i{60}"), (13, "i{13}o{11}i{36}"):
+        packets = [packet._replace(sequence_number=packet.sequence_number + (packet.frame_index >= index))
+                   for packet in clip.packets]
+        assert re.fullmatch(expected, clip.classify_reception(packets))
+
+
+@pytest.mark.parametrize("encoder", ["h264", "h265"])
+def test_frame_that_the_sender_abandons_is_obscured(tmp_path, encoder):
+    """Chromium does that for a key frame, without a gap in the sequence numbers."""
+    clip = Clip(tmp_path, encoder)
+    for index in range(11, 48, KEY_FRAME_INTERVAL):
+        packets = [each for each in clip.packets if (each.frame_index, each.has_marker) != (index, True)]
+        packets = [packet._replace(sequence_number=number) for number, packet in enumerate(packets)]
+        assert clip.classify_reception(packets) == "i" * index + "o" + "i" * (FRAME_COUNT - 1 - index)
+
+
 def test_frame_that_the_end_of_a_session_truncates_is_obscured(tmp_path):
     clip = Clip(tmp_path, "h265")
     assert clip.classify_reception(clip.packets[:-1]) == "i" * (FRAME_COUNT - 1) + "o"
@@ -159,7 +178,7 @@ def test_media_server_with_authentication(tmp_path, encoder, method):
         finally:
             server.terminate()
     assert "check the user and the password" in log and "hunter" not in log
-    assert re.fullmatch("o{0,10}i{20,}", classify_pictures(pictures, decode_pictures(path)))
+    assert re.fullmatch("o*i{20,}", classify_pictures(pictures, decode_pictures(path)))
 
 
 def write_transport_stream(path):

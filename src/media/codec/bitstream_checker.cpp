@@ -66,6 +66,9 @@ BitstreamChecker::Result BitstreamChecker::check_packet(std::span<const NalUnit>
     // The output has the same flags, but only after the B-frames that refer to this frame.
     result.is_incomplete = decoder_frame_ != nullptr && decoder_frame_->decode_error_flags != 0;
     result.follows_loss |= frame_numbers_.add_packet(units);
+    result.max_visible_loss_count = frame_numbers_.get_max_visible_loss_count();
+    result.is_self_contained = std::ranges::any_of(units, &NalUnit::is_idr) &&
+                               std::ranges::count(units, kH264SequenceParametersType, &NalUnit::type) > 0;
     result.is_key = std::ranges::any_of(
         units, [](const NalUnit& unit) { return unit.is_idr || find_sei_payload(unit, kRecoveryPointType); });
   } else if (samples_->data[0] != nullptr) {

@@ -9,9 +9,12 @@ namespace privacy_relay {
 class BitstreamChecker {
  public:
   struct Result {
-    bool is_key = false;  // Only for H.264: an IDR frame or a recovery point.
+    bool is_key = false;             // Only for H.264: an IDR frame or a recovery point.
+    bool is_self_contained = false;  // Only for H.264: an IDR frame with its parameter sets.
     bool follows_loss = false;
     bool is_incomplete = false;
+    // `follows_loss` covers the loss of up to this many RTP packets before the frame.
+    int max_visible_loss_count = 0;
   };
 
   // Replaces the frame allocator of `decoder`, which must not be open yet, and must not use frame threads.

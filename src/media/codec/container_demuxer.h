@@ -11,8 +11,9 @@ namespace privacy_relay {
 // Reads a byte stream: any input but RTSP and RTP.
 class ContainerDemuxer final : public Demuxer {
  public:
-  // `ca_path` is that of Endpoint.
-  ContainerDemuxer(const std::string& url, const std::string& ca_path);
+  // The arguments are those of Endpoint.
+  ContainerDemuxer(const std::string& url, const std::string& ca_path,
+                   const std::stop_token& stop_token = {});
 
   // Use it only in place of read_header().
   [[nodiscard]] AVIOContext& get_byte_stream() const { return bytes_; }

@@ -11,6 +11,7 @@
 #include "media/codec/libav_log.h"
 #include "media/codec/photograph.h"
 #include "media/codec/rtp_demuxer.h"
+#include "media/codec/track_aligner.h"
 #include "media/codec/video_decoder.h"
 
 namespace privacy_relay {
@@ -54,18 +55,31 @@ class PictureDecoder {
         duration_(get_frame_duration(rate)),
         timeline_(duration_, get_frame_duration(options.max_frames_per_second)),
         decoder_(demuxer.get_stream(), first_packet),
-        converter_(options.max_height) {}
+        converter_(options.max_height) {
+    if (options.on_audio_packet && !options.clock_url.empty()) {
+      aligner_.emplace(options.clock_url);
+    }
+  }
 
   // An empty packet flushes the decoder.
   void decode_packet(AVPacket& packet) {
+    if (aligner_) {
+      aligner_->add_packet(demuxer_.get_stream(), packet);
+    }
     decoder_.decode_packet(packet, [this](const DecodedFrame& frame) { emit_frame(frame); });
   }
 
-  void emit_audio_packet(const AVStream& stream, const AVPacket& packet) const {
+  void emit_audio_packet(const AVStream& stream, const AVPacket& packet) {
+    if (aligner_) {
+      aligner_->add_packet(stream, packet);
+    }
     if (const std::optional<Time> time = to_input_time(packet.pts, stream); time && time_offset_) {
-      options_.on_audio_packet(stream, packet, *time + *time_offset_);
+      options_.on_audio_packet(
+          stream, packet, *time + *time_offset_ + (aligner_ ? aligner_->get_audio_correction() : Time()));
     }
   }
+
+  [[nodiscard]] bool has_decoded_frame() const { return pacing_.has_value(); }
 
  private:
   void emit_frame(const DecodedFrame& decoded) {
@@ -140,6 +154,7 @@ class PictureDecoder {
   InputTimeline timeline_;
   VideoDecoder decoder_;
   FrameConverter converter_;
+  std::optional<TrackAligner> aligner_;
   std::optional<InputPacing> pacing_;  // From the first frame on.
   std::optional<Time> time_offset_;    // From the input's times to those of the pictures.
   double untimed_seconds_ = 0;
@@ -187,6 +202,8 @@ void decode_packets(const DecoderOptions& options, Demuxer& demuxer, double rate
   if (failure) {
     std::rethrow_exception(failure);
   }
+  check_status(decoder.has_decoded_frame() ? 0 : AVERROR_INVALIDDATA,
+               "decode any picture of the input, which must be video or a photograph, and not a playlist");
 }
 
 }  // namespace

@@ -22,6 +22,9 @@ struct DecoderOptions {
   // If set, it receives the packets of the first audio stream that follow the first picture. `timestamp` is
   // on the timeline of the pictures.
   std::function<void(const AVStream&, const AVPacket&, std::chrono::microseconds timestamp)> on_audio_packet;
+  // If set, the same stream as `url` in a container, from which the audio gets its exact timing. See
+  // TrackAligner.
+  std::string clock_url;
 };
 
 // Passes each picture of the input's video stream to `on_picture`, until the input ends. Subtitles and

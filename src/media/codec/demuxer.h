@@ -6,6 +6,16 @@
 
 namespace privacy_relay {
 
+// For a packet with AV_PKT_FLAG_CORRUPT: all that is missing are `count` RTP packets between the previous
+// frame and this one's first unit. 0 means that anything may be missing.
+inline void set_preceding_loss_count(AVPacket& packet, int count) {
+  packet.opaque = reinterpret_cast<void*>(static_cast<std::intptr_t>(count));
+}
+
+[[nodiscard]] inline int get_preceding_loss_count(const AVPacket& packet) {
+  return static_cast<int>(reinterpret_cast<std::intptr_t>(packet.opaque));
+}
+
 // Reads the packets of an input's video stream. All methods throw std::runtime_error if the input fails.
 class Demuxer {
  public:

@@ -3,12 +3,26 @@
 #include "media/codec/libav_log.h"
 
 namespace privacy_relay {
+namespace {
 
-Endpoint::Endpoint(std::string url, std::string ca_path)
+// Up to FFmpeg 7, the OpenSSL backend accepts a valid certificate for any host.
+bool can_verify_hosts() {
+  return std::string_view(avformat_configuration()).find("--enable-gnutls") != std::string_view::npos;
+}
+
+}  // namespace
+
+Endpoint::Endpoint(std::string url, std::string ca_path, std::stop_token stop_token)
     : url_(std::move(url)),
       ca_path_(std::move(ca_path)),
+      stop_token_(std::move(stop_token)),
       interrupt_callback_{is_network_url(url_) ? check_timeout : nullptr, this} {
   install_log_handler(url_);
+  if (!can_verify_hosts() &&
+      (url_.starts_with("https:") || url_.starts_with("rtmps:") || url_.starts_with("tls:"))) {
+    throw std::runtime_error(
+        "this libav cannot verify the certificate's host; TLS needs one that is built with GnuTLS");
+  }
   // libav 5.1 opens these connections without the TLS options. RTMP authentication needs a second connection.
   std::array<char, 2> credentials{};
   av_url_split(nullptr, 0, credentials.data(), credentials.size(), nullptr, 0, nullptr, nullptr, 0,
@@ -32,6 +46,8 @@ AVIOContext* Endpoint::open_stream(int mode) {
   const std::string handshake_timeout = std::to_string(std::chrono::microseconds(kTimeout).count() * 11 / 10);
   LibavOptions options = {{"rw_timeout", handshake_timeout.c_str()},
                           {"tls_verify", "1"},
+                          {"protocol_blacklist", can_verify_hosts() ? nullptr : "tls"},  // For a redirection.
+
                           {"ca_file", ca_path_.empty() ? nullptr : ca_path_.c_str()},
                           {"tcp_nodelay", "1"},
                           // Without keep-alive, libav does not report a truncated chunked HTTP response.
@@ -75,7 +91,7 @@ int Endpoint::check_timeout(void* endpoint) {
     self.received_byte_count_ = self.stream_->bytes_read;
     self.deadline_ = Clock::now() + kTimeout;
   }
-  self.has_timed_out_ |= Clock::now() > self.deadline_;
+  self.has_timed_out_ |= Clock::now() > self.deadline_ || self.stop_token_.stop_requested();
   return self.has_timed_out_ ? 1 : 0;
 }
 

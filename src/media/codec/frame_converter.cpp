@@ -23,12 +23,22 @@ constexpr int kFilterThreadCount = 4;
 
 // Returns the name that the `scale` filter has for the color matrix of `frame`.
 std::string_view get_color_matrix_name(const AVFrame& frame) {
-  if (frame.colorspace != AVCOL_SPC_UNSPECIFIED && frame.colorspace != AVCOL_SPC_RGB &&
-      av_color_space_name(frame.colorspace) != nullptr) {
-    return av_color_space_name(frame.colorspace);
+  switch (frame.colorspace) {
+    case AVCOL_SPC_BT709:
+      return "bt709";
+    case AVCOL_SPC_FCC:
+    case AVCOL_SPC_BT470BG:
+    case AVCOL_SPC_SMPTE170M:
+      return "bt601";
+    case AVCOL_SPC_SMPTE240M:
+      return "smpte240m";
+    case AVCOL_SPC_BT2020_NCL:
+    case AVCOL_SPC_BT2020_CL:
+      return "bt2020";
+    default:
+      // Players assume BT.601 for small untagged video, and BT.709 otherwise.
+      return std::min(frame.width, frame.height) < kMinHighDefinitionSide ? "bt601" : "bt709";
   }
-  // Players assume BT.601 for small untagged video, and BT.709 otherwise.
-  return std::min(frame.width, frame.height) < kMinHighDefinitionSide ? "bt601" : "bt709";
 }
 
 // Returns the filter graph that converts `frame` to the samples of a picture of `size`. No filter holds a

@@ -6,8 +6,7 @@
 namespace privacy_relay {
 namespace {
 
-constexpr int kSequenceParametersType = 7;
-constexpr int kPictureParametersType = 8;
+constexpr std::uint32_t kMinFrameNumberCycle = 16;
 // More than the fields up to the field flag of a slice can take.
 constexpr std::size_t kSliceHeaderBytes = 32;
 constexpr auto kProfilesWithoutChromaFormat = std::to_array<std::uint32_t>({66, 77, 88});
@@ -79,10 +78,11 @@ void FrameNumberChecker::add_extradata(ByteView extradata) {
 
 bool FrameNumberChecker::add_packet(std::span<const NalUnit> units) {
   bool has_gap = false;
+  max_visible_loss_count_ = 0;
   for (const NalUnit& unit : units) {
-    if (unit.type == kSequenceParametersType) {
+    if (unit.type == kH264SequenceParametersType) {
       parse_sequence_parameters(unit);
-    } else if (unit.type == kPictureParametersType) {
+    } else if (unit.type == kH264PictureParametersType) {
       BitReader bits(unit.body);
       const auto id = static_cast<std::uint8_t>(bits.read_code());
       sequence_ids_[id] = static_cast<std::uint8_t>(bits.read_code());
@@ -94,6 +94,11 @@ bool FrameNumberChecker::add_packet(std::span<const NalUnit> units) {
       }
       const bool is_repeated = picture->frame_number == previous->frame_number;
       counts_only_references_ |= is_repeated && !previous->is_reference && !previous->is_field;
+      // The number still fits after the loss of a whole cycle, or of a key frame and as many frames as it
+      // counts.
+      if (!picture->is_field && (previous->is_reference || counts_only_references_)) {
+        max_visible_loss_count_ = static_cast<int>(std::min(picture->frame_number, kMinFrameNumberCycle)) - 1;
+      }
       has_gap |= previous->is_reference ? is_repeated && !previous->is_field
                                         : !is_repeated && counts_only_references_;
     }

@@ -16,6 +16,8 @@ class FrameNumberChecker {
   void add_extradata(ByteView extradata);
   // Returns true if a reference frame is missing before the packet.
   [[nodiscard]] bool add_packet(std::span<const NalUnit> units);
+  // add_packet() or libav finds every loss of at most this many packets before the last added one.
+  [[nodiscard]] int get_max_visible_loss_count() const { return max_visible_loss_count_; }
 
  private:
   struct SequenceParameters {
@@ -36,6 +38,7 @@ class FrameNumberChecker {
   std::map<std::uint8_t, SequenceParameters> sequences_;
   std::map<std::uint8_t, std::uint8_t> sequence_ids_;  // By the ID of a picture parameter set.
   std::optional<Picture> previous_picture_;
+  int max_visible_loss_count_ = 0;
   // Against the standard, some encoders also count non-reference frames.
   bool counts_only_references_ = false;
 };

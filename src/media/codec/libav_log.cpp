@@ -4,6 +4,7 @@
 #include <srt/srt.h>
 
 #include <atomic>
+#include <mutex>
 #include <sstream>
 
 #include "media/codec/libav.h"
@@ -16,7 +17,8 @@ namespace {
 constexpr std::size_t kSecretSubstringLength = 4;
 
 // libav's callback has no context parameter.
-std::string secret_text;
+std::mutex secret_mutex;
+std::string secret_text;  // Of every URL so far.
 std::atomic<bool> is_inside_chunked_response = false;
 
 // Returns all of `url` but its scheme, host and port.
@@ -29,6 +31,7 @@ std::string get_secret_text(std::string url) {
 }
 
 bool is_secret(std::string_view word) {
+  const std::scoped_lock lock(secret_mutex);
   for (std::size_t index = 0; index + kSecretSubstringLength <= word.size(); ++index) {
     if (secret_text.find(word.substr(index, kSecretSubstringLength)) != std::string::npos) {
       return true;
@@ -63,7 +66,8 @@ void handle_message(void* /*context*/, int level, const char* format, va_list ar
 }  // namespace
 
 void install_log_handler(const std::string& url) {
-  secret_text = is_network_url(url) ? get_secret_text(url) : "";
+  const std::scoped_lock lock(secret_mutex);
+  secret_text += is_network_url(url) ? get_secret_text(url) + " " : "";
   av_log_set_callback(handle_message);
   srt_setloghandler(nullptr, handle_srt_message);
 }

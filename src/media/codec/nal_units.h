@@ -11,6 +11,9 @@
 
 namespace privacy_relay {
 
+inline constexpr int kH264SequenceParametersType = 7;
+inline constexpr int kH264PictureParametersType = 8;
+
 struct NalUnit {
   [[nodiscard]] bool starts_picture() const {
     return is_slice && !body.empty() && static_cast<std::uint8_t>(body.front()) >= 0x80;

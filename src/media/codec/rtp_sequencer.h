@@ -32,13 +32,23 @@ struct RtpPacket {
                      .bytes = std::string(bytes)};
   }
 
+  [[nodiscard]] std::string_view get_payload() const {
+    std::string_view rest = bytes;
+    const std::uint64_t flags = consume_big_endian(rest, 1);
+    consume_bytes(rest, kHeaderBytes - 1 + 4 * (flags & 0x0fU));
+    if ((flags & 0x10U) != 0) {
+      consume_bytes(rest, 4 * (consume_big_endian(rest, 4) & 0xffffU));  // A header extension.
+    }
+    return rest;
+  }
+
   bool has_marker = false;
   int payload_type = 0;
   std::uint16_t sequence_number = 0;
   std::uint32_t timestamp = 0;
   std::uint32_t source = 0;
-  std::string bytes;          // With the header.
-  bool follows_loss = false;  // Set by RtpSequencer.
+  std::string bytes;   // With the header.
+  int lost_count = 0;  // Of the packets directly before this one. Set by RtpSequencer.
 };
 
 // Restores the order of one track's packets, and marks the first packet after each gap.
@@ -48,14 +58,14 @@ class RtpSequencer {
 
   // Also over TCP, because a server forwards the order of its own source.
   static constexpr std::chrono::milliseconds kReorderTimeout{100};
-  // A number that is further from the expected one starts a new sequence.
+  // A number that is further from the expected one starts a new sequence, and counts as this many losses.
   static constexpr int kMaxDistance = 1024;
 
   void push_packet(RtpPacket packet, TimePoint now) {
     const auto distance = static_cast<std::int16_t>(packet.sequence_number - next_number_);
     if (source_ != packet.source || std::abs(distance) > kMaxDistance) {
       release_packets(TimePoint::max());
-      packet.follows_loss = std::exchange(source_, packet.source).has_value();
+      packet.lost_count = std::exchange(source_, packet.source) ? kMaxDistance : 0;
       next_number_ = packet.sequence_number;
       held_packets_.emplace(next_number_, std::pair(std::move(packet), now));
     } else if (distance >= 0) {
@@ -82,7 +92,7 @@ class RtpSequencer {
       if (number != next_number_ && now < arrival_time + kReorderTimeout) {
         return;
       }
-      packet.follows_loss |= std::exchange(next_number_, number + 1) != number;
+      packet.lost_count += static_cast<int>(number - std::exchange(next_number_, number + 1));
       ready_packets_.push_back(std::move(packet));
     }
   }

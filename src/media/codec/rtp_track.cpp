@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "media/codec/demuxer.h"
 #include "media/codec/nal_units.h"
 
 namespace privacy_relay {
@@ -62,23 +63,25 @@ void RtpTrack::set_time_origin(std::uint32_t timestamp, std::chrono::microsecond
 
 void RtpTrack::push_packet(const RtpPacket& packet) {
   // A gap may hold the end of one frame and the start of another.
-  has_loss_ |= packet.follows_loss;
-  is_frame_corrupt_ |= packet.follows_loss && !frame_bytes_.empty();
+  lost_count_ = std::min(lost_count_ + packet.lost_count, RtpSequencer::kMaxDistance);
+  is_frame_corrupt_ |= packet.lost_count > 0 && !frame_bytes_.empty();
   if (packet.payload_type != payload_type_) {
     return;
   }
+  const bool lacks_start = !is_transport_stream_ && check_fragments(packet);
   if (packet.timestamp != timestamp_) {
     finish_frame();
     time_ += static_cast<std::int32_t>(packet.timestamp - timestamp_.value());
     timestamp_ = packet.timestamp;
     audio_offset_ = 0;
   }
+  is_frame_corrupt_ |= lacks_start;
   pending_bytes_ = packet.bytes;
   const LibavPacket payload(av_packet_alloc());
   for (; av_read_frame(input_.get(), payload.get()) >= 0; av_packet_unref(payload.get())) {
     const AVStream& stream = get_stream(payload->stream_index);
     if (is_transport_stream_) {
-      payload->flags |= is_video(stream) && std::exchange(has_loss_, false) ? AV_PKT_FLAG_CORRUPT : 0;
+      payload->flags |= is_video(stream) && std::exchange(lost_count_, 0) > 0 ? AV_PKT_FLAG_CORRUPT : 0;
       frames_.emplace_back(av_packet_clone(payload.get()));
     } else if (is_video(stream)) {
       add_payload(*payload);
@@ -92,12 +95,31 @@ void RtpTrack::push_packet(const RtpPacket& packet) {
   }
 }
 
+// Chromium discards the rest of a frame for a new key frame, before it numbers the packets. See RFC
+// 6184, 5.8, and RFC 7798, 4.4.3.
+bool RtpTrack::check_fragments(const RtpPacket& packet) {
+  const AVCodecID codec = get_stream(0).codecpar->codec_id;
+  const NalUnit unit = parse_nal_unit(codec, packet.get_payload());
+  if (!has_nal_units(codec) || unit.body.empty()) {
+    return false;
+  }
+  const bool is_fragment = unit.type == (codec == AV_CODEC_ID_HEVC ? 49 : 28);
+  const bool is_continuation = is_fragment && (unit.body.front() & 0x80) == 0;
+  const bool is_final = !is_fragment || (unit.body.front() & 0x40) != 0 || packet.has_marker;
+  const bool was_unfinished = std::exchange(is_unit_unfinished_, !is_final);
+  is_frame_corrupt_ |= was_unfinished && !is_continuation;
+  return is_continuation && !was_unfinished;
+}
+
 void RtpTrack::add_payload(const AVPacket& payload) {
   if (frame_bytes_.size() > kMaxEncodedFrameBytes) {
     throw std::runtime_error(fmt::format("the input has a frame of over {} bytes", kMaxEncodedFrameBytes));
   }
+  if (frame_bytes_.empty()) {
+    preceding_loss_count_ = std::exchange(lost_count_, 0);
+  }
+  is_frame_corrupt_ |= std::exchange(lost_count_, 0) > 0 || (payload.flags & AV_PKT_FLAG_CORRUPT) != 0;
   frame_bytes_ += to_string_view(ByteView(payload.data, payload.size));
-  is_frame_corrupt_ |= std::exchange(has_loss_, false) || (payload.flags & AV_PKT_FLAG_CORRUPT) != 0;
 }
 
 // A packet may hold several frames of AAC, and has the timestamp of the first.
@@ -124,7 +146,8 @@ void RtpTrack::finish_frame() {
   check_status(av_new_packet(&frame, static_cast<int>(bytes.size())), "allocate a frame");
   std::ranges::copy(bytes, frame.data);
   frame.pts = time_;
-  frame.flags = std::exchange(is_frame_corrupt_, false) ? AV_PKT_FLAG_CORRUPT : 0;
+  frame.flags = is_frame_corrupt_ || preceding_loss_count_ > 0 ? AV_PKT_FLAG_CORRUPT : 0;
+  set_preceding_loss_count(frame, std::exchange(is_frame_corrupt_, false) ? 0 : preceding_loss_count_);
   frame_bytes_.clear();
 }
 

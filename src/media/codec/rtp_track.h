@@ -37,6 +37,8 @@ class RtpTrack {
 
   static int read_pending_bytes(void* track, std::uint8_t* buffer, int size);
   [[nodiscard]] ByteStream create_byte_stream(bool is_unbuffered);
+  // Returns true if the packet continues a NAL unit whose start is missing.
+  [[nodiscard]] bool check_fragments(const RtpPacket& packet);
   void add_payload(const AVPacket& payload);
   void add_audio_frame(AVPacket& frame);
   // Does nothing while the frame has only metadata, which then precedes the next one.
@@ -50,9 +52,11 @@ class RtpTrack {
   std::optional<std::uint32_t> timestamp_;  // Of the last packet.
   std::int64_t time_ = 0;                   // The same from the start of the session. It does not wrap.
   std::int64_t audio_offset_ = 0;           // Of the next frame in the same packet.
-  bool has_loss_ = false;                   // Since the last payload of video.
+  int lost_count_ = 0;                      // Of packets, since the last payload of video.
+  bool is_unit_unfinished_ = false;         // The last packet was a fragment, but not the final one.
   std::string frame_bytes_;
   bool is_frame_corrupt_ = false;
+  int preceding_loss_count_ = 0;  // Of packets, before frame_bytes_.
   // The marker ends a frame without waiting for the next one, but some senders mark each slice.
   bool has_marked_slices_ = false;
   std::optional<std::int64_t> finished_time_;  // Of the last frame.

@@ -1,5 +1,6 @@
 #include "media/codec/video_decoder.h"
 
+#include "media/codec/demuxer.h"
 #include "media/codec/libav_versions.h"
 
 namespace privacy_relay {
@@ -72,6 +73,7 @@ void VideoDecoder::send_packet(AVPacket& packet) {
   }
   const std::vector<NalUnit> units =
       split_nal_units(decoder_->codec_id, ByteView(packet.data, packet.size), length_prefix_bytes_);
+  const int loss_count = get_preceding_loss_count(packet);
   // libav would hide a key frame that an edit list trims from damage_, so a negative tag marks it instead.
   ++packet_index_;
   tag_packet(*decoder_, packet, (packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -packet_index_ : packet_index_);
@@ -81,7 +83,10 @@ void VideoDecoder::send_packet(AVPacket& packet) {
                           (units.empty() || std::ranges::any_of(units, &NalUnit::is_slice));
   const BitstreamChecker::Result result =
       checker_ ? checker_->check_packet(units) : BitstreamChecker::Result{};
-  if (is_refused || result.is_incomplete || (packet.flags & AV_PKT_FLAG_CORRUPT) != 0) {
+  // A media server discards a browser's padding packets, which leaves a gap without a loss.
+  const bool is_gap_checked =
+      loss_count > 0 && (loss_count <= result.max_visible_loss_count || result.is_self_contained);
+  if (is_refused || result.is_incomplete || ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !is_gap_checked)) {
     damage_.record_corrupt_packet(packet_index_);
     return;  // Corrupt bytes can read as an orientation message.
   }

@@ -16,7 +16,7 @@ class RtpSequencerTest : public testing::Test {
     }
     std::string released;
     while (const std::optional<RtpPacket> packet = sequencer.pop_packet(now)) {
-      released += (packet->follows_loss ? "!" : "") + std::to_string(packet->sequence_number) + " ";
+      released += (packet->lost_count > 0 ? "!" : "") + std::to_string(packet->sequence_number) + " ";
     }
     return released;
   }
