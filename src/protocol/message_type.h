@@ -30,6 +30,9 @@ enum class MessageType : std::uint16_t {
   kUnsubscribe = 0x010a,
   kSubscriptionUpdate = 0x010b,
   kOutputFrame = 0x010c,
+  kVerifiedAcknowledgment = 0x010d,
+  kHedgedFrame = 0x010e,
+  kHedgeResult = 0x010f,
 
   // Relay and worker: worker_messages.h
   kWorkerGreeting = 0x0201,

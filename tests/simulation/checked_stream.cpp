@@ -146,7 +146,9 @@ CheckedStream::CheckedStream(ClientContext& context, CreatorEnvironment& environ
   const PublisherOptions options{.creator = environment.creator,
                                  .frames_per_second = environment.group.frames_per_second,
                                  .bytes_per_second = environment.group.get_bytes_per_second(),
-                                 .get_token = get_token};
+                                 .get_token = get_token,
+                                 // A quarter of the creators have a client of an earlier release.
+                                 .is_hedging = to_integer(environment.creator) % 4 != 0};
   publisher_ = std::make_unique<Publisher>(environment.publisher_host, controllers_, options,
                                            static_cast<PublisherHandler&>(*this));
 }

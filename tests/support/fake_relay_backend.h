@@ -16,6 +16,7 @@ struct FakeBackendState {
   bool is_lease_ending = false;
   bool has_late_canaries = false;  // A few are late, as when an isolation begins.
   bool is_isolated = false;
+  bool has_idle_capacity = true;
   bool reports_deadline = true;      // If false, a late frame is verified late instead of failing.
   OverrideSet* overrides = nullptr;  // Set when the relay is created.
   std::uint64_t submitted_count = 0;

@@ -27,6 +27,7 @@ struct StreamGroup {
   double mean_frame_bytes = 12'500;
   std::uint32_t keyframe_interval = 1;
   double keyframe_ratio = 1;
+  bool is_hedging = true;
   std::uint32_t max_stranger_count = 0;
   std::uint32_t subscriber_count = 0;
   double subscriber_zipf = 0;

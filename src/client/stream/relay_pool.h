@@ -96,6 +96,7 @@ class RelayPool {
 
   [[nodiscard]] std::shared_ptr<RelayLink> acquire_link(const std::string& address);
   void set_reading_enabled(bool is_enabled);
+  [[nodiscard]] bool is_reading_enabled() const { return is_reading_enabled_; }
   // The last time at which reading was disabled. Silence until then says nothing about a relay.
   [[nodiscard]] TimePoint get_last_pause_time() const {
     return is_reading_enabled_ ? resume_time_ : runtime_.now();

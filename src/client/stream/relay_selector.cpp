@@ -76,8 +76,8 @@ class RelaySelector::Probe : private ConnectionHandler {
 
   void on_message(Connection& connection, const Message& message) override {
     is_unreachable_ = false;
-    if (!is_waiting_) {
-      return;  // The standby connection had a Ping of its own outstanding.
+    if (!is_waiting_ || message.type == MessageType::kHedgeResult) {
+      return;  // The standby connection had a request of its own outstanding.
     }
     if (&connection == standby_connection_.get()) {
       connection_ = std::move(standby_connection_);

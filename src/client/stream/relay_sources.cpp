@@ -121,8 +121,7 @@ TimePoint RelaySources::update_placement(const wire::Placement& placement, TimeP
 }
 
 void RelaySources::subscribe_source(Source& source) {
-  wire::Subscribe request = delegate_.create_subscribe_request();
-  request.set_is_watch(&source != current_);
+  wire::Subscribe request = delegate_.create_subscribe_request(&source != current_);
   source.unsubscribe();
   source.subscription_id = source.link->subscribe(std::move(request), source);
 }
@@ -205,6 +204,12 @@ void RelaySources::check_liveness_early() {
 void RelaySources::clear() {
   current_ = nullptr;
   sources_.clear();
+}
+
+bool RelaySources::has_usable_watch() const {
+  return std::any_of(sources_.begin(), sources_.end(), [this](const auto& entry) {
+    return entry.second.get() != current_ && entry.second->is_usable();
+  });
 }
 
 bool RelaySources::is_stalled() const {

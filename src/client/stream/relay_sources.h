@@ -10,14 +10,13 @@
 namespace privacy_relay {
 
 // One stream's subscriptions on its relays. The current relay sends the frames, and the others are watched
-// for a higher epoch.
+// for a higher epoch and for hedged frames.
 class RelaySources {
  public:
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // Returns the fields of a Subscribe request that are equal for all relays.
-    [[nodiscard]] virtual wire::Subscribe create_subscribe_request() = 0;
+    [[nodiscard]] virtual wire::Subscribe create_subscribe_request(bool is_watch) = 0;
     virtual void on_update(const wire::SubscriptionUpdate& update, bool is_from_current) = 0;
     // Returns false for a protocol violation, which ends the subscription on that relay.
     [[nodiscard]] virtual bool on_output(const OutputFrameHeader& header, const Message& message,
@@ -47,6 +46,8 @@ class RelaySources {
   void clear();
 
   [[nodiscard]] bool has_current() const { return current_ != nullptr; }
+  // True if a watched relay may send hedged frames.
+  [[nodiscard]] bool has_usable_watch() const;
   // Another relay has a higher epoch, and the current one still has frames to deliver.
   [[nodiscard]] bool awaits_handover() const { return awaits_handover_; }
   // Of the last frame or change of the current relay.

@@ -63,7 +63,7 @@ void ResendQueue::acknowledge(SequenceNumber sequence, TimePoint now) {
   }
 }
 
-void ResendQueue::forget_frames() {
+void ResendQueue::discard_frames() {
   while (!records_.empty()) {
     pop_record();
   }

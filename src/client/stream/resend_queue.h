@@ -11,6 +11,13 @@ namespace privacy_relay {
 // it keeps only the dimensions.
 class ResendQueue {
  public:
+  struct Record {
+    TimePoint publish_time;
+    Dimensions dimensions;
+    Buffer frame;
+    std::optional<UplinkController::Transmission> transmission;  // Of the payload, on this connection.
+  };
+
   // `bytes_per_second` is the declared rate, which determines the bound on a connection's send queue.
   explicit ResendQueue(double bytes_per_second);
 
@@ -18,8 +25,8 @@ class ResendQueue {
   SequenceNumber append_frame(Buffer frame, TimePoint now, Connection* connection);
   // Forgets the frames below `sequence`.
   void acknowledge(SequenceNumber sequence, TimePoint now);
-  // Forgets every frame, because a draining relay will finish them.
-  void forget_frames();
+  // Drops every frame, because a draining relay will finish them.
+  void discard_frames();
   // While set, frames are sent as expired, so that a backlog of old frames does not follow an outage.
   void set_is_offline(bool is_offline) { is_offline_ = is_offline; }
   // While set, only headers are sent, several at a time. The frames are still kept for a move to another
@@ -34,15 +41,12 @@ class ResendQueue {
   [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
   [[nodiscard]] SequenceNumber get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return first_sequence_ + records_.size(); }
+  // Requires get_first_sequence() <= sequence < get_next_sequence().
+  [[nodiscard]] const Record& get_record(SequenceNumber sequence) const {
+    return records_[to_integer(sequence) - to_integer(first_sequence_)];
+  }
 
  private:
-  struct Record {
-    TimePoint publish_time;
-    Dimensions dimensions;
-    Buffer frame;
-    std::optional<UplinkController::Transmission> transmission;  // Of the payload, on this connection.
-  };
-
   void send_record(Connection& connection, std::size_t index, TimePoint now);
   void pop_record();
 

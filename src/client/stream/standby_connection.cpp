@@ -1,5 +1,6 @@
 #include "client/stream/standby_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/codec.h"
@@ -16,13 +17,20 @@ constexpr Duration kPingPeriod = 4s;
 
 }  // namespace
 
-StandbyConnection::StandbyConnection(Runtime& runtime, const StreamGrant& grant)
-    : runtime_(runtime), grant_(grant), timer_(runtime.create_timer([this] { on_timer(); })) {}
+StandbyConnection::StandbyConnection(Runtime& runtime, const StreamGrant& grant, Delegate& delegate)
+    : runtime_(runtime),
+      grant_(grant),
+      delegate_(delegate),
+      timer_(runtime.create_timer([this] { on_timer(); })) {}
 
 void StandbyConnection::set_address(const std::string& address) {
   if (address != address_) {
     address_ = address;
     schedule_connection(kMinConnectDelay);
+    // Admission has spread the first connections, and hedging needs one from the start.
+    if (!address.empty() && std::exchange(is_first_address_, false) && grant_.is_hedging) {
+      timer_->arm_at(runtime_.now());
+    }
   }
 }
 
@@ -52,10 +60,18 @@ void StandbyConnection::on_connected(Connection& /*connection*/) {
 void StandbyConnection::on_message(Connection& connection, const Message& message) {
   if (const auto pong =
           message.type == MessageType::kPong ? parse_proto<wire::Pong>(message) : std::nullopt) {
-    state_ = State::kIdle;
-    has_stream_ = pong->has_stream();
-    round_trip_ = message.arrival_time - ping_time_;
-    ready_time_ = pong->is_ready() ? message.arrival_time : TimePoint{};
+    if (std::exchange(state_, State::kIdle) == State::kAwaitingPong) {
+      const Duration delay = message.arrival_time - ping_time_;
+      round_trip_ = pong_.has_stream() ? std::min(round_trip_, delay) : delay;
+    }
+    pong_ = *pong;
+    delegate_.on_standby_pong(*pong, message.arrival_time);
+  } else if (const auto result = message.type == MessageType::kHedgeResult
+                                     ? parse_header<HedgeResultHeader>(message)
+                                     : std::nullopt) {
+    unanswered_hedge_count_ -= std::min<std::size_t>(unanswered_hedge_count_, 1);
+    hedge_progress_time_ = message.arrival_time;
+    delegate_.on_hedge_result(*result, message.arrival_time);
   } else {
     on_closed(connection, {});
   }
@@ -67,6 +83,8 @@ void StandbyConnection::on_closed(Connection& /*connection*/, const std::string&
 
 void StandbyConnection::schedule_connection(Duration min_delay) {
   connection_.reset();
+  pong_.Clear();
+  unanswered_hedge_count_ = 0;
   if (address_.empty()) {
     timer_->cancel();
   } else {
@@ -86,15 +104,26 @@ void StandbyConnection::on_timer() {
   }
 }
 
-void StandbyConnection::send_ping(const std::string& token) {
+void StandbyConnection::send_ping(const std::string& token, std::uint32_t probe_number) {
   wire::Ping ping;
   ping.set_stream_id(grant_.placement.stream_id());
   ping.set_token(token);
   ping.set_stream_token(token.empty() ? "" : grant_.stream_token);
+  ping.set_sends_hedges(grant_.is_hedging && !token.empty());
+  ping.set_probe_number(probe_number);
   send_proto(*connection_, MessageType::kPing, ping);
-  state_ = State::kAwaitingPong;
-  ping_time_ = runtime_.now();
-  timer_->arm_at(ping_time_ + kPingPeriod);
+  // A probe does not postpone the timeout of an earlier Ping.
+  if (std::exchange(state_, State::kAwaitingPong) != State::kAwaitingPong || probe_number == 0) {
+    ping_time_ = runtime_.now();
+    timer_->arm_at(ping_time_ + kPingPeriod);
+  }
+}
+
+void StandbyConnection::send_hedge(const HedgedFrameHeader& header, const Buffer& frame) {
+  if (unanswered_hedge_count_++ == 0) {
+    hedge_progress_time_ = runtime_.now();
+  }
+  send_header(*connection_, MessageType::kHedgedFrame, header, frame);
 }
 
 }  // namespace privacy_relay

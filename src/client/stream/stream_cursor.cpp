@@ -29,7 +29,15 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
       timer_(runtime.create_timer([this] { update_state(); })),
       locator_(runtime, controllers, get_token, options, handler, *this),
       sources_(runtime, relays, *this),
-      next_sequence_(options.first_sequence) {
+      merger_(handler),
+      merge_timer_(runtime.create_timer([this] {
+        if (relays_.is_reading_enabled()) {
+          deliver_frames(runtime_.now());
+        } else {
+          merge_timer_->arm_at(runtime_.now() + kFrameDeadline);
+        }
+      })) {
+  on_stream_change();
   if (options.placement) {
     schedule_update();
   }
@@ -38,12 +46,13 @@ StreamCursor::StreamCursor(Runtime& runtime, ControllerSession& controllers, Rel
 void StreamCursor::on_stream_change() {
   sources_.clear();
   phase_ = Phase::kSubscribing;
-  next_sequence_ = get_stream().first_sequence;
+  has_cursor_ = get_stream().first_sequence.has_value();
+  merger_.reset(get_stream().first_sequence.value_or(SequenceNumber{}));
   stall_time_.reset();
   timer_->cancel();
 }
 
-wire::Subscribe StreamCursor::create_subscribe_request() {
+wire::Subscribe StreamCursor::create_subscribe_request(bool is_watch) {
   wire::Subscribe request;
   request.set_token(get_token_(creator_));
   request.set_stream_token(get_stream_token());
@@ -51,9 +60,12 @@ wire::Subscribe StreamCursor::create_subscribe_request() {
   request.set_stream_id(to_integer(get_stream_id()));
   request.set_is_resume(phase_ != Phase::kSubscribing);
   request.set_wait_ms(locator_.get_wait_milliseconds());
-  if (next_sequence_) {
-    request.set_first_sequence(to_integer(*next_sequence_));
+  request.set_is_watch(is_watch);
+  request.set_accepts_hedged_frames(true);
+  if (has_cursor_) {
+    request.set_first_sequence(to_integer(merger_.get_ordered_end()));
   }
+  expected_sequence_ = is_watch ? expected_sequence_ : get_request_sequence();
   return request;
 }
 
@@ -67,43 +79,69 @@ void StreamCursor::on_update(const wire::SubscriptionUpdate& update, bool is_fro
   locator_.record_update(update);
   if (is_from_current && update.has_next_sequence() && phase_ == Phase::kSubscribing) {
     phase_ = Phase::kDelivering;
-    next_sequence_ = next_sequence_.value_or(SequenceNumber{update.next_sequence()});
-    handler_.on_subscribed(get_stream_id(), *next_sequence_);
+    if (!std::exchange(has_cursor_, true)) {
+      expected_sequence_ = SequenceNumber{update.next_sequence()};
+      merger_.reset(*expected_sequence_);
+    }
+    handler_.on_subscribed(get_stream_id(), merger_.get_cursor());
   }
 }
 
 bool StreamCursor::on_output(const OutputFrameHeader& header, const Message& message, bool is_from_current) {
   const bool is_black = header.is_black != 0;
+  const Duration age = std::chrono::milliseconds(header.relay_delay_milliseconds);
   OutputFrame frame{.stream = header.stream,
                     .sequence = header.sequence,
                     .dimensions = header.dimensions,
                     .black_reason = is_black ? std::optional(header.black_reason) : std::nullopt,
                     .face_version = header.face_version,
                     .payload = message.body.slice(sizeof(header)),
-                    .relay_delay = std::chrono::milliseconds(header.relay_delay_milliseconds),
+                    .relay_delay = is_black ? Duration{} : age,
                     .arrival_time = message.arrival_time,
                     .format = format_,
                     .frames_per_second = frames_per_second_};
   const bool is_count_valid =
       header.frame_count > 0 && header.frame_count <= (is_black ? kMaxOutputRunFrames : 1);
-  if (!is_from_current || phase_ != Phase::kDelivering || header.sequence != next_sequence_ ||
-      header.stream != get_stream_id() || !is_count_valid) {
-    handler_.on_protocol_violation(frame, next_sequence_.value_or(SequenceNumber{}));
+  const bool is_expected =
+      is_from_current ? phase_ == Phase::kDelivering && header.sequence == expected_sequence_ : !is_black;
+  if (!is_expected || header.stream != get_stream_id() || !is_count_valid) {
+    handler_.on_protocol_violation(frame, expected_sequence_.value_or(SequenceNumber{}));
     return false;
   }
-  sources_.record_frame(runtime_.now());
-  if (frame.black_reason == BlackReason::kNotRetained && sources_.switch_to_skipped_epoch(header.sequence)) {
-    return true;
+  const TimePoint now = runtime_.now();
+  const TimePoint deadline = message.arrival_time + kFrameDeadline - age;
+  if (is_from_current) {
+    sources_.record_frame(now);
+    const bool is_missing = frame.black_reason == BlackReason::kNotRetained;
+    if (is_missing && sources_.switch_to_skipped_epoch(header.sequence)) {
+      return true;
+    }
+    expected_sequence_ = header.sequence + header.frame_count;
+    // A copy of a frame that the relay does not have would have arrived before its successor.
+    const bool may_get_copy = is_black && !is_missing && sources_.has_usable_watch();
+    merger_.add_ordered_frames(std::move(frame), header.frame_count, may_get_copy ? deadline : now);
+  } else if (phase_ == Phase::kDelivering) {
+    merger_.add_hedged_frame(std::move(frame), deadline);
   }
-  next_sequence_ = header.sequence + header.frame_count;
-  // While the timer waits for a handover or the end, this frame may be the one that it waits for.
+  deliver_frames(now);
+  return true;
+}
+
+void StreamCursor::deliver_frames(TimePoint now) {
+  // A current relay that still sends, or whose frames are not being read, has not lost the earlier frames.
+  const TimePoint min_skip_time =
+      std::max(sources_.get_progress_time(), relays_.get_last_pause_time()) + kFrameDeadline / 2;
+  if (const TimePoint wake_time = merger_.deliver_frames(now, min_skip_time); wake_time != TimePoint::max()) {
+    merge_timer_->arm_at(wake_time);
+  }
+  // While the timer waits for a handover or the end, these frames may be the ones that it waits for.
   if (get_stream().end_sequence || sources_.awaits_handover()) {
     schedule_update();
   }
-  for (; frame.sequence < header.sequence + header.frame_count; frame.sequence = frame.sequence + 1) {
-    handler_.on_frame(frame);
-  }
-  return true;
+}
+
+std::optional<SequenceNumber> StreamCursor::get_request_sequence() const {
+  return has_cursor_ ? std::optional(merger_.get_ordered_end()) : std::nullopt;
 }
 
 void StreamCursor::on_refusal(const wire::Error& error) {
@@ -124,7 +162,8 @@ void StreamCursor::update_state() {
   if (!is_finished()) {
     wake_time = std::min(wake_time, sources_.update_placement(get_placement(), now));
     if (sources_.has_current()) {
-      wake_time = std::min(wake_time, sources_.follow_highest_epoch(next_sequence_, end_sequence, now));
+      wake_time =
+          std::min(wake_time, sources_.follow_highest_epoch(get_request_sequence(), end_sequence, now));
       wake_time = std::min(wake_time, check_progress(now));
     } else if (end_sequence) {
       fill_remaining_frames(*end_sequence);
@@ -171,7 +210,7 @@ TimePoint StreamCursor::check_progress(TimePoint now) {
 
 void StreamCursor::fill_remaining_frames(SequenceNumber end_sequence) {
   OutputFrame frame{.stream = get_stream_id(),
-                    .sequence = next_sequence_.value_or(end_sequence),
+                    .sequence = get_request_sequence().value_or(end_sequence),
                     .black_reason = BlackReason::kNotRetained,
                     .format = format_,
                     .frames_per_second = frames_per_second_};
@@ -184,18 +223,20 @@ void StreamCursor::fill_remaining_frames(SequenceNumber end_sequence) {
   if (std::exchange(phase_, Phase::kDelivering) == Phase::kSubscribing) {
     handler_.on_subscribed(frame.stream, frame.sequence);
   }
-  for (next_sequence_ = end_sequence; frame.sequence < end_sequence; frame.sequence = frame.sequence + 1) {
-    handler_.on_frame(frame);
+  if (frame.sequence < end_sequence) {
+    merger_.add_ordered_frames(frame, to_integer(end_sequence) - to_integer(frame.sequence), {});
   }
+  deliver_frames(TimePoint::max());
 }
 
 bool StreamCursor::has_reached_end() const {
   const std::optional<SequenceNumber>& end_sequence = get_stream().end_sequence;
   return phase_ == Phase::kTruncated ||
-         (end_sequence && next_sequence_.value_or(*end_sequence) >= *end_sequence);
+         (end_sequence && (!has_cursor_ || merger_.get_cursor() >= *end_sequence));
 }
 
 void StreamCursor::report_result() {
+  deliver_frames(TimePoint::max());
   std::optional<wire::Error> error;
   if (!has_reached_end()) {
     error = error_ ? error_ : locator_.get_error();
@@ -206,6 +247,7 @@ void StreamCursor::report_result() {
   }
   sources_.clear();
   locator_.cancel_request();
+  merge_timer_->cancel();
   timer_->cancel();
   handler_.on_finished(error);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/stream/frame_merger.h"
 #include "client/stream/relay_sources.h"
 #include "client/stream/stream_locator.h"
 #include "client/stream/subscriber.h"
@@ -7,7 +8,7 @@
 namespace privacy_relay {
 
 // One subscription. Every frame passes the one cursor, so no failure of a relay can duplicate or reorder
-// output. StreamLocator selects the stream, and RelaySources the relay.
+// output. StreamLocator selects the stream, RelaySources the relay, and FrameMerger the copy of each frame.
 //
 // Messages only deliver frames and record state. update_state(), which runs from the timer, acts on it.
 class StreamCursor : public Subscription, private StreamLocator::Delegate, private RelaySources::Delegate {
@@ -29,7 +30,7 @@ class StreamCursor : public Subscription, private StreamLocator::Delegate, priva
 
   void on_stream_change() override;
   void on_location_change() override { schedule_update(); }
-  [[nodiscard]] wire::Subscribe create_subscribe_request() override;
+  [[nodiscard]] wire::Subscribe create_subscribe_request(bool is_watch) override;
   void on_update(const wire::SubscriptionUpdate& update, bool is_from_current) override;
   [[nodiscard]] bool on_output(const OutputFrameHeader& header, const Message& message,
                                bool is_from_current) override;
@@ -40,6 +41,9 @@ class StreamCursor : public Subscription, private StreamLocator::Delegate, priva
   [[nodiscard]] StreamId get_stream_id() const { return StreamId{get_placement().stream_id()}; }
   void schedule_update() { timer_->arm_at(runtime_.now()); }
   void update_state();
+  void deliver_frames(TimePoint now);
+  // The first frame that is still needed from the current relay. Empty until that is known.
+  [[nodiscard]] std::optional<SequenceNumber> get_request_sequence() const;
   // Returns when it must be called again.
   [[nodiscard]] TimePoint check_progress(TimePoint now);
   void fill_remaining_frames(SequenceNumber end_sequence);
@@ -55,9 +59,12 @@ class StreamCursor : public Subscription, private StreamLocator::Delegate, priva
   std::unique_ptr<Timer> timer_;
   StreamLocator locator_;
   RelaySources sources_;
+  FrameMerger merger_;
+  std::unique_ptr<Timer> merge_timer_;
 
   Phase phase_ = Phase::kSubscribing;
-  std::optional<SequenceNumber> next_sequence_;
+  bool has_cursor_ = false;
+  std::optional<SequenceNumber> expected_sequence_;  // Of the current relay's next frame.
   FrameFormat format_ = FrameFormat::kSynthetic;
   double frames_per_second_ = 0;
   std::optional<TimePoint> stall_time_;  // Since when sources_.is_stalled().

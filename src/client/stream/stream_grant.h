@@ -11,6 +11,7 @@ namespace privacy_relay {
 struct StreamGrant {
   CreatorId creator{};
   TokenProvider get_token;
+  bool is_hedging = false;
   wire::Placement placement;  // The newest known one.
   std::string ticket;
   std::string stream_token;
@@ -23,6 +24,7 @@ struct StreamGrant {
     open.set_stream_id(placement.stream_id());
     open.set_epoch(to_integer(epoch));
     open.set_first_sequence(to_integer(first_sequence));
+    open.set_is_hedging(is_hedging);
     return open;
   }
 

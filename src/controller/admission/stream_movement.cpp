@@ -73,7 +73,9 @@ void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeReque
     unusable_list_expiries_.emplace(runtime_.now() + stream->unusable_list_duration, id);
   }
   stream->unusable_relay_indexes = std::move(indexes);
-  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_available()) {
+  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_available() &&
+      stream->relays.standby != nullptr && stream->relays.standby->is_available() &&
+      RelayAllocations::has_capacity({stream->relays.standby}, stream->get_load())) {
     std::ignore = rebalancer_.try_hand_over(*stream);  // Otherwise the publisher repeats its request.
   }
 }

@@ -139,6 +139,9 @@ std::vector<std::string> Report::format_frames() const {
                  {"row_count", record.row_count()},
                  {"delay_us", record.delay_microseconds()},
                  {"outcome", record.has_black_reason() ? "black" : "verified"}};
+    if (record.is_hedged()) {
+      line["is_hedged"] = true;
+    }
     if (record.has_black_reason()) {
       line["reason"] = get_name(static_cast<BlackReason>(record.black_reason()));
     } else {

@@ -43,6 +43,10 @@ bool is_handover_near_period(const Record& event, const Query& query) {
 
 void StreamTimeline::add_record(const Record& record, const std::string& log_name, std::uint64_t chain_id,
                                 bool is_sealed) {
+  if (record.is_hedged()) {
+    has_hedged_frame_ = true;
+    return;
+  }
   chains_[{log_name, chain_id}].emplace(record.unix_nanoseconds(), Entry{&record, is_sealed});
   records_.push_back(&record);
 }
@@ -114,6 +118,9 @@ bool StreamTimeline::has_unknown_epoch(const Query& query) const {
 }
 
 bool StreamTimeline::has_unrecorded_relay(const Query& query) const {
+  if (has_hedged_frame_ && records_.empty()) {
+    return true;
+  }
   return std::ranges::any_of(records_, [&](const Record* event) {
     if (!is_handover_near_period(*event, query)) {
       return false;

@@ -18,7 +18,8 @@ class StreamTimeline {
 
   // The logs that have records of the stream, and may have lost others of the period.
   [[nodiscard]] std::vector<std::string> list_incomplete_logs(const Query& query) const;
-  // Whether a handover shows that a relay served the stream, and that relay has no record of it.
+  // Whether a handover or a hedged frame shows that a relay served the stream, and that relay has no record
+  // of it.
   [[nodiscard]] bool has_unrecorded_relay(const Query& query) const;
   // The unsealed records that are not frames of the period, but on which list_incomplete_logs() depends.
   [[nodiscard]] std::size_t count_unsealed_boundaries(const Query& query) const;
@@ -38,6 +39,8 @@ class StreamTimeline {
 
   std::map<std::pair<std::string, std::uint64_t>, Chain> chains_;  // By log name and chain ID.
   std::vector<const Record*> records_;
+  // Hedged frames are in no chain. The coverage of their relay's archive shows that none is missing.
+  bool has_hedged_frame_ = false;
 };
 
 }  // namespace privacy_relay::audit

@@ -46,6 +46,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     pool_.set_excluded_workers(std::move(worker_names));
   }
 
+  [[nodiscard]] bool has_idle_capacity() const override { return scheduler_.has_idle_capacity(); }
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 
   [[nodiscard]] PoolLoad take_pool_load() override {

@@ -52,6 +52,8 @@ class Dispatcher {
   virtual void set_relay_health(RelayHealth health) = 0;
   // Replaces the names of the workers that an override keeps out of use. It takes effect before it returns.
   virtual void set_excluded_workers(std::set<std::string> worker_names) = 0;
+  // False while attempts wait for slots throughout the pool, so that optional work would delay other frames.
+  [[nodiscard]] virtual bool has_idle_capacity() const = 0;
   // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
   // Returns the sums since the previous call.

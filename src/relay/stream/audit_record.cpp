@@ -32,6 +32,7 @@ void append_audit_record(audit::Sink& sink, StreamId stream, CreatorId creator, 
   record.set_delay_microseconds(to_wire_microseconds(slot.emission_time - slot.arrival_time));
   record.set_column_count(slot.dimensions.column_count);
   record.set_row_count(slot.dimensions.row_count);
+  record.set_is_hedged(slot.is_hedged);
   if (const auto* black = std::get_if<verify::BlackFrame>(&slot.output)) {
     record.set_black_reason(to_integer(black->reason));
   } else {

@@ -28,8 +28,6 @@ constexpr double kControlFramesPerSecond = 5;
 constexpr double kControlBytesPerSecond = 16 << 10;
 // The limits of a connection without a publisher, for pings and refused requests.
 constexpr double kRequestsPerSecond = 50;
-// Replies are dropped for a client that does not read them.
-constexpr std::size_t kMaxReplyQueueBytes = std::size_t{64} << 10U;
 
 }  // namespace
 
@@ -45,6 +43,7 @@ ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
 }
 
 ClientSession::~ClientSession() {
+  stop_accepting_hedges();
   detach_publisher(false);
   context_.authenticated_connection_count -= is_authenticated_ ? 1 : 0;
 }
@@ -70,8 +69,9 @@ void ClientSession::on_message(Connection& /*connection*/, const Message& messag
   if (message.type != MessageType::kSubscribe && message.type != MessageType::kUnsubscribe) {
     limit_read_rate(message, now);
   }
-  const bool is_valid = message.type == MessageType::kInputFrame ? handle_input_frame(message, now)
-                                                                 : handle_control_message(message);
+  const bool is_valid = message.type == MessageType::kInputFrame    ? handle_input_frame(message, now)
+                        : message.type == MessageType::kHedgedFrame ? handle_hedged_frame(message, now)
+                                                                    : handle_control_message(message);
   if (!is_valid) {
     fail_on_error(make_malformed_error(message));
   }
@@ -94,18 +94,42 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
     return false;
   }
   Buffer input = message.body.slice(sizeof(InputFrameHeader));
-  // The relay believes a thumbnail's embeddings.
-  if (is_thumbnail(input.view()) && connection_->get_peer_role() != Role::kGateway) {
-    fail_on_error(make_error(wire::UNAUTHORIZED, "only a gateway's certificate may publish thumbnails"));
+  if (refuse_forbidden_input(input)) {
     return true;
   }
   fail_on_error(published_stream_->ingest_frame(*header, std::move(input), message.arrival_time, now));
-  if (now - acknowledgment_time_ >= kAcknowledgmentInterval) {
+  if (now - (acknowledger_ ? acknowledger_->get_send_time() : acknowledgment_time_) >=
+      kAcknowledgmentInterval) {
     // Only here: if a Pong postponed the next acknowledgment, each Ping could cause another.
     acknowledgment_time_ = now;
     send_acknowledgment();
   }
   return true;
+}
+
+bool ClientSession::handle_hedged_frame(const Message& message, TimePoint now) {
+  const auto header = parse_header<HedgedFrameHeader>(message);
+  if (!header || !accepts_hedges_) {
+    return false;
+  }
+  Buffer input = message.body.slice(sizeof(HedgedFrameHeader));
+  Stream* stream = streams_.find_stream(standby_stream_.value());
+  if (stream == nullptr) {
+    fail_on_error(
+        make_error(wire::UNKNOWN_STREAM, "the stream of this connection is no longer on this relay"));
+  } else if (!refuse_forbidden_input(input)) {
+    stream->ingest_hedged_frame(*connection_, *header, std::move(input), message.arrival_time, now);
+  }
+  return true;
+}
+
+bool ClientSession::refuse_forbidden_input(const Buffer& input) {
+  // The relay believes a thumbnail's embeddings.
+  const bool is_forbidden = is_thumbnail(input.view()) && connection_->get_peer_role() != Role::kGateway;
+  if (is_forbidden) {
+    fail_on_error(make_error(wire::UNAUTHORIZED, "only a gateway's certificate may publish thumbnails"));
+  }
+  return is_forbidden;
 }
 
 bool ClientSession::handle_control_message(const Message& message) {
@@ -153,8 +177,18 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
       !find_publish_denial(ping.token(), ping.stream_token(),
                            CreatorId{stream->get_assignment().placement().creator_id()}, stream)) {
     standby_connection_number_ = stream->add_standby_connection();
-    standby_stream_ = StreamId{ping.stream_id()};
+    stop_accepting_hedges();
+    const bool is_first_stream = !std::exchange(standby_stream_, StreamId{ping.stream_id()});
     mark_authenticated();
+    if (ping.sends_hedges() && is_first_stream && published_stream_ == nullptr) {
+      accepts_hedges_ = true;
+      // Probes and hedges within the budget stay below it, so they never delay a PublishOpen.
+      const wire::Assignment& assignment = stream->get_assignment();
+      read_limiter_ = create_hedge_budget(assignment.frames_per_second() + 2 * kControlFramesPerSecond,
+                                          assignment.bytes_per_second() + kControlBytesPerSecond,
+                                          context_.runtime.now(), kReadRateFactor);
+      connection_->set_max_message_bytes(kMaxMessageBytes);
+    }
   }
   if (stream != nullptr && standby_stream_ == StreamId{ping.stream_id()} &&
       stream->keeps_standby_connection(standby_connection_number_)) {
@@ -163,6 +197,9 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   wire::Pong pong;
   pong.set_is_ready(context_.accepts_moves && (stream == nullptr || stream->has_face()));
   pong.set_has_stream(stream != nullptr && stream->can_open());
+  pong.set_accepts_hedges(accepts_hedges_ && pong.has_stream());
+  // A publisher above its rates must not take the delay for a slow relay.
+  pong.set_probe_number(has_been_throttled_ ? 0 : ping.probe_number());
   send_proto(*connection_, MessageType::kPong, pong);
   send_acknowledgment();
 }
@@ -193,7 +230,13 @@ void ClientSession::open_publisher(const wire::PublishOpen& open) {
     fail_on_error(error);
     return;
   }
+  stop_accepting_hedges();
   published_stream_ = stream;
+  if (open.is_hedging()) {
+    acknowledger_.emplace(context_.runtime, stream->get_window(), *connection_,
+                          SequenceNumber{open.first_sequence()});
+    acknowledger_->record_output();
+  }
   idle_duration_ = {};
   acknowledgment_time_ = context_.runtime.now();
   const wire::Assignment& assignment = stream->get_assignment();
@@ -210,8 +253,16 @@ void ClientSession::send_publish_update(const wire::PublishUpdate& update) {
   }
 }
 
+void ClientSession::on_output() {
+  if (acknowledger_) {
+    acknowledger_->record_output();
+  }
+}
+
 void ClientSession::send_acknowledgment() {
-  if (published_stream_ != nullptr && connection_->get_queued_bytes() <= kMaxReplyQueueBytes) {
+  if (acknowledger_) {
+    acknowledger_->send_acknowledgment();
+  } else if (published_stream_ != nullptr && connection_->get_queued_bytes() <= kMaxReplyQueueBytes) {
     send_header(*connection_, MessageType::kAcknowledgment,
                 AcknowledgmentHeader{published_stream_->get_emitted_end()});
   }
@@ -219,9 +270,11 @@ void ClientSession::send_acknowledgment() {
 
 void ClientSession::limit_read_rate(const Message& message, TimePoint now) {
   const bool has_frame =
-      message.type == MessageType::kInputFrame && message.body.size() > sizeof(InputFrameHeader);
+      (message.type == MessageType::kInputFrame || message.type == MessageType::kHedgedFrame) &&
+      message.body.size() > sizeof(InputFrameHeader);
   // A message that arrives while tokens remain is within the limit, even if it uses up the last of them.
   if (!read_limiter_.has_tokens(now) && !std::exchange(is_throttled_, true)) {
+    has_been_throttled_ = true;
     context_.metrics.throttled_connections.Increment();
     connection_->set_reading_enabled(false);
   }
@@ -230,6 +283,7 @@ void ClientSession::limit_read_rate(const Message& message, TimePoint now) {
 
 void ClientSession::evict_publisher(const wire::Error& error) {
   published_stream_ = nullptr;
+  acknowledger_.reset();
   fail_on_error(error);
 }
 
@@ -285,13 +339,22 @@ void ClientSession::sweep(TimePoint now) {
   }
 }
 
+void ClientSession::stop_accepting_hedges() {
+  if (Stream* stream =
+          std::exchange(accepts_hedges_, false) ? streams_.find_stream(standby_stream_.value()) : nullptr) {
+    stream->detach_hedge_connection(*connection_);
+  }
+}
+
 void ClientSession::detach_publisher(bool has_moved) {
+  acknowledger_.reset();
   if (published_stream_ != nullptr) {
     std::exchange(published_stream_, nullptr)->detach_publisher(has_moved);
   }
 }
 
 void ClientSession::close() {
+  stop_accepting_hedges();
   detach_publisher(false);
   is_closing_ = true;
   subscriptions_->tear_down();

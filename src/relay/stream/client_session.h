@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "relay/stream/acknowledger.h"
 #include "relay/stream/subscription_table.h"
 
 namespace privacy_relay::relay {
@@ -24,12 +25,16 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   void on_closed(Connection& connection, const std::string& reason) override;
   void list_working_set(WorkingSet& working_set) const override;
   void send_publish_update(const wire::PublishUpdate& update) override;
+  void on_output() override;
   void evict_publisher(const wire::Error& error) override;
 
   // These return false if the message is malformed or unexpected.
   [[nodiscard]] bool handle_control_message(const Message& message);
   [[nodiscard]] bool handle_input_frame(const Message& message, TimePoint now);
+  [[nodiscard]] bool handle_hedged_frame(const Message& message, TimePoint now);
 
+  // Returns true if it has failed the connection.
+  [[nodiscard]] bool refuse_forbidden_input(const Buffer& input);
   void mark_authenticated();
   void answer_ping(const wire::Ping& ping);
   [[nodiscard]] std::optional<std::string> find_publish_denial(const std::string& token,
@@ -42,6 +47,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   // Sends `error` and stops serving the client, if there is an error.
   void fail_on_error(const std::optional<wire::Error>& error);
   void detach_publisher(bool has_moved);
+  void stop_accepting_hedges();
   void close();
 
   RelayContext& context_;
@@ -54,9 +60,12 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   // The stream whose publisher keeps this connection for a later move.
   std::optional<StreamId> standby_stream_;
   std::uint64_t standby_connection_number_ = 0;
+  bool accepts_hedges_ = false;  // Of standby_stream_.
   TimePoint acknowledgment_time_;
+  std::optional<Acknowledger> acknowledger_;  // While published_stream_ has a hedging publisher.
   RateLimiter read_limiter_;
   bool is_throttled_ = false;
+  bool has_been_throttled_ = false;
 
   // After an error the connection stays open until the client closes it or stops reading. Closing it with
   // unread input would reset it, and the client would lose the error.

@@ -25,21 +25,27 @@ SequenceNumber find_black_run_end(const OutputWindow& window, SequenceNumber fir
   return slot == nullptr ? window.get_emitted_end() : slot->sequence;
 }
 
+std::uint16_t get_emission_delay(const OutputSlot& slot, TimePoint start_time) {
+  return static_cast<std::uint16_t>(
+      std::clamp<std::int64_t>((slot.emission_time - start_time) / 1ms, 0, UINT16_MAX));
+}
+
 }  // namespace
 
 EgressCost Egress::send_frames(EgressCursor& cursor, const OutputWindow& window, bool merges_black_frames) {
-  EgressCost cost;
   if (!cursor.next_sequence || cursor.has_failed) {
-    return cost;
+    return send_hedged_frames(cursor, window);
   }
+  EgressCost cost;
+  const SequenceNumber end = window.get_ordered_end();
   SequenceNumber& next = *cursor.next_sequence;
-  while (next < window.get_emitted_end() && has_queue_space()) {
+  while (next < end && has_queue_space()) {
     OutputFrameHeader header{
         .stream = cursor.stream, .sequence = next, .subscription_id = cursor.subscription_id};
     const OutputSlot* slot = window.find_emitted_slot(next);
-    SequenceNumber gap_end = slot == nullptr ? window.get_emitted_end() : slot->sequence;
+    SequenceNumber gap_end = slot == nullptr ? end : std::min(slot->sequence, end);
     if (merges_black_frames) {
-      const SequenceNumber run_end = find_black_run_end(window, next);
+      const SequenceNumber run_end = std::min(find_black_run_end(window, next), end);
       gap_end = run_end > next + 1 ? run_end : gap_end;
     }
     if (slot == nullptr || gap_end != next) {
@@ -57,7 +63,7 @@ EgressCost Egress::send_frames(EgressCursor& cursor, const OutputWindow& window,
       metrics_.unretained_frames.Increment(header.frame_count);
       send_frame(header, verify::BlackFrame{.reason = BlackReason::kNotRetained});
     } else if (const auto* verified = std::get_if<verify::VerifiedFrame>(&slot->output)) {
-      if (is_mask(verified->get_payload().view()) && connection_.get_peer_role() != Role::kGateway) {
+      if (!may_receive(*verified)) {
         cursor.has_failed = true;
         send_failure(
             cursor.subscription_id,
@@ -68,15 +74,40 @@ EgressCost Egress::send_frames(EgressCursor& cursor, const OutputWindow& window,
         break;
       }
       header.dimensions = slot->dimensions;
-      header.relay_delay_milliseconds = static_cast<std::uint16_t>(
-          std::clamp<std::int64_t>((slot->emission_time - slot->arrival_time) / 1ms, 0, UINT16_MAX));
+      header.relay_delay_milliseconds = get_emission_delay(*slot, slot->arrival_time);
       send_frame(header, *verified);
       cost.payload_bytes += verified->get_payload().size();
     } else {
+      if (cursor.accepts_hedged_frames) {
+        header.relay_delay_milliseconds = get_emission_delay(*slot, slot->get_publish_time());
+      }
       send_frame(header, std::get<verify::BlackFrame>(slot->output));
     }
     next = next + header.frame_count;
     ++cost.message_count;
+  }
+  return cost;
+}
+
+EgressCost Egress::send_hedged_frames(EgressCursor& cursor, const OutputWindow& window) {
+  EgressCost cost;
+  if (!cursor.next_hedged_sequence) {
+    return cost;
+  }
+  while (const OutputSlot* slot = window.find_emitted_slot(*cursor.next_hedged_sequence)) {
+    cursor.next_hedged_sequence = slot->sequence + 1;
+    const auto* verified = std::get_if<verify::VerifiedFrame>(&slot->output);
+    if (slot->is_hedged && verified != nullptr && may_receive(*verified) && !cursor.has_failed && !is_slow_ &&
+        !has_backlog()) {
+      send_frame({.stream = cursor.stream,
+                  .sequence = slot->sequence,
+                  .subscription_id = cursor.subscription_id,
+                  .dimensions = slot->dimensions,
+                  .relay_delay_milliseconds = get_emission_delay(*slot, slot->get_publish_time())},
+                 *verified);
+      cost.payload_bytes += verified->get_payload().size();
+      ++cost.message_count;
+    }
   }
   return cost;
 }
@@ -95,10 +126,17 @@ void Egress::send_failure(std::uint32_t subscription_id, const wire::Error& erro
   send_update(update);
 }
 
+bool Egress::may_receive(const verify::VerifiedFrame& frame) const {
+  return !is_mask(frame.get_payload().view()) || connection_.get_peer_role() == Role::kGateway;
+}
+
+bool Egress::has_backlog() const {
+  return static_cast<double>(connection_.get_queued_bytes()) >
+         kMinBacklogBytes + kBacklogSeconds * bytes_per_second_;
+}
+
 void Egress::sweep() {
-  const bool has_backlog = static_cast<double>(connection_.get_queued_bytes()) >
-                           kMinBacklogBytes + kBacklogSeconds * bytes_per_second_;
-  backlog_duration_ = has_backlog ? backlog_duration_ + kSweepPeriod : Duration{};
+  backlog_duration_ = has_backlog() ? backlog_duration_ + kSweepPeriod : Duration{};
   drain_meter_.record_sweep(payload_bytes_, connection_.get_queued_bytes());
   is_slow_ = is_slow_ || (backlog_duration_ > kBacklogTimeout && !drain_meter_.is_catching_up());
 }

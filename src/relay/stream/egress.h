@@ -15,6 +15,8 @@ struct EgressCursor {
   StreamId stream{};
   std::uint32_t subscription_id = 0;
   std::optional<SequenceNumber> next_sequence;  // Empty for a watch, and until the start is known.
+  bool accepts_hedged_frames = false;
+  std::optional<SequenceNumber> next_hedged_sequence;  // Only for a watch that accepts them.
   bool has_failed = false;  // The subscriber has been sent an error, and gets nothing more.
 };
 
@@ -29,6 +31,7 @@ class Egress {
   Egress(RelayMetrics& metrics, Connection& connection) : metrics_(metrics), connection_(connection) {}
 
   // Sends every emitted frame from the cursor on, and advances the cursor. Does nothing once is_slow().
+  // A watch gets at most the verified hedged frames, and none while the queue has a backlog.
   // With `merges_black_frames`, consecutive black frames are one message with the reason kNotRetained.
   EgressCost send_frames(EgressCursor& cursor, const OutputWindow& window, bool merges_black_frames = false);
   // Does nothing once is_slow().
@@ -42,6 +45,9 @@ class Egress {
   [[nodiscard]] bool is_slow() const { return is_slow_; }
 
  private:
+  EgressCost send_hedged_frames(EgressCursor& cursor, const OutputWindow& window);
+  [[nodiscard]] bool may_receive(const verify::VerifiedFrame& frame) const;
+  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] bool has_queue_space();
   void send_frame(OutputFrameHeader header, const verify::VerifiedFrame& frame);
   void send_frame(OutputFrameHeader header, const verify::BlackFrame& frame);

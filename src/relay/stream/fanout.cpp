@@ -42,6 +42,7 @@ EgressCost Fanout::add_subscription(StreamSubscription& subscription) {
   subscription.fanout = this;
   subscription.position = subscriptions_.insert(subscriptions_.end(), &subscription);
   receiver_count_ += subscription.is_watch ? 0 : 1;
+  hedged_watch_count_ += subscription.cursor.next_hedged_sequence ? 1 : 0;
   ++counts_by_quota_key_[subscription.quota_key];
   send_status(subscription);
   return subscription.egress->send_frames(subscription.cursor, window_, is_throttled_);
@@ -53,6 +54,7 @@ void Fanout::remove_subscription(StreamSubscription& subscription) {
   }
   subscriptions_.erase(subscription.position);
   receiver_count_ -= subscription.is_watch ? 0 : 1;
+  hedged_watch_count_ -= subscription.cursor.next_hedged_sequence ? 1 : 0;
   if (--counts_by_quota_key_[subscription.quota_key] == 0) {
     counts_by_quota_key_.erase(subscription.quota_key);
   }
@@ -148,7 +150,9 @@ std::size_t Fanout::send_output(StreamSubscription& subscription) {
   if (uncharged_message_count_ >= kMinChargedReceiverCount) {
     charge_messages();
   }
-  return cost.payload_bytes + (has_new_status || !subscription.is_watch ? kWriteCostBytes : kVisitCostBytes);
+  return cost.payload_bytes + (has_new_status || !subscription.is_watch || cost.message_count > 0
+                                   ? kWriteCostBytes
+                                   : kVisitCostBytes);
 }
 
 void Fanout::list_working_set(WorkingSet& working_set) const {

@@ -57,6 +57,8 @@ class Fanout {
 
   void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] std::size_t get_receiver_count() const { return receiver_count_; }
+  // The watches that accept hedged frames.
+  [[nodiscard]] std::size_t get_hedged_watch_count() const { return hedged_watch_count_; }
   [[nodiscard]] bool has_receiver() const { return receiver_count_ > 0; }
   [[nodiscard]] std::size_t get_subscription_count() const { return subscriptions_.size(); }
   [[nodiscard]] std::uint32_t count_subscriptions(std::uint64_t quota_key) const;
@@ -80,6 +82,7 @@ class Fanout {
   std::list<StreamSubscription*> subscriptions_;
   absl::btree_map<std::uint64_t, std::uint32_t> counts_by_quota_key_;
   std::size_t receiver_count_ = 0;
+  std::size_t hedged_watch_count_ = 0;
 
   std::optional<RateLimiter>
       message_limiter_;  // In messages for each receiver. Empty until the first status.

@@ -110,21 +110,25 @@ void FramePipeline::release_held_frames() {
 }
 
 void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time,
-                                 TimePoint now) {
+                                 TimePoint now, bool is_hedged) {
   if (header.sequence < window_.get_next_sequence()) {
     context_.metrics.duplicate_frames.Increment();
     return;
   }
   const Duration age = std::chrono::microseconds(header.age_microseconds);
-  const TimePoint arrival_time = arrival_estimator_.estimate_arrival(
-      receive_time, context_.polls.get_poll_time(), now, age >= kFrameDeadline);
+  // Hedged frames are not periodic, and a publisher sends few of them to a relay that does not answer.
+  const TimePoint arrival_time =
+      is_hedged ? receive_time
+                : arrival_estimator_.estimate_arrival(receive_time, context_.polls.get_poll_time(), now,
+                                                      age >= kFrameDeadline);
   // The estimate and the age may both include the wait at the publisher, so they are not added.
   const TimePoint deadline = std::min(arrival_time, receive_time - age) + kFrameDeadline;
   OutputSlot slot{
       .sequence = header.sequence,
       .dimensions = get_input_dimensions(get_frame_format(context_.options.verifier), header, input),
       .arrival_time = arrival_time,
-      .deadline = deadline};
+      .deadline = deadline,
+      .is_hedged = is_hedged};
   const std::optional<BlackReason> black_reason =
       age >= kFrameDeadline ? BlackReason::kExpired : find_black_reason(slot, input, now);
   if (black_reason) {
@@ -259,7 +263,10 @@ void FramePipeline::emit_resolved_slots(TimePoint now) {
 void FramePipeline::record_emission(const OutputSlot& slot) {
   const auto* black = std::get_if<verify::BlackFrame>(&slot.output);
   const Duration delay = slot.emission_time - slot.arrival_time;
-  context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt, delay);
+  if (!slot.is_hedged) {
+    context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt,
+                                         delay);
+  }
   if (context_.options.audit_sink != nullptr) {
     append_audit_record(*context_.options.audit_sink, stream_, creator_, slot);
   }

@@ -39,7 +39,11 @@ class FramePipeline : private dispatch::OutcomeSink {
   void apply_assignment(const wire::Assignment& assignment);
 
   // `receive_time` is the Message::arrival_time. `now` must have been read after the frame was received (P4).
-  void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now);
+  void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now,
+                    bool is_hedged = false);
+  // See OutputWindow.
+  void start_hedging() { window_.start_hedging(); }
+  SequenceNumber open_epoch() { return window_.open_epoch(); }
   // Declares that no frame below `sequence` will arrive.
   void skip_to(SequenceNumber sequence);
   // If the creator is forced to black, that includes the frames in flight and the retained output.

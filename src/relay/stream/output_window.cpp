@@ -28,6 +28,16 @@ void OutputWindow::skip_to(SequenceNumber sequence) {
   next_sequence_ = std::max(next_sequence_, sequence);
 }
 
+SequenceNumber OutputWindow::open_epoch() {
+  hedge_start_.reset();
+  for (std::size_t index = emitted_count_; index < slots_.size(); ++index) {
+    if (!slots_[index].is_hedged) {
+      return slots_[index].sequence;
+    }
+  }
+  return next_sequence_;
+}
+
 OutputSlot* OutputWindow::find_unresolved_slot(SequenceNumber sequence) {
   const std::size_t index = find_lower_bound(sequence);
   const bool is_found = index < slots_.size() && slots_[index].sequence == sequence;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -19,7 +21,10 @@ struct OutputSlot {
   std::variant<std::monostate, verify::VerifiedFrame, verify::BlackFrame>
       output;                // std::monostate until it is resolved.
   std::string worker_names;  // Only with an audit log.
+  bool is_hedged = false;    // The publisher has sent the frame to its current relay too.
 
+  // On this relay's clock, without the time in the network.
+  [[nodiscard]] TimePoint get_publish_time() const { return deadline - kFrameDeadline; }
   [[nodiscard]] bool is_resolved() const { return output.index() != 0; }
 };
 
@@ -35,6 +40,11 @@ class OutputWindow {
   [[nodiscard]] SequenceNumber get_emitted_end() const {
     return has_waiting_slots() ? slots_[emitted_count_].sequence : next_sequence_;
   }
+  // The same, but without the hedged frames since the last open_epoch(). The numbers that those skip are
+  // another relay's, so a subscriber must not be told that they are black.
+  [[nodiscard]] SequenceNumber get_ordered_end() const {
+    return std::min(get_emitted_end(), hedge_start_.value_or(next_sequence_));
+  }
   [[nodiscard]] bool has_waiting_slots() const { return emitted_count_ < slots_.size(); }
 
   // Requires slot.sequence >= get_next_sequence(). Evicts the oldest retained slot if the window is full.
@@ -42,6 +52,11 @@ class OutputWindow {
   [[nodiscard]] bool append_slot(OutputSlot slot);
   // Has no effect for a number below get_next_sequence().
   void skip_to(SequenceNumber sequence);
+  // Call it before a hedged frame skips a number or gets a slot.
+  void start_hedging() { hedge_start_ = hedge_start_.value_or(next_sequence_); }
+  // Makes the hedged frames part of the ordered output. Returns the next number to be emitted that is not one
+  // of them.
+  SequenceNumber open_epoch();
 
   // These return null if there is no such slot. A pointer is valid until the next append or eviction.
   [[nodiscard]] OutputSlot* find_unresolved_slot(SequenceNumber sequence);
@@ -70,6 +85,7 @@ class OutputWindow {
   RingQueue<OutputSlot> slots_;
   std::size_t emitted_count_ = 0;
   SequenceNumber next_sequence_{};
+  std::optional<SequenceNumber> hedge_start_;
 };
 
 }  // namespace privacy_relay::relay

@@ -11,6 +11,8 @@ namespace privacy_relay::relay {
 // The period at which a relay visits every stream and connection. Timeouts are counted in sweeps, not in
 // elapsed time, so that a process that resumes after a pause does not blame its peers for the silence.
 inline constexpr Duration kSweepPeriod = 100ms;
+// Replies are dropped for a client that does not read them.
+inline constexpr std::size_t kMaxReplyQueueBytes = std::size_t{64} << 10U;
 // The subscriptions that closed connections may remove from one sweep to the next.
 inline constexpr std::uint32_t kTeardownsPerSweep = 10'000;
 

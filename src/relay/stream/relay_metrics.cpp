@@ -20,6 +20,12 @@ std::vector<double> get_delay_bounds_in_seconds() {
   return bounds;
 }
 
+prometheus::Counter& add_hedge_counter(const Metrics& metrics, const std::string& outcome) {
+  return metrics.add_counter("hedged_frames_total",
+                             "Frames that publishers hedged to this relay, by outcome.",
+                             {{"outcome", outcome}});
+}
+
 }  // namespace
 
 OutputStatistics::OutputStatistics(const Metrics& metrics)
@@ -110,6 +116,8 @@ RelayMetrics::RelayMetrics(const Metrics& metrics)
           metrics.add_counter("stale_term_messages_total", "Messages refused from a former leader.")),
       malformed_controller_messages(metrics.add_counter("malformed_controller_messages_total",
                                                         "Invalid admission messages from a controller.")),
+      hedged_frames{&add_hedge_counter(metrics, "verified"), &add_hedge_counter(metrics, "black"),
+                    &add_hedge_counter(metrics, "refused")},
       active_streams(metrics.add_gauge("relay_streams", "Streams on this relay.", {{"state", "active"}})),
       reserved_streams(metrics.add_gauge("relay_streams", "Streams on this relay.", {{"state", "reserved"}})),
       subscriptions(metrics.add_gauge("relay_subscriptions", "Subscriptions that receive frames.")),

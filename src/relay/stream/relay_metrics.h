@@ -71,6 +71,7 @@ struct RelayMetrics {
   prometheus::Counter& abandoned_streams;
   prometheus::Counter& stale_term_messages;
   prometheus::Counter& malformed_controller_messages;
+  std::array<prometheus::Counter*, 3> hedged_frames;  // By HedgeOutcome.
   prometheus::Gauge& active_streams;
   prometheus::Gauge& reserved_streams;
   prometheus::Gauge& subscriptions;

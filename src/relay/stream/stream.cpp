@@ -37,6 +37,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
       delegate_(delegate),
       pipeline_(context, assignment, *this),
       fanout_(context.runtime, pipeline_.get_window(), [this] { pipeline_.discard_unleased_output(); }),
+      hedges_(context, assignment, pipeline_.get_window(), fanout_),
       audit_events_(context.options.audit_sink, StreamId{assignment.placement().stream_id()},
                     CreatorId{assignment.placement().creator_id()}),
       open_limiter_(kOpensPerSecond, 1, kOpenBurst, context.runtime.now()) {
@@ -140,10 +141,7 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
   open_limiter_.consume_tokens(1, 0);
 
   const SequenceNumber first_sequence{open.first_sequence()};
-  if (epoch_ == Epoch{} && first_sequence < kSequenceLimit) {
-    first_open_time_ = context_.runtime.now();
-    pipeline_.skip_to(first_sequence);
-  } else if (auto error = skip_to(first_sequence)) {
+  if (auto error = skip_to_start(first_sequence)) {
     return error;
   }
   if (open.is_ended() && first_sequence < pipeline_.get_window().get_next_sequence()) {
@@ -153,7 +151,7 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
   publisher_ = &publisher;
   epoch_ = Epoch{open.epoch()};
   epoch_first_sequence_ = first_sequence;
-  audit_events_.record_open(epoch_, get_emitted_end(), context_.runtime.now());
+  audit_events_.record_open(epoch_, pipeline_.open_epoch(), context_.runtime.now());
   is_handing_over_ = false;
   wait_duration_ = {};
   if (open.is_ended()) {
@@ -187,6 +185,37 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
   pipeline_.ingest_frame(header, std::move(input), receive_time, now);
   // Not after a result, whose working set then needs no retained slot.
   pipeline_.evict_output(fanout_.get_sent_end(), now);
+  return std::nullopt;
+}
+
+void Stream::ingest_hedged_frame(Connection& connection, const HedgedFrameHeader& header, Buffer input,
+                                 TimePoint receive_time, TimePoint now) {
+  const bool is_standby = publisher_ == nullptr && header.epoch > epoch_ && !is_closed() && !end_sequence_;
+  // A refused frame gets no slot, so that it is still processed if a move resends it.
+  if (!is_standby || header.sequence < get_window().get_next_sequence() || !has_face() ||
+      !context_.faces.has_quorum_lease(now) || !hedges_.try_admit_frame(input.size(), now)) {
+    hedges_.refuse_frame(connection, header.sequence);
+    return;
+  }
+  if (phase_ == Phase::kActive) {
+    enter_phase(Phase::kReserved);  // The epoch shows that the publisher has moved.
+  }
+  pipeline_.start_hedging();
+  if (skip_to_start(header.sequence)) {
+    hedges_.refuse_frame(connection, header.sequence);
+    return;
+  }
+  hedges_.attach_connection(connection, header.sequence);
+  pipeline_.ingest_frame({header.sequence, header.age_microseconds}, std::move(input), receive_time, now,
+                         true);
+}
+
+std::optional<wire::Error> Stream::skip_to_start(SequenceNumber sequence) {
+  if (epoch_ != Epoch{} || sequence >= kSequenceLimit) {
+    return skip_to(sequence);
+  }
+  first_open_time_ = context_.runtime.now();
+  pipeline_.skip_to(sequence);
   return std::nullopt;
 }
 
@@ -310,6 +339,11 @@ void Stream::list_output_working_set(WorkingSet& working_set) const {
 
 void Stream::on_output() {
   fanout_.send_frames();
+  if (publisher_ != nullptr) {
+    publisher_->on_output();
+  } else {
+    hedges_.report_results();
+  }
   complete_end();
 }
 

@@ -6,6 +6,7 @@
 #include "relay/stream/audit_record.h"
 #include "relay/stream/fanout.h"
 #include "relay/stream/frame_pipeline.h"
+#include "relay/stream/hedge_intake.h"
 
 namespace privacy_relay::relay {
 
@@ -14,6 +15,8 @@ class PublisherPort {
  public:
   virtual ~PublisherPort() = default;
   virtual void send_publish_update(const wire::PublishUpdate& update) = 0;
+  // The window's emitted end has advanced.
+  virtual void on_output() = 0;
   // The stream has already detached the publisher and does not use this port again.
   virtual void evict_publisher(const wire::Error& error) = 0;
 };
@@ -53,6 +56,11 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] std::optional<wire::Error> ingest_frame(const InputFrameHeader& header, Buffer input,
                                                         TimePoint receive_time, TimePoint now);
   [[nodiscard]] std::optional<wire::Error> end_publishing(SequenceNumber end_sequence);
+  // Processes a frame as the standby, or refuses it. Either way it answers on `connection`, which must be
+  // passed to detach_hedge_connection() before it is destroyed.
+  void ingest_hedged_frame(Connection& connection, const HedgedFrameHeader& header, Buffer input,
+                           TimePoint receive_time, TimePoint now);
+  void detach_hedge_connection(const Connection& connection) { hedges_.detach_connection(connection); }
   // `has_moved` is true if the publisher said that it continues on another relay.
   void detach_publisher(bool has_moved);
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
@@ -70,7 +78,8 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] wire::StreamStatus get_status() const;
   [[nodiscard]] const wire::Assignment& get_assignment() const { return assignment_; }
   [[nodiscard]] wire::StreamState get_state() const;
-  [[nodiscard]] SequenceNumber get_emitted_end() const { return pipeline_.get_window().get_emitted_end(); }
+  [[nodiscard]] SequenceNumber get_emitted_end() const { return get_window().get_ordered_end(); }
+  [[nodiscard]] const OutputWindow& get_window() const { return pipeline_.get_window(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
   [[nodiscard]] bool has_face() const { return pipeline_.has_face(); }
@@ -109,6 +118,8 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] wire::Error make_stream_error(wire::ErrorCode code, const std::string& description) const;
   // Accepts that no frame below `sequence` will arrive, unless the gap is implausibly large.
   [[nodiscard]] std::optional<wire::Error> skip_to(SequenceNumber sequence);
+  // The same, but before the first epoch any valid number may follow.
+  [[nodiscard]] std::optional<wire::Error> skip_to_start(SequenceNumber sequence);
   // The only writer of phase_. It informs the leader, the publisher and the subscribers.
   void enter_phase(Phase phase);
   void evict_publisher(wire::ErrorCode code, const std::string& description);
@@ -125,6 +136,7 @@ class Stream : private FramePipeline::Delegate {
   Delegate& delegate_;
   FramePipeline pipeline_;
   Fanout fanout_;
+  HedgeIntake hedges_;
   AuditEventWriter audit_events_;
 
   Phase phase_ = Phase::kReserved;

@@ -104,11 +104,12 @@ bool SubscriptionTable::subscribe(const wire::Subscribe& request) {
 std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, Stream& stream,
                                                 std::uint64_t quota_key) {
   StreamSubscription& subscription = subscriptions_[request.subscription_id()];
-  subscription = {
-      .egress = &egress_,
-      .cursor = {.stream = StreamId{request.stream_id()}, .subscription_id = request.subscription_id()},
-      .is_watch = request.is_watch(),
-      .quota_key = quota_key};
+  subscription = {.egress = &egress_,
+                  .cursor = {.stream = StreamId{request.stream_id()},
+                             .subscription_id = request.subscription_id(),
+                             .accepts_hedged_frames = request.accepts_hedged_frames()},
+                  .is_watch = request.is_watch(),
+                  .quota_key = quota_key};
   ++context_.subscription_count;
   if (!charged_stream_) {
     charged_stream_ = subscription.cursor.stream;
@@ -126,6 +127,8 @@ std::size_t SubscriptionTable::add_subscription(const wire::Subscribe& request, 
     } else if (stream.has_started_within(request.wait_ms())) {
       subscription.cursor.next_sequence = SequenceNumber{};
     }
+  } else if (request.accepts_hedged_frames()) {
+    subscription.cursor.next_hedged_sequence = stream.get_window().get_emitted_end();
   }
   const EgressCost cost = stream.get_fanout().add_subscription(subscription);
   const RelayConfig& config = context_.options.config;

@@ -62,10 +62,12 @@ class ClientFixture : public testing::Test {
   }
 
   void start_publisher() {
-    publisher = std::make_unique<Publisher>(
-        publisher_host, publisher_session,
-        PublisherOptions{.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token},
-        publisher_events);
+    publisher = std::make_unique<Publisher>(publisher_host, publisher_session,
+                                            PublisherOptions{.creator = CreatorId{1},
+                                                             .bytes_per_second = 1e5,
+                                                             .get_token = get_token,
+                                                             .is_hedging = is_hedging},
+                                            publisher_events);
   }
 
   void start_subscription() {
@@ -128,6 +130,7 @@ class ClientFixture : public testing::Test {
   PublisherEvents publisher_events;
   SubscriberEvents subscriber_events;
   std::size_t published_count = 0;
+  bool is_hedging = true;
   std::unique_ptr<Publisher> publisher;
   Subscriber subscriber{subscriber_host, subscriber_session, get_token};
   std::unique_ptr<Subscription> subscription;

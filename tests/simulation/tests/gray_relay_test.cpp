@@ -27,6 +27,7 @@ class GrayRelayTest : public testing::Test {
     group.count = kRelayCount * kStreamsPerRelay;
     group.mean_frame_bytes = 1000;
     group.ramp = 2s;
+    group.is_hedging = false;
     pauses = scenario.events.at(0);
     pauses.start = 4s;
     scenario.events.clear();

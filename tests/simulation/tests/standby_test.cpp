@@ -70,7 +70,13 @@ TEST_F(StandbyTest, RelayThatLearnsOfTheMoveBeforeTheResetHoldsTheStream) {
   expect_failover_from(second_relay);
 }
 
-TEST_F(StandbyTest, StreamReturnsToItsFirstRelayWithoutControllers) {
+// Hedges would cover the pause without a move.
+class PlainStandbyTest : public StandbyTest {
+ protected:
+  PlainStandbyTest() { is_hedging = false; }
+};
+
+TEST_F(PlainStandbyTest, StreamReturnsToItsFirstRelayWithoutControllers) {
   kill_controllers();
   pause_first_relay();
   publish_frames(600);

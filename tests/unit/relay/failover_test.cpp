@@ -12,7 +12,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// The parameter is the seed, which also shifts the fault against frames and acknowledgments.
+// The parameter is the seed, which also shifts the fault against frames and acknowledgments. From seed 10 on,
+// the publisher does not hedge.
 class FailoverTest : public testing::TestWithParam<int> {
  protected:
   FailoverTest() { network.run_for(1s + GetParam() * 11ms); }
@@ -43,11 +44,12 @@ class FailoverTest : public testing::TestWithParam<int> {
   RelayCluster cluster{static_cast<std::uint64_t>(GetParam())};
   SimulatedNetwork& network = cluster.network;
   std::deque<RelayHost>& relays = cluster.relays;
+  bool is_hedging = cluster.is_hedging = GetParam() < 10;
   TestPublisher publisher{cluster};
   TestSubscriber subscriber{cluster, publisher};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 20));
 
 TEST_P(FailoverTest, WithoutFaultsNothingMovesAndTheStreamIsReleased) {
   EXPECT_EQ(finish_stream(), 0);
@@ -78,7 +80,7 @@ TEST_P(FailoverTest, PausedRelayCostsFewFramesAndCannotDuplicateAfterResuming) {
   relays[0].runtime.pause();
   network.run_for(3s);
   relays[0].runtime.resume();
-  EXPECT_LE(finish_stream(), 5);
+  EXPECT_LE(finish_stream(), is_hedging ? 0 : 5);
   for (const OutputFrame& frame : subscriber.frames) {
     EXPECT_EQ(frame.dimensions, publisher.dimensions);
   }
@@ -86,7 +88,7 @@ TEST_P(FailoverTest, PausedRelayCostsFewFramesAndCannotDuplicateAfterResuming) {
 
 TEST_P(FailoverTest, LostHostCostsFewFrames) {
   relays[0].runtime.lose_host();
-  EXPECT_LE(finish_stream(), 5);
+  EXPECT_LE(finish_stream(), is_hedging ? 0 : 5);
 }
 
 TEST_P(FailoverTest, DrainBlanksNothingAndDispatchesNoFrameTwice) {

@@ -46,7 +46,8 @@ TestPublisher::TestPublisher(RelayCluster& cluster, std::uint64_t creator, Dimen
       runtime, controllers,
       PublisherOptions{.creator = CreatorId{creator},
                        .bytes_per_second = 30.0 * static_cast<double>(get_frame_bytes(dimensions)),
-                       .get_token = [](CreatorId) { return "token"; }},
+                       .get_token = [](CreatorId) { return "token"; },
+                       .is_hedging = cluster.is_hedging},
       static_cast<PublisherHandler&>(*this));
   cluster.network.run_for(5ms);
 }

@@ -46,6 +46,7 @@ class RelayCluster {
   FakeLeader leader;
   RelayOptions options;
   std::deque<RelayHost> relays;
+  bool is_hedging = true;  // For new publishers.
 };
 
 // Publishes create_test_input(sequence) periodically from its own host, once the stream is open.

@@ -198,7 +198,7 @@ TEST(SubscriptionTest, PublisherOverItsRateHarmsOnlyItself) {
   // Without the latency of acknowledgments, the publisher sends every payload to a relay that throttles it.
   cluster.network.set_send_interceptor(
       [&greedy](const SimulatedRuntime&, const SimulatedRuntime& receiver, Message& message) {
-        if (&receiver == &greedy.runtime && message.type == MessageType::kAcknowledgment) {
+        if (&receiver == &greedy.runtime && message.type == MessageType::kVerifiedAcknowledgment) {
           message = {MessageType::kPong, {}};
         }
         return true;
