@@ -105,6 +105,20 @@ def test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it(sta
     assert "no relay has taken over its audit records" in remaining_relay.log_path.read_text()
 
 
+def test_period_with_hedged_frames_is_confirmed(cluster):
+    primary = start_stream(cluster)
+    watch_frames(cluster, 30)
+    primary.pause()
+    time.sleep(0.15)
+    middle_time = datetime.now(timezone.utc).isoformat()
+    primary.resume()
+    records, verdict = run_audit(cluster, middle_time)
+    assert "every frame was verified or black" in verdict
+    hedged_records = [record for record in records if record.get("is_hedged")]
+    assert any(record["outcome"] == "verified" for record in hedged_records)
+    assert all(record["relay"] != f"{primary.name}.0" for record in hedged_records)
+
+
 def test_edit_of_a_relays_file_is_reported_and_the_copy_answers(cluster, tmp_path):
     def is_copy_complete():
         snapshot_path = tmp_path / f"{other.name}.sqlite"

@@ -150,6 +150,21 @@ def test_stream_survives_a_relay_fault(cluster, fault):
     run_test(inject_fault())
 
 
+def test_hedges_cover_a_stall_of_the_relay(cluster):
+    async def stall_relay():
+        async with run_stream(cluster, 1) as stream:
+            while not stream.publisher._standby.accepts_hedges():
+                await asyncio.sleep(0.02)
+            relay, first_sequence = stream.get_relay(), len(stream.inputs)
+            relay.pause()
+            await asyncio.sleep(0.4)
+            stalled_outputs = stream.outputs[first_sequence:]
+            relay.resume()
+        # Without hedges, the first two frames of a stall expire before the move.
+        assert len(stalled_outputs) >= 6 and not any(frame.is_black for frame in stalled_outputs)
+    run_test(stall_relay())
+
+
 @pytest.mark.parametrize("is_leader_killed", [False, True])
 def test_stream_survives_the_loss_of_both_relays(start_cluster, is_leader_killed):
     cluster = start_cluster(relays=3, failure_domains=3)

@@ -4,6 +4,7 @@ import struct
 import zlib
 from dataclasses import dataclass, field
 
+FRAME_DEADLINE = 0.14
 _MAGIC = b"SYN1"
 _HEADER_BYTES = 12
 _TILE_BYTES = 256

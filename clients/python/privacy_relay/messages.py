@@ -15,8 +15,10 @@ PROTOCOL_VERSION = 1
 MAX_BODY_BYTES = 8 << 20
 HEADER = struct.Struct("<IHH")
 INPUT_HEADER = struct.Struct("<QIHH")
-_OUTPUT_HEADER = struct.Struct("<QQQIIHH?B2x")
+_OUTPUT_HEADER = struct.Struct("<QQQIIHH?BH")
+_HEDGE_HEADER = struct.Struct("<QII")
 REDIRECT_NONE, REDIRECT_GRACEFUL = 0, 1
+HEDGE_VERIFIED, HEDGE_REFUSED = 0, 2
 
 
 def create_exception(error: Error) -> RelayError:
@@ -43,19 +45,40 @@ class Acknowledgment:
 
 
 @dataclass
+class VerifiedAcknowledgment(Acknowledgment):
+    provisional_sequence: int
+
+
+@dataclass
+class HedgedFrame:
+    sequence: int
+    age_microseconds: int
+    epoch: int
+    content: bytes
+
+
+@dataclass
+class HedgeResult:
+    sequence: int
+    outcome: int
+    plain_watch_count: int
+
+
+@dataclass
 class OutputFrame:
     subscription_id: int
     frame_count: int
     first_frame: Frame
+    relay_delay: float = 0
 
 
 _SENT_TYPES: dict[type, int] = {
     Ping: 0x0101, PublishOpen: 0x0103, InputFrame: 0x0105, PublishMoved: 0x0107, PublishEnd: 0x0108,
     Subscribe: 0x0109, Unsubscribe: 0x010a, AdmitRequest: 0x0401, ResumeRequest: 0x0402,
-    LocateRequest: 0x0403}
+    LocateRequest: 0x0403, HedgedFrame: 0x010e}
 _RECEIVED_TYPES: dict[int, type] = {
     0x0001: Error, 0x0102: Pong, 0x0104: PublishUpdate, 0x0106: Acknowledgment, 0x010b: SubscriptionUpdate,
-    0x010c: OutputFrame, 0x0404: PlacementResponse}
+    0x010c: OutputFrame, 0x010d: VerifiedAcknowledgment, 0x010f: HedgeResult, 0x0404: PlacementResponse}
 
 
 def encode_message(message: object) -> bytes:
@@ -63,6 +86,8 @@ def encode_message(message: object) -> bytes:
     if isinstance(message, InputFrame):
         body = INPUT_HEADER.pack(message.sequence, message.age_microseconds, message.column_count,
                                  message.row_count) + message.content
+    elif isinstance(message, HedgedFrame):
+        body = _HEDGE_HEADER.pack(message.sequence, message.age_microseconds, message.epoch) + message.content
     else:
         body = serialize_message(message)
     return HEADER.pack(len(body), _SENT_TYPES[type(message)], PROTOCOL_VERSION) + body
@@ -92,12 +117,16 @@ def pop_message(buffer: bytearray) -> object | None:
 def _decode_body(message_class: type, body: bytes) -> object:
     if message_class is Acknowledgment:
         return Acknowledgment(*struct.unpack("<Q", body))
+    if message_class is VerifiedAcknowledgment:
+        return VerifiedAcknowledgment(*struct.unpack("<QQ", body))
+    if message_class is HedgeResult:
+        return HedgeResult(*_HEDGE_HEADER.unpack(body))
     if message_class is not OutputFrame:
         return parse_message(message_class, body)
     (_, sequence, face_version, subscription_id, frame_count, column_count, row_count, is_black,
-     reason) = _OUTPUT_HEADER.unpack_from(body)
+     reason, delay_milliseconds) = _OUTPUT_HEADER.unpack_from(body)
     if frame_count == 0 or (frame_count > 1 and not is_black):
         raise ValueError(f"frame_count is {frame_count} with is_black={is_black}")
     return OutputFrame(subscription_id, frame_count, Frame(
         sequence, None if is_black else body[_OUTPUT_HEADER.size:], BlackReason(reason) if is_black else None,
-        column_count, row_count, face_version))
+        column_count, row_count, face_version), delay_milliseconds / 1000)

@@ -4,21 +4,20 @@ import collections
 import contextlib
 import math
 import time
-from dataclasses import dataclass
 
 from . import messages
 from .cluster import Cluster, Token, resolve_token, validate_creator_id
+from .comparator import RelayComparator
 from .connection import Connection
 from .errors import ErrorCode, RelayError
-from .frames import read_dimensions
-from .paths import PathComparator
+from .frames import FRAME_DEADLINE, read_dimensions
+from .hedger import Hedger, RetainedFrame
 from .probes import Prober
 from .publisher_link import PublisherLink
 from .standby import StandbyConnection
 from .timing import Backoff, Clock
-from .uplink import Transmission, UplinkController
+from .uplink import UplinkController
 
-_FRAME_DEADLINE = 0.14
 _MAX_FRAME_BYTES = messages.MAX_BODY_BYTES - messages.INPUT_HEADER.size
 _MAX_QUEUED_BYTES = 16 << 20
 _MAX_UNACKNOWLEDGED_COUNT = 1 << 16
@@ -27,6 +26,7 @@ _RESUME_DELAY = 1
 # Until the leader has answered for this long, a failed connection may be due to the publisher's own network.
 _MIN_LEADER_CONTACT = 3
 _RESUME_TIMEOUT = 5
+_SLOW_RELAY_TIMEOUT = 1
 _OFFLINE_TIMEOUT = 4
 _DEFAULT_BYTES_PER_SECOND = 375_000
 _BURST_ALLOWANCE = 5
@@ -39,23 +39,15 @@ _LOST_CODES = (ErrorCode.UNAVAILABLE, ErrorCode.UNKNOWN_STREAM)
 _REPORT_TASKS: set[asyncio.Task[None]] = set()
 
 
-@dataclass
-class _RetainedFrame:
-    sequence: int
-    publish_time: float
-    dimensions: tuple[int, int]
-    content: bytes | None  # None once the deadline has passed.
-    transmission: Transmission | None = None  # Of the content, on the current connection.
-
-
 class Publisher:
     """Use as `async with Publisher(...) as publisher`. Leaving the block ends the stream."""
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, frames_per_second: float = 30,
-                 bytes_per_second: float | None = None, timeout: float = 60, zone: str = "") -> None:
+                 bytes_per_second: float | None = None, timeout: float = 60, zone: str = "",
+                 is_hedging: bool = True) -> None:
         """The relay enforces the declared rates. `timeout` limits admission, each failover and finish().
 
-        Admission prefers a primary relay in `zone`.
+        Admission prefers a primary relay in `zone`. With `is_hedging`, the standby gets late frames too.
         """
         # The time at which the default rate has paid for the frames so far. None if the caller declared one.
         self._default_rate_time = -math.inf if bytes_per_second is None else None
@@ -72,11 +64,14 @@ class Publisher:
         self._ticket = self._stream_token = b""
         self._epoch = 0
         self._next_sequence = 0
-        self._unacknowledged: collections.deque[_RetainedFrame] = collections.deque()
+        self._unacknowledged: collections.deque[RetainedFrame] = collections.deque()
         self._link: PublisherLink
-        self._standby = StandbyConnection(cluster.tls_context, token)
+        self._standby = StandbyConnection(cluster.tls_context, token, is_hedging, self._handle_standby_message)
+        self._is_hedging = is_hedging
+        self._hedger = Hedger(self._unacknowledged, self._standby, self._uplink, *self._rates)
         self._prober: Prober | None = None
-        self._paths = PathComparator()
+        self._comparator = RelayComparator()
+        self._leave_deadline = -math.inf  # Of a move from a slow relay without a leader.
         self._slow_relay_task: asyncio.Task[None] | None = None
         self._task: asyncio.Task[None] | None = None
         self._resume_task: asyncio.Task[None] | None = None
@@ -141,11 +136,14 @@ class Publisher:
             raise RelayError(ErrorCode.UNAVAILABLE, f"{_MAX_UNACKNOWLEDGED_COUNT} frames are unacknowledged")
         self._charge_default_rate(len(frame))
         content = bytes(frame)
-        retained = _RetainedFrame(self._next_sequence, time.monotonic(), read_dimensions(content), content)
+        retained = RetainedFrame(self._next_sequence, time.monotonic(), read_dimensions(content), content)
         self._next_sequence += 1
         self._unacknowledged.append(retained)
-        self._compare_paths()  # Before this frame, behind which a Ping would wait.
+        self._probe_relays()  # Before this frame, behind which a Ping would wait.
         self._send_frame(retained)
+        # Otherwise the next tick decides, after the acknowledgments that wait to be read.
+        if self._hedger.is_behind:
+            self._hedger.send_due_hedges(retained.publish_time)
         return retained.sequence
 
     async def finish(self) -> None:
@@ -205,6 +203,7 @@ class Publisher:
             self._open_stream()
             while not self._is_ended:
                 self._release_expired_frames()
+                self._hedger.send_due_hedges(time.monotonic())
                 self._check_relay()
                 await self._clock.wait_for_tick()
         except RelayError as error:
@@ -230,29 +229,31 @@ class Publisher:
     def _open_stream(self) -> None:
         self._link.send_message(messages.PublishOpen(
             resolve_token(self._token), self._creator_id, self.stream_id, self._epoch + 1,
-            self._next_sequence - len(self._unacknowledged), stream_token=self._stream_token))
+            self._next_sequence - len(self._unacknowledged), stream_token=self._stream_token,
+            is_hedging=self._is_hedging))
         self._epoch += 1
+        self._hedger.reset(self._epoch)
         self._uplink.reset_connection()
         for frame in self._unacknowledged:
             self._send_frame(frame)
         if self._is_ending:
             self._link.send_message(messages.PublishEnd(self._next_sequence))
 
-    def _send_frame(self, frame: _RetainedFrame) -> None:
+    def _send_frame(self, frame: RetainedFrame) -> None:
         now = time.monotonic()
         age = now - frame.publish_time
         content = b"" if self._link.omits_payloads else frame.content or b""
         is_congested = (self._link.connection.get_queued_bytes() > _MAX_QUEUED_BYTES
                         or not self._uplink.can_send_payload()
                         or self._clock.now - self._link.silence_start_time >= _OFFLINE_TIMEOUT)
-        if age >= _FRAME_DEADLINE or is_congested:
-            age, content = _FRAME_DEADLINE, b""
+        if age >= FRAME_DEADLINE or is_congested:
+            age, content = FRAME_DEADLINE, b""
         frame.transmission = self._uplink.record_payload(len(content), now) if content else None
         self._link.send_message(
             messages.InputFrame(frame.sequence, math.ceil(age * 1e6), *frame.dimensions, content))
 
     def _release_expired_frames(self) -> None:
-        expiry_time = time.monotonic() - _FRAME_DEADLINE
+        expiry_time = time.monotonic() - FRAME_DEADLINE
         for frame in reversed(self._unacknowledged):
             if frame.content is None:
                 break
@@ -261,6 +262,8 @@ class Publisher:
 
     def _handle_message(self, message: object) -> None:
         self._progress_time = self._clock.now
+        if isinstance(message, messages.VerifiedAcknowledgment):
+            self._hedger.record_acknowledgment(message, time.monotonic())
         if isinstance(message, messages.Acknowledgment):
             newest, self._acknowledged_count = None, message.next_sequence
             while self._unacknowledged and self._unacknowledged[0].sequence < message.next_sequence:
@@ -268,14 +271,21 @@ class Publisher:
             if newest:
                 self._uplink.record_acknowledgment(newest, time.monotonic())
                 self._link.round_trip = min(self._link.round_trip, self._uplink.latency)
-                self._paths.record_latency(self._uplink.latency, self._standby.round_trip)
+                if self._uplink.latency > self._standby.round_trip + FRAME_DEADLINE:
+                    self._comparator.record_late_frame(time.monotonic())
         elif isinstance(message, messages.Pong):
-            self._paths.record_pong(time.monotonic(), self._standby.ready_time)
+            self._comparator.record_pong(message.probe_number, time.monotonic(), False, message.is_ready)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
             self._is_ended |= message.is_ended and self._is_ending
             self._opened.set()
+
+    def _handle_standby_message(self, message: object) -> None:
+        if isinstance(message, messages.HedgeResult):
+            self._hedger.record_result(message, time.monotonic())
+        elif isinstance(message, messages.Pong):
+            self._comparator.record_pong(message.probe_number, time.monotonic(), True, message.is_ready)
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
         if not placement or placement.generation <= self._placement.generation:
@@ -303,11 +313,15 @@ class Publisher:
         is_graceful = link.redirect == messages.REDIRECT_GRACEFUL
         is_redirected = link.redirect != messages.REDIRECT_NONE and not (is_graceful and self._is_ending)
         candidates = self._get_other_addresses()
-        if link.is_answering() and not is_redirected:
+        # A stall costs nothing while hedges cover it, and a move leaves no standby for a while.
+        is_served = link.is_answering() or (
+            not error and not self._is_ending and now - link.silence_start_time < _RECONNECT_DELAY
+            and self._hedger.is_covering(time.monotonic()))
+        if is_served and not is_redirected and now >= self._leave_deadline:
             self._stop_probing()
             self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
-            if self._paths.is_standby_faster() and not self._is_ending:
-                self._paths.record_report()
+            if self._comparator.is_standby_better() and not self._is_ending:
+                self._comparator.record_report()
                 if not self._slow_relay_task or self._slow_relay_task.done():
                     self._slow_relay_task = asyncio.create_task(self._report_slow_relay(self.relay_address))
             return
@@ -323,7 +337,7 @@ class Publisher:
         if is_placed and (error or now - link.silence_start_time >= _RECONNECT_DELAY):
             candidates.append(self.relay_address)
         if connection := self._prober.poll_candidates(candidates, link, now):
-            if link.is_answering() and is_graceful:
+            if link.is_answering() and is_graceful and not self._comparator.is_current_relay_suspect():
                 self._unacknowledged.clear()
             self._move_stream(connection)
         elif self._resume_task:
@@ -335,23 +349,29 @@ class Publisher:
     def _is_standby_confirmed(self) -> bool:
         return any(map(self._standby.is_confirmed, self._get_other_addresses()))
 
-    def _compare_paths(self) -> None:
+    def _probe_relays(self) -> None:
         now = time.monotonic()
-        if (self._paths.is_comparison_due(now) and self._uplink.bytes_per_second is None
-                and self._is_standby_confirmed()):
-            self._paths.start_comparison(now)
-            self._link.send_message(messages.Ping())
-            self._standby.measure_round_trip(self.stream_id, self._clock.now)
+        if self._hedger.is_behind:
+            self._comparator.record_late_frame(now)
+        has_standby = any(map(self._standby.has_stream, self._get_other_addresses()))
+        if has_standby and self._uplink.bytes_per_second is None:
+            if probe_number := self._comparator.start_probe(now, self._standby.round_trip):
+                self._link.connection.send_message(messages.Ping(probe_number=probe_number))
+                self._standby.send_probe(self.stream_id, probe_number)
 
     async def _report_slow_relay(self, address: str) -> None:
         """The leader redirects the stream if the standby has room for its viewers."""
-        with contextlib.suppress(RelayError):
+        try:
             request = self._create_resume_request(unusable_relays=(address,))
-            await self._cluster.request_placement(request, _RESUME_TIMEOUT)
+            await self._cluster.request_placement(request, _SLOW_RELAY_TIMEOUT)
+        except RelayError as error:
+            if error.code == ErrorCode.UNAVAILABLE and address == self.relay_address:
+                self._leave_deadline = self._clock.now + _SLOW_RELAY_TIMEOUT
 
     def _move_stream(self, connection: Connection) -> None:
         self._stop_probing()
-        self._paths.record_move()
+        self._comparator.record_move()
+        self._leave_deadline = -math.inf
         self._link.connection.close_after(messages.PublishMoved(),
                                           is_backlog_obsolete=not self._link.is_answering())
         self._link = PublisherLink(connection, self._clock, self._handle_message, self._link.pong_timeout)

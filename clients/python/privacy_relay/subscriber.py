@@ -7,8 +7,9 @@ import math
 from . import messages
 from .cluster import Cluster, Token, resolve_token, validate_creator_id
 from .errors import ErrorCode, RelayError
-from .frames import BlackReason, Frame
+from .frames import FRAME_DEADLINE, BlackReason, Frame
 from .locator import DeliveryProgress, StreamLocator
+from .merger import FrameMerger
 from .subscriber_link import RelayMessage, SubscriberLink
 from .timing import Clock
 
@@ -37,7 +38,9 @@ class Subscriber:
         self._token = token
         self._timeout = timeout
         self._clock = Clock()
-        self._first_sequence = self._cursor = first_sequence
+        self._first_sequence = first_sequence
+        self._merger: FrameMerger | None = None  # None until the first frame is known.
+        self._expected_sequence: int | None = None  # Of the current relay's next frame.
         self._progress = DeliveryProgress()
         self._locator = StreamLocator(cluster, self._creator_id, token, timeout, self._clock, self._progress)
         self._last_read_epoch = 0  # The highest that _read_skipped_epoch() need not try.
@@ -52,6 +55,11 @@ class Subscriber:
     @property
     def stream_id(self) -> int:
         return self._locator.placement.stream_id
+
+    @property
+    def _cursor(self) -> int | None:
+        """The first frame that is still needed from the current relay."""
+        return self._merger.get_ordered_end() if self._merger else None
 
     async def __aenter__(self) -> "Subscriber":
         if self._task:
@@ -106,12 +114,13 @@ class Subscriber:
                     raise
             # No publisher has opened the located grant, and another stream of the creator may be live.
             self._links.clear()
-            self._cursor, self._progress.stall_time, self._is_accepted = self._first_sequence, math.inf, False
+            self._progress.stall_time, self._is_accepted = math.inf, False
             await self._locator.find_stream()
 
     async def _follow_stream(self) -> None:
         if not messages.get_addresses(self._locator.placement):
             raise RelayError(ErrorCode.UNKNOWN_STREAM, f"the stream of creator {self._creator_id} has ended")
+        self._start_merger(self._first_sequence)
         self._current = self._add_link(messages.get_addresses(self._locator.placement)[0])
         locate_task = asyncio.create_task(self._locator.refresh_placement())
         try:
@@ -121,6 +130,7 @@ class Subscriber:
                 self._maintain_links()
                 self._follow_move()
                 self._check_stall()
+                self._deliver_frames(self._clock.now)
                 await self._clock.wait_for_tick()
                 while self._queued_bytes > _MAX_QUEUED_BYTES:
                     await Clock().wait_for_tick()  # self._clock stops while the application does not read.
@@ -128,6 +138,7 @@ class Subscriber:
             if self._locator.is_replaced and not self._locator.has_publisher_end:
                 raise self._create_replaced_error()
         finally:
+            self._deliver_frames(math.inf)
             for link in self._links.values():
                 link.close()
             locate_task.cancel()
@@ -135,7 +146,7 @@ class Subscriber:
 
     def _is_complete(self) -> bool:
         end_sequence = self._locator.end_sequence
-        return end_sequence is not None and (self._cursor is None or self._cursor >= end_sequence)
+        return end_sequence is not None and (not self._merger or self._merger.cursor >= end_sequence)
 
     def _create_replaced_error(self) -> RelayError:
         return RelayError(ErrorCode.STREAM_REPLACED, f"creator {self._creator_id} went live again")
@@ -147,11 +158,12 @@ class Subscriber:
 
     def _subscribe(self, link: SubscriberLink) -> None:
         is_current = link is self._current
+        self._expected_sequence = self._cursor if is_current else self._expected_sequence
         link.subscribe(messages.Subscribe(
             token=resolve_token(self._token), creator_id=self._creator_id, stream_id=self.stream_id,
             stream_token=self._locator.stream_token,
             first_sequence=self._cursor if is_current else None, is_watch=not is_current,
-            is_resume=is_current and self._is_accepted))
+            is_resume=is_current and self._is_accepted, accepts_hedged_frames=True))
 
     def _maintain_links(self) -> None:
         addresses = messages.get_addresses(self._locator.placement)
@@ -228,32 +240,52 @@ class Subscriber:
             raise self._create_replaced_error()
         self._progress.stall_time = min(self._progress.stall_time, now)
         duration = now - max(self._progress.stall_time, self._progress.frame_time)
-        if end_sequence is not None and self._cursor is not None and duration >= _ENDED_STALL_TIMEOUT:
-            black_frame = Frame(self._cursor, None, BlackReason.NOT_RETAINED)
-            self._enqueue_output(messages.OutputFrame(0, end_sequence - self._cursor, black_frame))
+        if end_sequence is not None and self._merger and duration >= _ENDED_STALL_TIMEOUT:
+            frame = Frame(self._merger.get_ordered_end(), None, BlackReason.NOT_RETAINED)
+            output = messages.OutputFrame(0, end_sequence - frame.sequence, frame)
+            self._merger.add_ordered_frames(output, now)
         elif duration >= self._timeout:
             raise RelayError(ErrorCode.UNAVAILABLE, f"no usable relay for {self._timeout} s: "
                              f"{link.error or f'relay {link.address} sends no frames'}")
 
     def _handle_message(self, link: SubscriberLink, message: RelayMessage) -> None:
         if isinstance(message, messages.OutputFrame):
-            if link is not self._current or message.first_frame.sequence != self._cursor:
-                raise RelayError(ErrorCode.MALFORMED, f"relay {link.address} sent sequence number "
-                                 f"{message.first_frame.sequence}, expected {self._cursor}")
-            if message.first_frame.black_reason != BlackReason.NOT_RETAINED or not self._read_skipped_epoch():
-                self._enqueue_output(message)
+            self._merge_output(link, message)
             return
         self._locator.record_update(message)
         if link is self._current:
             self._progress.epoch = max(self._progress.epoch, message.epoch)
-            if self._cursor is None:
-                self._cursor = message.next_sequence
+            if not self._merger:
+                self._start_merger(message.next_sequence)
             self._is_accepted = True
             self._changed.set()
 
+    def _start_merger(self, cursor: int | None) -> None:
+        self._merger = None if cursor is None else FrameMerger(cursor, self._enqueue_output)
+        self._expected_sequence = cursor
+
+    def _merge_output(self, link: SubscriberLink, output: messages.OutputFrame) -> None:
+        frame, now = output.first_frame, self._clock.now
+        deadline = now + FRAME_DEADLINE - output.relay_delay
+        if link is not self._current and not frame.is_black:
+            if self._merger and self._is_accepted:
+                self._merger.add_hedged_frame(frame, deadline)
+        elif link is not self._current or not self._merger or frame.sequence != self._expected_sequence:
+            raise RelayError(ErrorCode.MALFORMED, f"relay {link.address} sent sequence number "
+                             f"{frame.sequence}, expected {self._expected_sequence}")
+        elif frame.black_reason != BlackReason.NOT_RETAINED or not self._read_skipped_epoch():
+            self._expected_sequence, self._progress.frame_time = frame.sequence + output.frame_count, now
+            may_get_copy = frame.is_black and frame.black_reason != BlackReason.NOT_RETAINED and any(
+                other.is_answering() for other in self._links.values() if other is not link)
+            self._merger.add_ordered_frames(output, deadline if may_get_copy else now)
+        self._deliver_frames(now)
+
+    def _deliver_frames(self, now: float) -> None:
+        if self._merger:
+            # A current relay that still sends has not lost the earlier frames.
+            self._merger.deliver_frames(now, self._progress.frame_time + FRAME_DEADLINE / 2)
+
     def _enqueue_output(self, output: messages.OutputFrame) -> None:
-        self._cursor = output.first_frame.sequence + output.frame_count
-        self._progress.frame_time = self._clock.now
         self._queue.append(output)
         self._queued_bytes += _QUEUE_ENTRY_BYTES + len(output.first_frame.content or b"")
         if self._queued_bytes > _MAX_QUEUED_BYTES:
