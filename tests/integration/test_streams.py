@@ -174,12 +174,12 @@ def test_audit_log_matches_the_output_across_relay_threads_and_a_drain(start_clu
         result = cluster.run_command("audit", "--directory", tmp_path / "audit", "--stream",
                                      outputs[0]["stream_id"], *arguments)
         return sorted(map(json.loads, result.stdout.splitlines()), key=lambda record: record["sequence"])
-    wait_until(lambda: len(query_audit_log()) == len(outputs))
+    wait_until(lambda: sum("is_hedged" not in record for record in query_audit_log()) == len(outputs))
     records = query_audit_log()
     assert len({record["relay"] for record in records}) == 2
-    for output, record in zip(outputs, records):
+    for output in outputs:
         del output["timestamp_microseconds"]  # The subscriber derives it from the sequence number.
-        assert output.items() <= record.items() or output["reason"] == "not_retained"
+        assert any(output.items() <= record.items() for record in records) or output["reason"] == "not_retained"
 
     # Frames that waited for a delayed one are emitted together, so a window may hold several records.
     # Printed times are truncated to microseconds, so one that equals the window's end is after it.

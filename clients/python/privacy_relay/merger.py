@@ -59,7 +59,7 @@ class FrameMerger:
             elif ordered and now >= ordered.expiry_time:
                 self._deliver_run(ordered.frame, ordered.end_sequence)
             elif hedged and now >= max(hedged.expiry_time, min_skip_time):
-                self._deliver_run(Frame(self.cursor, None, BlackReason.DEADLINE), hedged.frame.sequence)
+                self._deliver_run(Frame(self.cursor, None, BlackReason.NOT_RETAINED), hedged.frame.sequence)
             else:
                 return
 

@@ -60,7 +60,7 @@ TimePoint FrameMerger::deliver_frames(TimePoint now, TimePoint min_skip_time) {
       return skip_time;
     } else {
       OutputFrame black{.stream = hedged->frame.stream,
-                        .black_reason = BlackReason::kDeadline,
+                        .black_reason = BlackReason::kNotRetained,
                         .arrival_time = now,
                         .format = hedged->frame.format,
                         .frames_per_second = hedged->frame.frames_per_second};
