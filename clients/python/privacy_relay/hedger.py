@@ -113,7 +113,7 @@ class Hedger:
         return self._frames[index] if 0 <= index < len(self._frames) else None
 
     def _get_hedge_delay(self) -> float:
-        return self._latency + max(4 * self._latency_deviation, _MIN_MARGIN)
+        return self._latency + min(max(4 * self._latency_deviation, _MIN_MARGIN), 2 * _MIN_MARGIN)
 
     def _is_permitted(self, now: float) -> bool:
         buckets = self._frame_budget, self._byte_budget, self._loss_budget

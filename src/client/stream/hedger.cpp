@@ -121,7 +121,7 @@ bool Hedger::advance_hedges(TimePoint now) {
 }
 
 Duration Hedger::get_hedge_delay() const {
-  return latency_ + std::max(4 * latency_deviation_, kMinMargin);
+  return latency_ + std::clamp(4 * latency_deviation_, kMinMargin, 2 * kMinMargin);
 }
 
 bool Hedger::is_permitted(TimePoint now) {
