@@ -179,7 +179,8 @@ def test_audit_log_matches_the_output_across_relay_threads_and_a_drain(start_clu
     assert len({record["relay"] for record in records}) == 2
     for output in outputs:
         del output["timestamp_microseconds"]  # The subscriber derives it from the sequence number.
-        assert any(output.items() <= record.items() for record in records) or output["reason"] == "not_retained"
+        has_record = any(output.items() <= record.items() for record in records)
+        assert has_record or output["reason"] == "not_retained"
 
     # Frames that waited for a delayed one are emitted together, so a window may hold several records.
     # Printed times are truncated to microseconds, so one that equals the window's end is after it.

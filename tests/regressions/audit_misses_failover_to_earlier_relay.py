@@ -32,7 +32,7 @@ def run_attempt():
     """Return whether the period was confirmed, or None if the failover caused no black frame."""
     with LocalCluster(2, 3, domain_count=2) as cluster:
         time.sleep(3)
-        load = Load(cluster, [1])
+        load = Load(cluster, [1], publisher_options={"is_hedging": False})  # Hedges leave no black frame.
         time.sleep(3)
         first_relay, second_relay = cluster.find_relays(1)
         run_checked(cluster, "admin", "drain-relay", first_relay)

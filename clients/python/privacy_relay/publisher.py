@@ -47,7 +47,7 @@ class Publisher:
                  is_hedging: bool = True) -> None:
         """The relay enforces the declared rates. `timeout` limits admission, each failover and finish().
 
-        Admission prefers a primary relay in `zone`. With `is_hedging`, the standby gets late frames too.
+        Admission prefers a primary relay in `zone`. `is_hedging` sends late frames to the standby too.
         """
         # The time at which the default rate has paid for the frames so far. None if the caller declared one.
         self._default_rate_time = -math.inf if bytes_per_second is None else None
@@ -66,7 +66,8 @@ class Publisher:
         self._next_sequence = 0
         self._unacknowledged: collections.deque[RetainedFrame] = collections.deque()
         self._link: PublisherLink
-        self._standby = StandbyConnection(cluster.tls_context, token, is_hedging, self._handle_standby_message)
+        self._standby = StandbyConnection(cluster.tls_context, token, is_hedging,
+                                          self._handle_standby_message)
         self._is_hedging = is_hedging
         self._hedger = Hedger(self._unacknowledged, self._standby, self._uplink, *self._rates)
         self._prober: Prober | None = None

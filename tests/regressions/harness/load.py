@@ -21,7 +21,7 @@ class Load:
 
     def __init__(
         self, cluster, creators, process_count=1, write_interval=None, session_seconds=None, stranger_count=3,
-        token_lifetime=3600, timeout=30, frames_per_second=30, is_checked=True,
+        token_lifetime=3600, timeout=30, frames_per_second=30, is_checked=True, publisher_options=None,
     ):
         self.__dict__.update(locals())
         self.stop_event, self.children, self.stalls = FORK.Event(), [], []
@@ -145,7 +145,7 @@ class Load:
                 self.transport, creator, create_token("publish"), timeout=self.timeout,
                 frames_per_second=self.frames_per_second,
                 zone=f"zone-{creator % 3}" if self.cluster.zone_count else "",
-                bytes_per_second=12_600 * self.frames_per_second,
+                bytes_per_second=12_600 * self.frames_per_second, **(self.publisher_options or {}),
             ) as publisher:
                 record.stream_id, record.admission_time = publisher.stream_id, get_time()
                 subscriber = await client.Subscriber(

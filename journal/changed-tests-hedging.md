@@ -1,0 +1,11 @@
+# Tests that hedging changed
+
+| Test | Change | Reason, and what asserts the outcome now |
+| --- | --- | --- |
+| `path_comparator_test.cpp` | Replaced by `relay_comparator_test.cpp` | `RelayComparator` replaces `PathComparator`. The three cases remain: growing evidence, no Ping for timely frames, no move for a backlog. A distant publisher is now pinged, but does not move. |
+| `FailoverTest` | Seeds 10 to 19 are new and do not hedge. Seeds 0 to 9 hedge, and allow 0 blanks for a pause or a lost host instead of 5. | Stricter |
+| `PublisherOverItsRateHarmsOnlyItself` | Its interceptor hides `VerifiedAcknowledgment` instead of `Acknowledgment` | The publisher now gets that message |
+| `StreamReturnsToItsFirstRelayWithoutControllers` | The publisher does not hedge | Its set-up needs a move after a pause of 500 ms. The Python test of the same name hedges. |
+| `GrayRelayTest` | The publishers do not hedge | They assert what protects such clients |
+| `test_audit_log_matches_the_output_across_relay_threads_and_a_drain` | Counts only the records without `is_hedged`, and an output may match either record of its frame | A stall of the host can cause a hedge |
+| `audit_misses_failover_to_earlier_relay` | The publisher does not hedge | Its set-up needs black frames after a failover |
