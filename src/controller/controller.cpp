@@ -9,8 +9,6 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kHousekeepingPeriod = 250ms;
-// 400 KB. No grant is issued while the store fails, so only the grants that were open then can add one.
-constexpr int kMaxRecordedReplacementCount = 20'000;
 
 }  // namespace
 
@@ -35,32 +33,22 @@ class Controller::Implementation {
         registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
-        stream_ends_(runtime, store,
-                     {.is_leader = [this] { return leader_ != nullptr; },
-                      .on_new_end =
-                          [this](StreamId stream) {
-                            if (leader_) {
-                              leader_->end_stream(stream);
-                            }
-                          },
-                      .on_replacement_read =
-                          [this](CreatorId creator) {
-                            if (leader_) {
-                              leader_->remove_replaced_streams(creator);
-                            }
-                          },
-                      .is_store_verified =
-                          [this](TimePoint time) {
-                            const registry::RegistryStatus status = registry_.get_status();
-                            return status.is_store_verified() && status.verification_time > time;
-                          }},
-                     metrics),
-        leader_context_{runtime,   store,        registry_options_, health_,
-                        capacity_, stream_ends_, options.ticket_key},
+        records_(runtime, registry_, create_record_observer()),
+        stream_ends_(
+            runtime, records_, [this] { return leader_ != nullptr; }, metrics),
+        leader_context_{runtime,
+                        store,
+                        registry_options_,
+                        health_,
+                        capacity_,
+                        records_,
+                        [this] { return election_.is_sole_leader(); },
+                        options.ticket_key},
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
-        placement_service_(runtime, election_, leader_, registry_, stream_ends_, authorizer,
-                           get_frame_format(config.verifier), options.ticket_key, metrics),
-        forwarder_(runtime, stream_ends_,
+        locator_(runtime, election_, leader_, records_),
+        placement_service_(runtime, election_, leader_, registry_, records_, stream_ends_, locator_,
+                           authorizer, get_frame_format(config.verifier), options.ticket_key, metrics),
+        forwarder_(runtime,
                    [this, addresses = config.get_controller_addresses()] {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
                      return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;
@@ -92,7 +80,6 @@ class Controller::Implementation {
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
     registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
-    load_replacements();
   }
 
   // The leader answers its waiting clients through sessions and the placement service.
@@ -126,6 +113,22 @@ class Controller::Implementation {
  private:
   friend class Controller;
 
+  StreamRecords::Observer create_record_observer() {
+    return {.on_change =
+                [this](CreatorId creator) {
+                  if (leader_) {
+                    leader_->handle_record_change(creator);
+                  }
+                  locator_.handle_change(creator);
+                },
+            .on_progress =
+                [this] {
+                  if (leader_) {
+                    leader_->check_confirmations();
+                  }
+                }};
+  }
+
   Election::Callbacks create_election_callbacks() {
     return {.on_elected =
                 [this](const Election::Term& term) {
@@ -136,6 +139,7 @@ class Controller::Implementation {
             .can_lead = [this] { return !health_.is_isolated() && !registry_.has_local_alarm(); },
             .has_relay = [this] { return health_.has_contact(); },
             .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
+            .has_stream_records = [this] { return leader_->has_stream_records(); },
             .get_admitted_frames_per_second =
                 [this] { return leader_->get_pool().get_installed_frames_per_second(); }};
   }
@@ -149,25 +153,6 @@ class Controller::Implementation {
       leader_->announce_to_all();
     }
     export_status_gauges(get_status(), metrics_);
-    record_replacements();
-  }
-
-  // A replacement that the store lacks must outlast a restart of every controller.
-  void record_replacements() const {
-    if (registry_options_.local_record != nullptr) {
-      wire::StreamEnds ends;
-      stream_ends_.list_unstored_replacements(kMaxRecordedReplacementCount, *ends.mutable_replacements());
-      registry_options_.local_record->record_unstored_replacements(ends.SerializeAsString());
-    }
-  }
-
-  void load_replacements() {
-    const registry::LocalRecord* record = registry_options_.local_record;
-    wire::StreamEnds ends;
-    if (record != nullptr &&
-        ends.ParseFromString(record->get_initial_state().state.unstored_replacements())) {
-      stream_ends_.add_replacements(ends);
-    }
   }
 
   Runtime& runtime_;
@@ -184,9 +169,11 @@ class Controller::Implementation {
   HealthMonitor health_;
   PoolCapacity capacity_;
   std::unique_ptr<Leader> leader_;
-  StreamEndLog stream_ends_;
+  StreamRecords records_;
+  EndWriter stream_ends_;
   Leader::Context leader_context_;
   Election election_;
+  StreamLocator locator_;
   PlacementService placement_service_;
   RequestForwarder forwarder_;
   SessionContext context_;

@@ -18,6 +18,7 @@ class Election {
   struct Term {
     std::uint64_t number = 0;
     double previous_frames_per_second = 0;  // The load that the previous leader had admitted.
+    bool has_stream_records = false;        // See LeaderRecord.
   };
 
   struct Callbacks {
@@ -29,6 +30,7 @@ class Election {
     std::function<bool()> has_relay;
     // True while the leader answers this controller directly.
     std::function<bool()> is_leader_responsive;
+    std::function<bool()> has_stream_records;
     std::function<double()> get_admitted_frames_per_second;
   };
 
@@ -53,6 +55,9 @@ class Election {
 
   // True if the leader had no relay at its last renewal. is_sole_leader() does not count such a renewal.
   [[nodiscard]] bool is_leader_without_relay() const { return record_.has_no_relay(); }
+
+  // See LeaderRecord.
+  [[nodiscard]] bool has_stream_records() const { return record_.has_stream_records(); }
 
   // Of the last round; empty if the store answered.
   [[nodiscard]] const std::string& get_store_error() const { return store_error_; }

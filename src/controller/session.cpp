@@ -11,8 +11,6 @@ constexpr std::size_t kMaxClientQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxResponseQueueBytes = std::size_t{64} << 10U;
 constexpr double kRefusalsPerSecond = 50;
 constexpr Duration kRefusalBurst = 5s;
-// More than a leader grants before it notices that the store has failed.
-constexpr int kMaxPingReplacementCount = 20'000;
 constexpr Duration kClientIdleTimeout = 60s;
 constexpr std::size_t kMaxNameBytes = 255;
 // A hello is copied into directory entries or placements, with its unknown fields.
@@ -127,7 +125,6 @@ bool Session::handle_relay_message(const Message& message) {
     case MessageType::kRelayLoad:
       return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
         context_.health.handle_load(*relay_, load);
-        release_replaced_streams(load);
         if (context_.leader) {
           context_.leader->handle_load(*relay_);
         }
@@ -162,18 +159,6 @@ bool Session::handle_worker_message(const Message& message) {
          handle_proto<wire::WorkerHeartbeat>(message, [this](const auto& heartbeat) {
            context_.health.handle_heartbeat(*worker_, heartbeat);
          });
-}
-
-void Session::release_replaced_streams(const wire::RelayLoad& load) {
-  for (int index = 0; index < std::min(load.stream_ids_size(), load.creator_ids_size()); ++index) {
-    if (context_.stream_ends.is_replaced(StreamId{load.stream_ids(index)},
-                                         CreatorId{load.creator_ids(index)})) {
-      wire::ReleaseStream release;
-      release.set_stream_id(load.stream_ids(index));
-      release.set_reason(wire::RELEASE_REPLACED);
-      send_proto(MessageType::kReleaseStream, release);
-    }
-  }
 }
 
 void Session::record_ends(const wire::StreamEnds& ends) {
@@ -220,19 +205,15 @@ bool Session::handle_forwarded_request(const Message& message) {
                   serialize_proto(response));
     }
   };
-  if (header->type == MessageType::kPing) {
-    wire::StreamEnds ends;
-    context_.stream_ends.list_unstored_replacements(kMaxPingReplacementCount, *ends.mutable_replacements());
-    wire::PlacementResponse response;
-    response.set_unstored_replacements(ends.SerializeAsString());
-    respond(response);
-    return true;
-  }
-  if (header->leader_time < context_.runtime.now() - kMaxForwardedAge) {
+  // A lookup reserves nothing, and may have been watched on the follower for long.
+  if (header->type == MessageType::kPing ||
+      (header->type != MessageType::kLocateRequest &&
+       header->leader_time < context_.runtime.now() - kMaxForwardedAge)) {
     respond({});
     return true;
   }
-  return route_placement_request({header->type, message.body.slice(sizeof(ForwardHeader))}, respond);
+  return route_placement_request(
+      {header->type, message.body.slice(sizeof(ForwardHeader)), header->leader_time}, respond);
 }
 
 bool Session::route_placement_request(const Message& message, const PlacementService::Respond& respond) {
@@ -251,7 +232,7 @@ bool Session::route_placement_request(const Message& message, const PlacementSer
 template <typename Request>
 bool Session::handle_placement_request(const Message& message, const PlacementService::Respond& respond) {
   return handle_proto<Request>(message, [&](const Request& request) {
-    const bool is_paid = context_.placement_service.handle_request(request, respond);
+    const bool is_paid = context_.placement_service.handle_request(request, message.arrival_time, respond);
     // A follower's connection carries the requests of many clients, and it has limited each of them.
     refusal_limiter_.consume_tokens(is_paid || connection_->get_peer_role() == Role::kController ? 0 : 1, 0);
     if (!may_read_requests()) {

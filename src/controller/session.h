@@ -19,7 +19,7 @@ struct SessionContext {
   const std::unique_ptr<Leader>& leader;
   PlacementService& placement_service;
   RequestForwarder& forwarder;
-  StreamEndLog& stream_ends;
+  EndWriter& stream_ends;
   registry::Registry& registry;
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
@@ -56,7 +56,6 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
   [[nodiscard]] bool may_read_requests();
   [[nodiscard]] bool close_if_overflowing(std::size_t max_queued_bytes);
-  void release_replaced_streams(const wire::RelayLoad& load);
   void record_ends(const wire::StreamEnds& ends);
   void unregister_node();
   // Closes the session of a record that a new connection replaces, and removes the record.

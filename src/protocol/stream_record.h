@@ -10,6 +10,13 @@
 
 namespace privacy_relay {
 
+// A stream ID or generation is the leader's term followed by a counter, so both increase across leaders.
+inline constexpr unsigned kTermShift = 40;
+
+[[nodiscard]] constexpr std::uint64_t get_admission_term(StreamId stream) {
+  return to_integer(stream) >> kTermShift;
+}
+
 // The registry keeps stream records like faces, under the IDs above kOverridesRecordId. There is one such ID
 // less than there are creators, so the last two creators share one.
 [[nodiscard]] CreatorId get_stream_record_id(CreatorId creator);

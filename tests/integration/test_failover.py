@@ -11,6 +11,7 @@ from controller_support import list_admin_records, start_admitted_publisher
 from test_streams import (count_verified_frames, create_frame, find_primary, has_queued_output, read_records,
                           split_frames, start_subscriber)
 from wire_client import Connection, Stream
+from wire_client import find_stored_end
 
 
 class RecordedStream:
@@ -152,7 +153,7 @@ def test_end_survives_the_loss_of_every_relay_and_a_restart_of_every_controller(
     for controller in cluster.controllers:
         controller.kill()
         controller.start()
-        wait_until(lambda: controller.get_metric("recorded_stream_ends") == 1)
+        wait_until(lambda: find_stored_end(cluster, controller, 1) == len(inputs))
     subscriber.send_signal(signal.SIGCONT)
     output, error_output = subscriber.communicate(timeout=40)
     assert subscriber.returncode == 0, error_output
@@ -180,4 +181,4 @@ def test_stream_end_survives_a_restart_of_all_controllers_and_relays(cluster):
         node.kill()
     for controller in cluster.controllers:
         controller.start()
-    wait_until(lambda: all(node.get_metric("recorded_stream_ends") == 1 for node in cluster.controllers))
+    wait_until(lambda: all(find_stored_end(cluster, node, 1) == 3 for node in cluster.controllers))

@@ -6,6 +6,7 @@ import pytest
 
 from cluster import wait_until
 from python_client_support import Stream, client, create_client, run_test
+from wire_client import find_stored_end
 
 LAST_FRAME_COUNT = 5
 
@@ -58,7 +59,7 @@ def test_end_is_not_confirmed_by_a_primary_that_cannot_store_it(cluster):
             assert not finish_task.done() or stream.get_relay() is not primary
             primary.kill()
             await finish_task
-        wait_until(lambda: all(node.get_metric("recorded_stream_ends") == 1 for node in cluster.controllers))
+        wait_until(lambda: all(find_stored_end(cluster, node, 1) for node in cluster.controllers))
     run_test(inject_faults())
 
 
@@ -71,7 +72,7 @@ def test_finish_succeeds_if_only_the_confirmation_is_lost(start_cluster):
         async with end_stream(cluster) as stream:
             stream.publisher._link._on_message = lambda _: None
             finish_task = asyncio.create_task(stream.publisher.finish())
-            await asyncio.to_thread(wait_until, lambda: leader.get_metric("recorded_stream_ends") == 1)
+            await asyncio.to_thread(wait_until, lambda: find_stored_end(cluster, leader, 1))
             addresses = client.messages.get_addresses(stream.publisher._placement)
             relays = [relay for relay in cluster.relays if relay.address in addresses]
             for relay in relays:

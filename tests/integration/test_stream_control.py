@@ -3,6 +3,7 @@ import subprocess
 
 from cluster import wait_until
 from controller_support import list_admin_records, start_admitted_publisher
+from wire_client import find_stored_end
 
 
 def start_subscriber(cluster, *arguments):
@@ -68,4 +69,4 @@ def test_relay_stores_an_unconfirmed_end_after_everything_has_restarted(cluster)
     for node in cluster.stores[:2] + nodes:
         node.start()
     wait_until(lambda: not has_saved_end(cluster), 60)
-    assert cluster.find_leader().get_metric("recorded_stream_ends") == 1
+    wait_until(lambda: find_stored_end(cluster, cluster.controllers[0], 1) == 60)

@@ -20,7 +20,7 @@ OUTPUT_HEADER = struct.Struct("<QQQIIHHBBH")
 MESSAGE_TYPES = {
     "Error": 0x0001, "PublishOpen": 0x0103, "PublishUpdate": 0x0104, "InputFrame": 0x0105,
     "PublishEnd": 0x0108, "Subscribe": 0x0109, "SubscriptionUpdate": 0x010b, "OutputFrame": 0x010c,
-    "AdmitRequest": 0x0401, "PlacementResponse": 0x0404}
+    "AdmitRequest": 0x0401, "LocateRequest": 0x0403, "PlacementResponse": 0x0404}
 BLACK_REASONS = ("deadline", "unverified", "no_worker", "invalid_input", "no_lease", "no_face",
                  "stale_health", "shed", "rate_limited", "forced", "expired", "not_retained")
 FRAME_RATE = 30
@@ -251,3 +251,14 @@ class Stream:
         outputs = self.outputs[first_sequence:]
         assert [(output.sequence, output.black_reason) for output in outputs if output.black_reason] == []
         assert max(output.arrival_time - self.send_times[output.sequence] for output in outputs) < 1
+
+
+def find_stored_end(cluster, controller, creator):
+    """Return the frame count of the creator's first stream, or None unless `controller` answers with it."""
+    with contextlib.suppress(ServerError, OSError), \
+            contextlib.closing(Connection(cluster, controller.address)) as connection:
+        connection.send_proto("LocateRequest", token=cluster.issue_token("subscribe", creator),
+                              creator_id=creator, previous_stream_id=1)
+        placement = connection.receive_message("PlacementResponse").placement
+        return placement.end_sequence if placement.HasField("end_sequence") else None
+    return None

@@ -14,7 +14,7 @@ check_model() {
   [[ $expected_outcome == fail ]] || optimization=-O1
   spin "$@" -a "$model_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=4096 -o verifier pan.c
-  ./verifier -w22 -m100000 >output.txt
+  ./verifier -w22 -m1000000 >output.txt
   if grep -qE 'assertion violated +[!(]' output.txt; then
     outcome=fail
   elif grep -q 'errors: 0' output.txt && ! grep -qE 'Search not completed|too small' output.txt; then

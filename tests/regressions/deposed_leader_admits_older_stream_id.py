@@ -2,9 +2,9 @@
 the later one.
 
 A partition separates the leader, one follower and half of the relays from the store's majority and the third
-controller. The other relays still reach that follower. The creator goes live through the new leader, and 10 s
-later from a second device through the deposed one. The script fails if the second stream gets a smaller ID,
-or if the first one is visible after the partition.
+controller. That controller and the other relays still reach the follower. The creator goes live through the new
+leader, and 10 s later from a second device through the deposed one. The script fails if the second stream
+gets a smaller ID, or if the first one is visible after the partition.
 --control: the follower is on the new leader's side, so the deposed leader refuses, and the second device asks
 the others.
 """
@@ -36,8 +36,8 @@ def main():
             [] if IS_CONTROL else followers[:1]
         )
         pairs = create_pairs(site, [name for name in cluster.commands if name not in site])
-        # The new leader admits a stream only to relays that reach a majority of the controllers.
-        intact_pairs = create_pairs(followers[:1], ["relay-2", "relay-3"])
+        # A stream needs its record on a majority of the controllers, and relays that reach those.
+        intact_pairs = create_pairs(followers[:1], ["relay-2", "relay-3", followers[1]])
         cluster.set_blocked_pairs([pair for pair in pairs if pair not in intact_pairs])
         new_leader = wait_until(
             lambda: next((name for name in followers if cluster.get_metrics(name).get("is_leader")), None),

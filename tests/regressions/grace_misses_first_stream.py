@@ -37,14 +37,13 @@ asyncio.run(main(*sys.argv[1:]))
 def main():
     with create_cluster() as cluster:
         wait_for_admission(cluster)
-        leader = cluster.find_leader()
-        refusal_count = count_locate_refusals(cluster, leader)
+        refusal_count = count_locate_refusals(cluster)
         path = cluster.directory / "output.json"
         subscriber = start_command(
             cluster, "subscribe", "--creator", 1, "--wait", 30, "--grace", 9, "--format", "json",
             "--output", path,
         )
-        wait_until(lambda: count_locate_refusals(cluster, leader) >= refusal_count + 2, 20, "two refusals")
+        wait_until(lambda: count_locate_refusals(cluster) >= refusal_count + 2, 20, "two refusals")
         if IS_EMPTY_CASE:
             run_checked(cluster, "publish", "--creator", 1, "--synthetic", "--frames", 30)
             publisher = start_python(IDLE_PUBLISHER, cluster.config_path, cluster.create_token("publish", 1))

@@ -4,12 +4,13 @@ The relays of a stream are cut off from the leader only, and the creator goes li
 both streams still emit verified frames 15 to 30 s after the newer one was opened. --control: no partition.
 
 --cut=controllers: those relays and a third are cut off from every controller, but not from their lease group.
+The older stream may then continue while the newer one is black, and the newer one must be shown afterwards.
 """
 
 import time
 
 from harness.case import run_main
-from harness.clock import get_time
+from harness.clock import get_time, wait_until
 from harness.cluster import LocalCluster, create_pairs
 from harness.environment import IS_CONTROL, get_option
 from harness.faces import register_face
@@ -18,7 +19,7 @@ from harness.outcome import require_condition
 from harness.streams import RecordedPublisher, RecordedSubscriber
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=50), Variant("--cut=controllers", seconds=50, xfail="strict")]
+VARIANTS = [Variant(seconds=50), Variant("--cut=controllers", seconds=50)]
 CUT = "none" if IS_CONTROL else get_option("cut", "leader")
 
 
@@ -50,6 +51,8 @@ def main():
         cluster.set_blocked_pairs([])
         heal_time = get_time()
         old_publisher.thread.join(20)
+        if CUT == "controllers":
+            wait_until(lambda: new_subscriber.count_outcomes(heal_time, get_time())["face"], 20, "the newer stream")
         print(
             f"15 to 30 s after the opening: stream {old_publisher.stream_id} {dict(old_counts)}, "
             f"stream {new_publisher.stream_id} "
@@ -57,10 +60,10 @@ def main():
             f"{(old_publisher.end_time or get_time()) - heal_time:.1f} s after the end of the partition"
         )
         require_condition(
-            new_counts["face"] and old_subscriber.count_outcomes(0, open_time)["face"],
+            (new_counts["face"] or CUT == "controllers") and old_subscriber.count_outcomes(0, open_time)["face"],
             "a stream had no verified frame",
         )
-        return old_counts["face"] > 0
+        return old_counts["face"] > 0 and new_counts["face"] > 0
 
 
 if __name__ == "__main__":

@@ -29,14 +29,14 @@ def main():
     with LocalCluster(3, 2, prepare_directory=add_store_proxies) as cluster:
         write_empty_batches(cluster)
         wait_for_admission(cluster)
-        leader, controllers = cluster.find_leader(), cluster.list_nodes("controller")
-        refusal_count = count_locate_refusals(cluster, leader)
+        controllers = cluster.list_nodes("controller")
+        refusal_count = count_locate_refusals(cluster)
         path = cluster.directory / "output.json"
         subscriber = start_command(
             cluster, "subscribe", "--creator", 1, "--wait", 60, "--grace", 3, "--format", "json",
             "--output", path,
         )
-        wait_until(lambda: count_locate_refusals(cluster, leader) >= refusal_count + 2, 20, "two refusals")
+        wait_until(lambda: count_locate_refusals(cluster) >= refusal_count + 2, 20, "two refusals")
         subscriber.send_signal(signal.SIGSTOP)
         run_checked(cluster, "publish", "--creator", 1, "--synthetic", "--frames", 30)
         publisher = start_publisher(cluster, 1)

@@ -16,9 +16,15 @@ from harness.faces import register_face
 from harness.operations import erase_state, kill_nodes, start_nodes, sum_metric
 from harness.outcome import require_condition
 from harness.variant import Variant
+from harness.wire import LOCATE_REQUEST, Fixed64, request_placement
 
 VARIANTS = [Variant(seconds=25), Variant("--end=pending", seconds=25)]
 IS_END_PENDING = get_option("end", "") == "pending"
+
+
+def has_stored_end(cluster):
+    fields = {2: cluster.create_token("subscribe", 1), 3: Fixed64(1), 6: Fixed64(1)}
+    return request_placement(cluster, LOCATE_REQUEST, fields, timeout=5).frame_count is not None
 
 
 def main():
@@ -56,7 +62,7 @@ def main():
         kill_nodes(cluster, cluster.list_nodes("relay") + controllers)
         start_nodes(cluster, controllers)
         try:
-            wait_until(lambda: sum_metric(cluster, controllers[0], "recorded_stream_ends"), 10, "an end")
+            wait_until(lambda: has_stored_end(cluster), 10, "an end")
         except TimeoutError:
             return publisher.returncode == 0
         return False

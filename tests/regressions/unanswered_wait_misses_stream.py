@@ -16,7 +16,7 @@ from harness.operations import run_checked, wait_for_admission
 from harness.processes import wait_for_exit
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=30, xfail="intermittent")]
+VARIANTS = [Variant(seconds=30)]
 
 
 def main():

@@ -1,7 +1,8 @@
 """A stream whose viewer was told STREAM_REPLACED goes live again if the store was down at its replacement.
 
 A publisher is suspended. A second one gets a grant, opens it after the store has lost its quorum, and
-vanishes. The leader restarts, the store returns, and the first publisher continues.
+vanishes. The leader restarts, the store returns, and the first publisher continues. It may do so only if its
+viewer was not told STREAM_REPLACED.
 --restart-all: every controller restarts.
 --control: the store keeps its quorum.
 """
@@ -43,8 +44,6 @@ def main():
         time.sleep(3)  # The remaining member could otherwise keep the write, and commit it later.
         with open_publisher(cluster, grant.primary, grant, token):
             time.sleep(2)
-        viewer_message = viewer.wait_for_exit(10)[1].splitlines()[-1]
-        require_condition("STREAM_REPLACED" in viewer_message, f"the viewer printed {viewer_message!r}")
         time.sleep(20)
         cluster.terminate_nodes(controllers)
         start_nodes(cluster, stores + controllers)
@@ -56,11 +55,14 @@ def main():
             "subscribe", "--creator", 1, "--format", "json", "--frames", 30, "--wait", 0, timeout=90
         )
         exit_code, messages = wait_for_exit(publisher, 30)
+        viewer_message = viewer.wait_for_exit(30)[1].splitlines()[-1]
         print(
             f"first viewer: {viewer_message!r}; a new viewer got {result.stdout.count('verified')} verified "
             f"frames; first publisher: exit code {exit_code}, {messages.splitlines()[-1]!r}"
         )
-        return "verified" in result.stdout
+        is_replaced = "STREAM_REPLACED" in viewer_message
+        require_condition(is_replaced or not IS_CONTROL, "the first stream was not replaced")
+        return is_replaced and "verified" in result.stdout
 
 
 if __name__ == "__main__":

@@ -26,12 +26,12 @@ def count_missed_streams(cluster, creators):
     leader = cluster.find_leader()
     subscribers = []
     for creator in creators:
-        refusal_count = count_locate_refusals(cluster, leader)
+        refusal_count = count_locate_refusals(cluster)
         subscribers.append(
             start_command(cluster, "subscribe", "--creator", creator, "--format", "json", "--wait", 8)
         )
         wait_until(
-            lambda: count_locate_refusals(cluster, leader) >= refusal_count + 3, 20, "three refusals"
+            lambda: count_locate_refusals(cluster) >= refusal_count + 3, 20, "three refusals"
         )
         if not IS_RACE_CASE:
             subscribers[-1].send_signal(signal.SIGSTOP)

@@ -91,6 +91,7 @@ RandomizedRun::RandomizedRun(std::uint64_t seed)
   network_.set_send_interceptor(
       [this](const SimulatedRuntime& sender, const SimulatedRuntime& receiver, Message& message) {
         quarantine_checker_.observe_send(sender, receiver, message);
+        succession_checker_.observe_message(message);
         return !interceptor_ || interceptor_(sender, receiver, message);
       });
 }
@@ -139,6 +140,7 @@ void RandomizedRun::start_load() {
   }
   for (SimulatedCreator& creator : steady_creators_) {
     creator.set_publishing(true);
+    succession_checker_.follow_creator(creator.get_environment().creator);
   }
 }
 
@@ -259,9 +261,16 @@ bool RandomizedRun::wait_until(const std::function<bool()>& condition, Duration 
   return true;
 }
 
+bool RandomizedRun::must_wait_for_predecessor(SimulatedCreator& creator) {
+  return cluster_.awaits_record(creator.get_environment().creator) &&
+         count_mandatory_waits(cluster_).fence_count > kControllerMinorityCount;
+}
+
 bool RandomizedRun::wait_until_live() {
   const auto find_offline = [this] {
-    return std::ranges::find_if_not(steady_creators_, &SimulatedCreator::is_live);
+    return std::ranges::find_if(steady_creators_, [this](SimulatedCreator& creator) {
+      return !creator.is_live() && !must_wait_for_predecessor(creator);
+    });
   };
   return wait_until([&] { return find_offline() == steady_creators_.end(); }, kClientTimeout,
                     [&] { return "a creator is not live: " + find_offline()->format_state(); });
@@ -499,8 +508,8 @@ void RandomizedRun::wait_until_settled() {
 void RandomizedRun::check_visibility(const std::string& situation) {
   const TimePoint deadline = network_.now() + kMaxRecoveryTime;
   network_.run_until(deadline + kLivenessWindow);
-  const auto creator = std::ranges::find_if(steady_creators_, [&](const SimulatedCreator& candidate) {
-    return candidate.is_impaired_since(deadline);
+  const auto creator = std::ranges::find_if(steady_creators_, [&](SimulatedCreator& candidate) {
+    return candidate.is_impaired_since(deadline) && !must_wait_for_predecessor(candidate);
   });
   if (creator == steady_creators_.end()) {
     return;

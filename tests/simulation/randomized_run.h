@@ -10,6 +10,7 @@
 #include "simulation/quarantine_checker.h"
 #include "simulation/simulated_administrator.h"
 #include "simulation/simulated_creator.h"
+#include "simulation/succession_checker.h"
 
 namespace privacy_relay::simulation {
 
@@ -77,6 +78,8 @@ class RandomizedRun {
   void wait_for_lost_relays(std::uint32_t MandatoryWaits::*count, std::uint32_t max_count);
   // Waits while the pool is full after the loss of a relay with its disk.
   void wait_for_lost_reservations();
+  // True if the creator's new stream must wait, because lost relays could still show its predecessor.
+  [[nodiscard]] bool must_wait_for_predecessor(SimulatedCreator& creator);
   void drain_relay(std::uint32_t index);
   bool wait_until_ready();
   void wait_until_settled();
@@ -89,6 +92,7 @@ class RandomizedRun {
   SimulatedCluster cluster_;
   SimulatedFaceClient faces_{cluster_};
   ViolationLog violations_;
+  SuccessionChecker succession_checker_{cluster_, violations_};
   QuarantineChecker quarantine_checker_{network_, violations_};
   AdmissionChecker admission_checker_{cluster_, scenario_, violations_};
   SimulatedNetwork::SendInterceptor interceptor_;

@@ -115,6 +115,16 @@ const controller::Controller* SimulatedCluster::find_leader() const {
   return leader;
 }
 
+bool SimulatedCluster::awaits_record(CreatorId creator) const {
+  const controller::Controller* leader = find_leader();
+  return leader != nullptr &&
+         std::ranges::any_of(leader->list_streams({}, SIZE_MAX),
+                             [creator](const controller::StreamSummary& stream) {
+                               return CreatorId{stream.assignment.placement().creator_id()} == creator &&
+                                      stream.assignment.awaits_record();
+                             });
+}
+
 bool SimulatedCluster::has_reservation(CreatorId creator) const {
   const auto is_of_creator = [creator](const controller::StreamSummary& stream) {
     return CreatorId{stream.assignment.placement().creator_id()} == creator;
@@ -162,6 +172,7 @@ void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
       node.state_file = std::make_shared<MemoryStateFile>(node.address, ++last_disk_id_);
     }
     options.state_file = node.state_file;
+    options.audit_sink = frame_sink_.on_frame ? &frame_sink_ : nullptr;
     node.relay = std::make_unique<relay::Relay>(
         runtime, options, verify::create_verifiers(config_.verifier, config_.transforms), authorizer_,
         metrics_.with_label("node", runtime.get_name()));

@@ -11,6 +11,7 @@
 #include "app/bench/random.h"
 #include "app/bench/scenario.h"
 #include "controller/controller.h"
+#include "relay/audit/sink.h"
 #include "relay/stream/relay.h"
 #include "simulation/cluster_layout.h"
 #include "support/memory_state_file.h"
@@ -55,6 +56,10 @@ class SimulatedCluster {
   SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config,
                    ClusterLayout layout);
 
+  // `on_frame` gets the audit record of each frame that a relay emits. Call it before the relays start.
+  void set_frame_observer(std::function<void(const audit::Record&)> on_frame) {
+    frame_sink_.on_frame = std::move(on_frame);
+  }
   // Starts every relay and worker. Returns false unless all become ready.
   [[nodiscard]] bool start_data_plane();
   // True if every relay is ready, and a leader sees every worker as healthy.
@@ -99,6 +104,8 @@ class SimulatedCluster {
   [[nodiscard]] const controller::Controller* find_leader() const;
   // True if a controller reserves capacity for a stream of `creator`.
   [[nodiscard]] bool has_reservation(CreatorId creator) const;
+  // True if the leader has a stream of `creator` that waits for the confirmation of its record.
+  [[nodiscard]] bool awaits_record(CreatorId creator) const;
   [[nodiscard]] MemoryStoreBackend& get_store() { return store_; }
   [[nodiscard]] const bench::Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] const ClusterLayout& get_layout() const { return layout_; }
@@ -112,6 +119,12 @@ class SimulatedCluster {
   [[nodiscard]] const Metrics& get_metrics() const { return metrics_; }
 
  private:
+  struct FrameSink : audit::Sink {
+    void append_record(audit::Record& record) override { on_frame(record); }
+    void append_event(audit::Record& /*event*/) override {}
+    std::function<void(const audit::Record&)> on_frame;
+  };
+
   void start_process(NodeId id) { start_process(id, get_node(id)); }
   void start_process(NodeId id, SimulatedNode& node);
   static void destroy_process(SimulatedNode& node);
@@ -127,6 +140,7 @@ class SimulatedCluster {
   MemoryStoreBackend store_;
   PermissiveAuthorizer authorizer_;
   Metrics metrics_;
+  FrameSink frame_sink_;
   std::array<std::vector<SimulatedNode>, 3> nodes_;           // By NodeKind.
   std::map<std::uint32_t, SimulatedNode> successors_;         // Of reuse_address(), by relay index.
   std::multimap<std::uint32_t, SimulatedNode> added_relays_;  // Of add_relay(), by relay index.

@@ -18,6 +18,7 @@ enum class Property : std::uint8_t {
   kRegistration,
   kAdmission,
   kOverride,
+  kSuccession,
   kStandby,
   kWriteLatency,
   kRecovery,
@@ -25,8 +26,8 @@ enum class Property : std::uint8_t {
 };
 
 inline constexpr auto kPropertyNames = std::to_array<std::string_view>(
-    {"P1 no leak", "P2 order", "P3 quarantine", "P4 registration", "P5 admission", "force-black", "standby",
-     "write latency", "recovery", "liveness"});
+    {"P1 no leak", "P2 order", "P3 quarantine", "P4 registration", "P5 admission", "force-black",
+     "stream succession", "standby", "write latency", "recovery", "liveness"});
 
 // Keeps the first violation of each property; later ones usually have the same cause.
 class ViolationLog {

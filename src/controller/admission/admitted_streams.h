@@ -7,15 +7,9 @@
 #include <vector>
 
 #include "controller/admission/relay_allocations.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::controller {
-
-// A stream ID or generation is the leader's term followed by a counter, so both increase across leaders.
-inline constexpr unsigned kTermShift = 40;
-
-[[nodiscard]] constexpr std::uint64_t get_admission_term(StreamId stream) {
-  return to_integer(stream) >> kTermShift;
-}
 
 struct AdmittedStream {
   // What one relay of the pair knows of the stream.
@@ -42,6 +36,9 @@ struct AdmittedStream {
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
   bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
+  bool is_withheld = false;  // Likewise, until its record has been read or written.
+  bool was_opened = false;   // A relay has reported an epoch, also one of a publisher that has left.
+  bool is_recorded = false;  // It is the open stream of its creator's record.
   // The RelayAllocation::index of each relay in a recent ResumeRequest.unusable_relays.
   std::vector<std::uint32_t> unusable_relay_indexes;
   Duration unusable_list_duration = 60s;  // It doubles with each expiry.

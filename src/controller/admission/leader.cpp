@@ -22,15 +22,18 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
     : runtime_(context.runtime),
       term_(term),
       health_(context.health),
-      ends_(context.ends),
+      is_sole_leader_(context.is_sole_leader),
       ticket_key_(context.ticket_key),
       announced_at_(runtime_.now()),
+      has_stream_records_(term.has_stream_records),
       last_stream_id_(term.number << kTermShift),
       lease_holders_(runtime_, context.store, context.registry_options),
-      ledger_(runtime_, context.store, ends_, term.number),
       installer_(runtime_, term.number, table_),
-      reconciler_(runtime_, term.number, table_, allocations_, installer_, context.ends, ledger_,
-                  lease_holders_, metrics),
+      lifetimes_(
+          {runtime_, context.records, table_, allocations_, installer_, lease_holders_, is_sole_leader_},
+          term.number),
+      reconciler_(runtime_, term.number, table_, allocations_, installer_, lifetimes_, lease_holders_,
+                  metrics),
       movement_(
           runtime_, table_, allocations_, installer_, [this](const RelayMember& node) { announce_to(node); },
           metrics),
@@ -39,6 +42,14 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
       tick_timer_(runtime_, PoolAdmission::kTickPeriod, [this] { on_tick(); }),
       slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }) {
+  if (has_stream_records_) {
+    lifetimes_.finish_import();
+  } else {
+    const registry::LocalRecord* local_record = context.registry_options.local_record;
+    import_.emplace(
+        runtime_, context.store, context.records,
+        local_record != nullptr ? local_record->get_initial_state().state.unstored_replacements() : "");
+  }
   for (auto& [address, node] : health_.get_membership().relays) {
     register_relay(node);
     unannounced_relays_.push_back(address);
@@ -86,9 +97,10 @@ void Leader::on_tick() {
     is_rebuilt_ = true;
     pool_.finish_rebuild();
     movement_.finish_rebuild();
-    ledger_.start_resume_period();
+    lifetimes_.finish_rebuild();
     spdlog::info("rebuilt {} streams from the relays' inventories", table_.get_streams().size());
   }
+  check_import();
   reconciler_.repair_streams();
   while (const std::optional<StreamId> id = pool_.take_due_stream()) {
     if (AdmittedStream* stream = table_.find_stream(*id)) {
@@ -106,10 +118,21 @@ void Leader::on_tick() {
   }
 }
 
+void Leader::check_import() {
+  const auto is_adopted = [this](const auto& entry) {
+    return entry.second.is_recorded || entry.second.epoch == 0 ||
+           get_admission_term(entry.first) == term_.number;
+  };
+  if (import_ && import_->is_complete() && std::ranges::all_of(table_.get_streams(), is_adopted)) {
+    import_.reset();
+    has_stream_records_ = true;
+    lifetimes_.finish_import();
+  }
+}
+
 void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
   reconciler_.check_standbys();
-  reconciler_.expire_removed_streams();
   movement_.expire_unusable_lists();
   if (is_rebuilt_ && pool_.is_capacity_known()) {
     reconciler_.expire_orphans();

@@ -9,6 +9,7 @@
 #include "controller/admission/stream_movement.h"
 #include "controller/election.h"
 #include "controller/membership/health_monitor.h"
+#include "controller/streams/end_log_import.h"
 #include "foundation/base/request_quotas.h"
 
 namespace privacy_relay::controller {
@@ -28,7 +29,8 @@ class Leader {
     const registry::RegistryOptions& registry_options;
     HealthMonitor& health;
     PoolCapacity& capacity;
-    StreamEndLog& ends;
+    StreamRecords& records;
+    std::function<bool()> is_sole_leader;  // See Election.
     std::string ticket_key;
   };
 
@@ -47,19 +49,33 @@ class Leader {
 
   // Returns the error with which admit_stream() would refuse the request now, if the pool is its cause.
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
-  // The requests must be valid and authorized.
-  void admit_stream(const wire::AdmitRequest& request, const Reply& reply);
-  void resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply);
+  // The requests must be valid and authorized. `record` is the creator's.
+  void admit_stream(const wire::AdmitRequest& request, const wire::StreamRecord& record, const Reply& reply);
+  // Requires has_stream().
+  void resume_stream(StreamId id, const Reply& reply);
+  // For a stream that `record` has not closed.
+  void readmit_stream(const wire::TicketContent& ticket, Credential credential,
+                      const wire::StreamRecord& record, const Reply& reply);
   // Call it before resume_stream(), which then replaces a listed standby. A listed primary hands over.
   void record_unusable_relays(const wire::TicketContent& ticket, const wire::ResumeRequest& request);
-  // Releases a stream whose frame count has become known, if it is still admitted.
-  void end_stream(StreamId id);
-  // A new leader may have adopted them before it read their replacement from the store.
-  void remove_replaced_streams(CreatorId creator);
-  void locate_stream(CreatorId creator, StreamId followed_stream, Credential credential, const Reply& reply);
-  // The oldest ended stream that `request` asks for, or 0. See LocateRequest.previous_stream_id.
-  [[nodiscard]] StreamId find_missed_stream(const wire::LocateRequest& request) const;
-  [[nodiscard]] StreamId get_last_stream_id() const { return StreamId{last_stream_id_}; }
+
+  // See StreamRecords::Observer.
+  void handle_record_change(CreatorId creator) { lifetimes_.reconcile_creator(creator); }
+  void check_confirmations() { lifetimes_.check_confirmations(); }
+  // False while streams that an earlier release has admitted may be missing from the records.
+  [[nodiscard]] bool has_stream_records() const { return has_stream_records_; }
+
+  // True if stream `id` of `creator` is admitted or, without `id`, any of its streams.
+  [[nodiscard]] bool has_stream(CreatorId creator, std::optional<StreamId> id = std::nullopt) const;
+  // Requires has_stream().
+  [[nodiscard]] wire::PlacementResponse locate_stream(StreamId id);
+  // For a new subscriber. `open_stream` is that of the record. It may be 0 only if has_stream().
+  [[nodiscard]] wire::PlacementResponse locate_newest_stream(CreatorId creator, StreamId open_stream);
+  // For a stream that the record has not closed, and that may not be admitted.
+  [[nodiscard]] wire::PlacementResponse locate_absent_stream(CreatorId creator, StreamId id,
+                                                             bool is_recorded);
+  // Returns the last placement of a stream while its relays may still have its last frames, or null.
+  [[nodiscard]] const wire::Placement* find_released_placement(CreatorId creator, StreamId id);
 
   [[nodiscard]] const PoolAdmission& get_pool() const { return pool_; }
   void fill_status(ControllerStatus& status) const;
@@ -73,11 +89,10 @@ class Leader {
   void announce_election();
   [[nodiscard]] bool has_all_inventories();
   [[nodiscard]] bool may_be_outdated(StreamId requested_stream) const;
-  // True if stream `id`, which is not admitted, may resume or may be on an unreachable relay. An `id` of 0
-  // stands for any stream of `creator`.
-  [[nodiscard]] bool may_continue(CreatorId creator, StreamId id) const;
-  // Returns the newer stream of `creator` that keeps stream `id`, which is not admitted, from resuming.
-  [[nodiscard]] AdmittedStream* find_replacement(CreatorId creator, StreamId id) const;
+  void check_import();
+  [[nodiscard]] std::optional<wire::Error> find_readmission_refusal(const wire::TicketContent& ticket,
+                                                                    Credential credential,
+                                                                    const wire::StreamRecord& record);
   [[nodiscard]] StreamRoom estimate_room() const;
   void announce_to(const RelayMember& node);
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
@@ -86,18 +101,20 @@ class Leader {
   Runtime& runtime_;
   Election::Term term_;
   HealthMonitor& health_;
-  const StreamEndLog& ends_;
+  std::function<bool()> is_sole_leader_;
   std::string ticket_key_;
   std::vector<std::string> unannounced_relays_;  // Addresses of relays that do not know this term yet.
   TimePoint announced_at_;
   bool is_rebuilt_ = false;
+  bool has_stream_records_;
   std::uint64_t last_stream_id_;
 
   registry::LeaseHolders lease_holders_;
-  StreamLedger ledger_;
+  std::optional<EndLogImport> import_;  // Until has_stream_records_.
   AdmittedStreams table_;
   RelayAllocations allocations_;
   StreamInstaller installer_;
+  StreamLifetimes lifetimes_;
   PlacementReconciler reconciler_;
   StreamMovement movement_;
   PoolAdmission pool_;

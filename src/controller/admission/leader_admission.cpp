@@ -1,4 +1,4 @@
-// How the leader answers admit, resume and end requests.
+// How the leader answers admit and resume requests.
 #include <fmt/format.h>
 
 #include "controller/admission/leader.h"
@@ -22,6 +22,15 @@ bool is_shortage_provisional(RelayPair pair) {
          is_limit_rising(pair.standby);
 }
 
+wire::Error make_unrecorded_opening_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the opening of the creator's newest stream is not stored yet");
+}
+
+// A further stream of the creator would take the place of that successor.
+bool has_opened_successor(const CreatorStreams& streams) {
+  return streams.successor != nullptr && streams.successor->epoch > 0;
+}
+
 // `request` is an AdmitRequest or a TicketContent.
 template <typename Request>
 wire::Assignment create_assignment(std::uint64_t stream_id, const Request& request) {
@@ -35,12 +44,9 @@ wire::Assignment create_assignment(std::uint64_t stream_id, const Request& reque
   return assignment;
 }
 
-// True if `stream` is a second, unopened grant of the request that `ticket` answers. A client chooses its
-// request_id, so the rates must match too: the ticket takes over the capacity of `stream`.
+// True if `stream` is a second, unopened grant of the request that `ticket` answers.
 bool is_duplicate_grant(const AdmittedStream& stream, const wire::TicketContent& ticket) {
-  return stream.is_grant_of(ticket.request_id()) && stream.epoch == 0 &&
-         stream.assignment.frames_per_second() == ticket.frames_per_second() &&
-         stream.assignment.bytes_per_second() == ticket.bytes_per_second();
+  return stream.is_grant_of(ticket.request_id()) && stream.epoch == 0 && !stream.is_recorded;
 }
 
 }  // namespace
@@ -54,8 +60,10 @@ void Leader::record_unusable_relays(const wire::TicketContent& ticket, const wir
                                    grant_quotas_.get_limiter(ticket.creator_id(), runtime_.now()));
 }
 
-void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply) {
-  const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
+void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamRecord& record,
+                          const Reply& reply) {
+  const CreatorId creator{request.creator_id()};
+  const CreatorStreams streams = table_.get_creator_streams(creator);
   AdmittedStream* granted = streams.find_stream(
       [&](const AdmittedStream& stream) { return stream.is_grant_of(request.request_id()); });
   if (is_rebuilt_ && granted != nullptr) {
@@ -64,6 +72,10 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
   }
   if (const std::optional<wire::Error> error = find_pool_refusal(request)) {
     send_refusal(reply, *error);
+    return;
+  }
+  if (has_opened_successor(streams)) {
+    send_refusal(reply, make_unrecorded_opening_error());
     return;
   }
   RateLimiter& quota = grant_quotas_.get_limiter(request.creator_id(), runtime_.now());
@@ -101,109 +113,99 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const Reply& reply)
                                                      load.frames_per_second, load.bytes_per_second)));
   } else {
     quota.consume_tokens(1, 0);
-    wire::Assignment assignment = create_assignment(++last_stream_id_, request);
-    const bool is_deferred =
-        previous == nullptr && pool_.defer_stream(StreamId{last_stream_id_}, load.frames_per_second);
+    // An earlier leader may have recorded its grant of this request.
+    const StreamId open_id = get_open_stream(record);
+    const bool is_retry = open_id != StreamId{} && request.request_id() != 0 &&
+                          record.request_id() == request.request_id() && !has_stream(creator, open_id) &&
+                          lifetimes_.may_resume(creator, open_id);
+    const StreamId id = is_retry ? open_id : StreamId{++last_stream_id_};
+    wire::Assignment assignment = create_assignment(to_integer(id), request);
+    assignment.set_may_be_opened(is_retry);
+    const bool is_deferred = previous == nullptr && pool_.defer_stream(id, load.frames_per_second);
     create_stream(std::move(assignment), pair, is_deferred, reply);
   }
 }
 
-void Leader::resume_stream(const wire::TicketContent& ticket, Credential credential, const Reply& reply) {
+void Leader::resume_stream(StreamId id, const Reply& reply) {
   if (!is_rebuilt_) {
     send_refusal(reply, make_rebuilding_error());
     return;
   }
+  AdmittedStream& stream = *table_.find_stream(id);
+  reconciler_.resume_stream(stream);
+  installer_.renew_generation(stream);
+  reply_when_installed(stream, reply);
+}
+
+std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketContent& ticket,
+                                                            Credential credential,
+                                                            const wire::StreamRecord& record) {
   const StreamId id{ticket.stream_id()};
-  if (AdmittedStream* stream = table_.find_stream(id)) {
-    reconciler_.resume_stream(*stream);
-    installer_.renew_generation(*stream);
-    reply_when_installed(*stream, reply);
-    return;
+  const CreatorId creator{ticket.creator_id()};
+  if (!is_rebuilt_) {
+    return make_rebuilding_error();
   }
   if (may_be_outdated(id)) {
-    send_refusal(reply, make_outdated_error());
-    return;
+    return make_outdated_error();
   }
-  const CreatorId creator{ticket.creator_id()};
   const CreatorStreams streams = table_.get_creator_streams(creator);
-  // The ticket shows which of two grants the publisher has received.
-  AdmittedStream* duplicate =
-      streams.find_stream([&](const AdmittedStream& stream) { return is_duplicate_grant(stream, ticket); });
-  const bool has_duplicate = duplicate != nullptr;
-  const AdmittedStream* replacement = find_replacement(creator, id);
-  if (ends_.is_replaced(id, creator) || ends_.has_end_from(id, creator) ||
-      (replacement != nullptr && replacement != duplicate)) {
-    send_refusal(reply, make_replaced_error());
+  if (has_opened_successor(streams)) {
+    return make_unrecorded_opening_error();
+  }
+  if (get_open_stream(record) == id) {
+    if (!lifetimes_.may_resume(creator, id)) {
+      return make_retry_error(wire::UNAVAILABLE, "the leader cannot tell yet whether the stream has expired");
+    }
+    if (!pool_.has_room_to_resume(creator, ticket.frames_per_second())) {
+      return make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream");
+    }
+    return std::nullopt;
+  }
+  if (!has_stream_records_) {
+    return make_rebuilding_error();
+  }
+  // A grant that is not recorded has no age limit, so it needs everything that a new stream needs.
+  if (credential != Credential::kToken) {
+    return make_unknown_stream_error(creator, id);
+  }
+  wire::AdmitRequest request;
+  request.set_creator_id(ticket.creator_id());
+  request.set_frames_per_second(ticket.frames_per_second());
+  const std::optional<wire::Error> error = pool_.find_refusal(request);
+  return error ? std::optional(make_retry_error(wire::UNAVAILABLE, error->description())) : std::nullopt;
+}
+
+void Leader::readmit_stream(const wire::TicketContent& ticket, Credential credential,
+                            const wire::StreamRecord& record, const Reply& reply) {
+  const StreamId id{ticket.stream_id()};
+  const CreatorId creator{ticket.creator_id()};
+  if (has_stream(creator, id)) {
+    resume_stream(id, reply);
     return;
   }
-  // Only a stream that is known to be open outlives its token.
-  const StreamLedger::State state = ledger_.get_state(creator, id);
-  const bool may_resume = state == StreamLedger::State::kResumable ||
-                          (state == StreamLedger::State::kUnrecorded && credential == Credential::kToken);
-  if (!has_duplicate && !may_resume && !may_continue(creator, id) &&
-      ledger_.may_have_newer_stream(creator, id)) {
-    // After UNKNOWN_STREAM, the publisher of an unopened grant would start a stream that replaces the newer
-    // one.
-    send_refusal(reply, make_replaced_error());
-    return;
-  }
-  if (!has_duplicate && !may_resume) {
-    send_refusal(reply, may_continue(creator, id)
-                            ? make_retry_error(wire::UNAVAILABLE,
-                                               "the leader cannot tell yet whether the stream has expired")
-                            : make_unknown_stream_error(creator, id));
+  if (const std::optional<wire::Error> error = find_readmission_refusal(ticket, credential, record)) {
+    send_refusal(reply, *error);
     return;
   }
   const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
-  if (!has_duplicate && !pool_.has_room_to_resume(creator, load.frames_per_second)) {
-    send_refusal(reply,
-                 make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream"));
-    return;
-  }
   const RelayPair pair = allocations_.select_pair(load, ticket.zone());
   if (pair.primary == nullptr) {
     send_refusal(reply, make_no_relay_error());
     return;
   }
-  if (has_duplicate) {
-    reconciler_.remove_duplicate_grant(*duplicate);
+  if (!reconciler_.has_room_to_resume(*pair.primary, load)) {
+    send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "no relay has room to resume the stream"));
+    return;
+  }
+  // The ticket shows which of two grants the publisher has received.
+  if (AdmittedStream* duplicate = table_.get_creator_streams(creator).find_stream(
+          [&](const AdmittedStream& stream) { return is_duplicate_grant(stream, ticket); })) {
+    lifetimes_.release_stream(*duplicate);
   }
   pool_.record_resume(load.frames_per_second);
-  create_stream(create_assignment(ticket.stream_id(), ticket), pair, false, reply);
-}
-
-bool Leader::may_continue(CreatorId creator, StreamId id) const {
-  if (!ends_.is_loaded() ||
-      (get_admission_term(id) != term_.number && reconciler_.has_unreported_lease_holder())) {
-    return true;
-  }
-  if (id != StreamId{}) {
-    return ledger_.get_state(creator, id) != StreamLedger::State::kEnded;
-  }
-  return !ledger_.is_loaded() || ledger_.may_have_stream(creator, StreamId{last_stream_id_ + 1}) ||
-         pool_.get_unreported_frames_per_second() > 0;
-}
-
-AdmittedStream* Leader::find_replacement(CreatorId creator, StreamId id) const {
-  const bool requires_opened = id != StreamId{} && may_continue(creator, id);
-  return table_.get_creator_streams(creator).find_stream([&](const AdmittedStream& stream) {
-    return stream.get_id() > id && (stream.epoch > 0 || !requires_opened);
-  });
-}
-
-void Leader::end_stream(StreamId id) {
-  if (AdmittedStream* stream = table_.find_stream(id)) {
-    reconciler_.remove_stream(*stream, PlacementReconciler::Cause::kEnded);
-  }
-}
-
-void Leader::remove_replaced_streams(CreatorId creator) {
-  const auto is_replaced = [&](const AdmittedStream& stream) {
-    return ends_.is_replaced(stream.get_id(), creator);
-  };
-  while (AdmittedStream* stream = table_.get_creator_streams(creator).find_stream(is_replaced)) {
-    reconciler_.remove_stream(*stream, PlacementReconciler::Cause::kReplaced);
-  }
+  wire::Assignment assignment = create_assignment(ticket.stream_id(), ticket);
+  assignment.set_may_be_opened(get_open_stream(record) == id);
+  create_stream(std::move(assignment), pair, false, reply);
 }
 
 // A leader that is cut off from the cluster does not learn of its successor, but clients may still reach it.
@@ -221,11 +223,13 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
   const StreamId id{assignment.placement().stream_id()};
   assignment.set_publish_token(derive_stream_token(Action::kPublish, id, creator, ticket_key_));
   assignment.set_subscribe_token(derive_stream_token(Action::kSubscribe, id, creator, ticket_key_));
+  assignment.set_awaits_record(true);
   AdmittedStream& stream = table_.insert(assignment);
-  ledger_.record_admission(assignment.placement());
   stream.is_deferred = is_deferred;
+  stream.is_withheld = true;
   installer_.place_stream(stream, pair);
   reply_when_installed(stream, reply);
+  lifetimes_.reconcile_creator(creator);
 }
 
 void Leader::reply_when_installed(AdmittedStream& stream, const Reply& reply) {

@@ -19,6 +19,12 @@ inline void send_refusal(const PlacementReply& reply, const wire::Error& error) 
   reply(nullptr, &error);
 }
 
+[[nodiscard]] inline wire::PlacementResponse make_refusal(const wire::Error& error) {
+  wire::PlacementResponse response;
+  *response.mutable_error() = error;
+  return response;
+}
+
 // `code` is NO_CAPACITY or UNAVAILABLE.
 [[nodiscard]] inline wire::Error make_retry_error(wire::ErrorCode code, const std::string& description) {
   constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;
@@ -31,6 +37,18 @@ inline void send_refusal(const PlacementReply& reply, const wire::Error& error) 
 
 [[nodiscard]] inline wire::Error make_rebuilding_error() {
   return make_retry_error(wire::UNAVAILABLE, "the leader is collecting the relays' stream inventories");
+}
+
+[[nodiscard]] inline wire::Error make_not_leader_error() {
+  return make_error(wire::NOT_LEADER, "this controller is not the admission leader");
+}
+
+[[nodiscard]] inline wire::Error make_replaced_leader_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the leader reaches neither the store nor a follower");
+}
+
+[[nodiscard]] inline wire::Error make_unreadable_record_error() {
+  return make_retry_error(wire::UNAVAILABLE, "the creator's stream record cannot be read from the store");
 }
 
 [[nodiscard]] inline wire::Error make_outdated_error() {

@@ -10,14 +10,7 @@ namespace {
 constexpr std::size_t kMaxRepairCount = 125;
 // As long as a relay waits for an absent publisher.
 constexpr Duration kOrphanTimeout = 10s;
-// As long as a relay can keep its registry lease without the controllers, by default.
-constexpr Duration kOrphanReservationDuration = 180s;
-
-using Cause = PlacementReconciler::Cause;
-
-Cause get_timeout_cause(bool may_have_publisher) {
-  return may_have_publisher ? Cause::kTimedOut : Cause::kEnded;
-}
+constexpr Duration kOrphanReservationDuration = StreamLifetimes::kMaxOutageDuration;
 
 bool is_available(const RelayAllocation* relay) {
   return relay != nullptr && relay->is_available();
@@ -101,15 +94,14 @@ bool is_valid(const wire::Assignment& assignment) {
 
 PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
                                          RelayAllocations& allocations, StreamInstaller& installer,
-                                         StreamEndLog& ends, StreamLedger& ledger,
+                                         StreamLifetimes& lifetimes,
                                          const registry::LeaseHolders& lease_holders, const Metrics& metrics)
     : runtime_(runtime),
       term_(term),
       table_(table),
       allocations_(allocations),
       installer_(installer),
-      ends_(ends),
-      ledger_(ledger),
+      lifetimes_(lifetimes),
       lease_holders_(lease_holders),
       failover_counter_(metrics.add_counter("failovers_total", "Streams that moved to their standby.")),
       standby_replacement_counter_(
@@ -119,7 +111,6 @@ PlacementReconciler::PlacementReconciler(Runtime& runtime, std::uint64_t term, A
 
 void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory) {
   relay.has_inventory = true;
-  reported_relays_.insert(relay.endpoint.address());
   orphaned_loads_.erase(relay.endpoint.address());
   // The relay may have restarted. Whatever it does not list is sent again.
   for (const StreamId id : relay.streams) {
@@ -133,7 +124,15 @@ void PlacementReconciler::handle_inventory(RelayAllocation& relay, const wire::R
     }
     if (stream != nullptr) {
       repair_queue_.insert(stream->get_id());
-      apply_status(relay, *stream, status);
+      handle_stream_status(relay, *stream, status);
+    }
+  }
+  for (const StreamId id : relay.streams) {
+    AdmittedStream& stream = *table_.find_stream(id);
+    if (stream.is_disclosed && stream.relays.primary == &relay &&
+        stream.on_primary.confirmed_generation == 0) {
+      stream.assignment.set_may_be_opened(true);  // The primary has lost its state.
+      stream.on_standby.sent_generation = 0;
     }
   }
 }
@@ -146,7 +145,17 @@ void PlacementReconciler::handle_status(RelayAllocation& relay, const wire::Stre
     stream = adopt_stream(relay, status);
   }
   if (stream != nullptr) {
-    apply_status(relay, *stream, status);
+    handle_stream_status(relay, *stream, status);
+  }
+}
+
+void PlacementReconciler::handle_stream_status(RelayAllocation& relay, AdmittedStream& stream,
+                                               const wire::StreamStatus& status) {
+  const CreatorId creator = stream.get_creator();
+  const bool was_recorded = stream.is_recorded;
+  apply_status(relay, stream, status);
+  if (!was_recorded) {
+    lifetimes_.reconcile_creator(creator);
   }
 }
 
@@ -197,7 +206,7 @@ void PlacementReconciler::check_standbys() {
     if (is_available(next_standby)) {
       reserve_viewer_room(stream, *next_standby);
     }
-    if (!is_available(standby) || stream.is_deferred) {
+    if (!is_available(standby) || stream.is_deferred || stream.is_withheld) {
       continue;
     }
     stream.on_standby.faceless_check_count += stream.on_standby.has_face ? 0 : 1;
@@ -233,8 +242,7 @@ void PlacementReconciler::expire_orphans() {
       const OrphanedLoad initial_load{.expiry = entry->second + kOrphanReservationDuration};
       orphaned_loads_.try_emplace(stream->relays.primary->endpoint.address(), initial_load)
           .first->second.frames_per_second += stream->assignment.frames_per_second();
-      // A new leader has no epoch for a stream that only its standby has listed.
-      remove_stream(*stream, get_timeout_cause(stream->is_disclosed));
+      lifetimes_.release_stream(*stream);
     }
     entry = orphaned_since_.erase(entry);
   }
@@ -248,66 +256,33 @@ double PlacementReconciler::get_orphaned_frames_per_second() const {
   return total;
 }
 
-bool PlacementReconciler::is_relay_reachable(const std::string& address) const {
-  const auto entry = allocations_.get_all().find(address);
-  return entry != allocations_.get_all().end() && entry->second.is_synchronized() &&
-         entry->second.node->is_live;
-}
-
-void PlacementReconciler::expire_removed_streams() {
-  ended_streams_.expire_streams(runtime_.now());
-  const auto is_reachable = [this](const std::string& address) { return is_relay_reachable(address); };
-  // A publisher may have moved to a standby that the leader had already replaced, so any relay counts.
-  const auto& addresses = lease_holders_.get_addresses();
-  ledger_.expire_streams({is_reachable, !addresses || !std::ranges::all_of(*addresses, is_reachable)});
-}
-
-void PlacementReconciler::remove_stream(AdmittedStream& stream, Cause cause) {
-  const wire::Placement& placement = stream.assignment.placement();
-  ended_streams_.add_stream(runtime_.now(), placement);
-  std::vector<std::string> unreachable_relays;
-  for (const RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
-    if (relay != nullptr && !is_relay_reachable(relay->endpoint.address())) {
-      unreachable_relays.push_back(relay->endpoint.address());
-    }
-  }
-  const bool may_be_opened = stream.is_disclosed && stream.epoch == 0 && !unreachable_relays.empty();
-  if (cause == Cause::kTimedOut || may_be_opened) {
-    ledger_.record_timeout(placement, unreachable_relays);
-  } else {
-    ledger_.record_end(placement);
-  }
-  const wire::ReleaseReason reason =
-      ends_.contains(stream.get_id()) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED;
-  installer_.remove_stream(stream, cause == Cause::kReplaced ? wire::RELEASE_REPLACED : reason);
-}
-
-void PlacementReconciler::remove_duplicate_grant(AdmittedStream& stream) {
-  ledger_.record_end(stream.assignment.placement());
-  installer_.remove_stream(stream, wire::RELEASE_UNUSED);
-}
-
 void PlacementReconciler::release_successor(CreatorId creator) {
   if (AdmittedStream* successor = table_.get_creator_streams(creator).successor) {
-    remove_stream(*successor, Cause::kTimedOut);
+    lifetimes_.release_stream(*successor);
   }
 }
 
-void PlacementReconciler::record_opening(const wire::Placement& placement) {
-  ends_.add_replacement(StreamId{placement.stream_id()}, CreatorId{placement.creator_id()});
+void PlacementReconciler::release_duplicate_grant(const AdmittedStream& opened) {
+  if (AdmittedStream* duplicate =
+          table_.get_creator_streams(opened.get_creator()).find_stream([&](const AdmittedStream& stream) {
+            return &stream != &opened && stream.is_grant_of(opened.assignment.request_id()) &&
+                   stream.epoch == 0;
+          })) {
+    lifetimes_.release_stream(*duplicate);
+  }
 }
 
-void PlacementReconciler::remove_replaced_stream(const AdmittedStream& opened) {
-  record_opening(opened.assignment.placement());
-  AdmittedStream* other =
-      table_.get_creator_streams(opened.get_creator()).find_stream([&](const AdmittedStream& stream) {
-        return &stream != &opened;
-      });
-  if (other != nullptr && other->is_grant_of(opened.assignment.request_id()) && other->epoch == 0) {
-    remove_duplicate_grant(*other);  // It may have the higher ID.
-  } else if (other != nullptr && other->get_id() < opened.get_id()) {
-    remove_stream(*other, Cause::kReplaced);
+bool PlacementReconciler::has_room_to_resume(const RelayAllocation& relay, const StreamLoad& load) const {
+  StreamLoad total = load;
+  for (const absl::btree_set<StreamId>* ids : {&relay.streams, &relay.candidate_streams}) {
+    for (const StreamId id : *ids) {
+      const AdmittedStream& stream = *table_.find_stream(id);
+      if (stream.relays.primary == &relay || !is_live(stream.relays.primary)) {
+        total += stream.get_load();
+      }
+    }
   }
+  return total.stream_count == 1 || relay.get_utilization(total) <= 1;
 }
 
 void PlacementReconciler::resume_stream(AdmittedStream& stream) {
@@ -321,7 +296,7 @@ void PlacementReconciler::resume_stream(AdmittedStream& stream) {
   } else if (is_live(stream.relays.primary)) {
     repair_stream(stream);  // The primary may be draining, and serves until a standby has the face.
   } else if (RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
-             pair.primary != nullptr) {
+             pair.primary != nullptr && has_room_to_resume(*pair.primary, stream.get_load())) {
     // The new primary may not get the face, so a relay that has it and may recover stays until a candidate
     // does.
     for (RelayAllocation* relay : {stream.relays.primary, stream.relays.standby}) {
@@ -342,7 +317,8 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, AdmittedStream& s
     adopt_placement(stream, status.assignment().placement());
   }
   if (status.epoch() > 0) {
-    remove_replaced_stream(stream);
+    stream.was_opened = true;
+    release_duplicate_grant(stream);
   }
   if (&relay == stream.candidate) {
     if (status.state() == wire::STREAM_ENDED) {
@@ -374,8 +350,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, AdmittedStream& s
     const bool is_authoritative = &relay == stream.relays.primary || !is_available(stream.relays.primary) ||
                                   status.epoch() > stream.epoch;
     if (is_current && is_authoritative) {
-      // A relay that has not seen the newest epoch has only timed out.
-      remove_stream(stream, get_timeout_cause(status.is_abandoned() || status.epoch() < stream.epoch));
+      lifetimes_.release_stream(stream);
       return;
     }
     if (status.is_abandoned() && generation == stream.get_generation()) {
@@ -408,38 +383,30 @@ AdmittedStream* PlacementReconciler::adopt_stream(RelayAllocation& relay, const 
   const wire::Placement& placement = status.assignment().placement();
   const StreamId id{placement.stream_id()};
   const CreatorId creator{placement.creator_id()};
+  ReleasedPlacements& released_placements = lifetimes_.get_released_placements();
   if (status.state() == wire::STREAM_ENDED) {
-    ended_streams_.add_stream(runtime_.now(), placement);
-    if (status.is_abandoned()) {
-      ledger_.record_timeout(placement, {});
-    }
+    released_placements.add_stream(runtime_.now(), placement);
   }
-  if (status.epoch() > 0) {
-    record_opening(placement);
-  }
-  // This leader has removed such a stream, rightly so unless a publisher is still using it. The inventory
-  // may have crossed the release, after which the relay would never end the stream.
-  const EndedStreams::Record* record = ended_streams_.find_record(id);
-  const bool is_replaced = ends_.is_replaced(id, creator);
-  const bool was_removed =
-      get_admission_term(id) == term_ ||
-      (record != nullptr && !is_replaced && record->placement.generation() >= placement.generation());
-  // A relay that was paused still lists a stream as active that has since moved and ended.
-  if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED || ends_.contains(id) ||
-      (was_removed && status.state() != wire::STREAM_ACTIVE)) {
-    installer_.send_release(relay, placement,
-                            ends_.contains(id) ? wire::RELEASE_ENDED : wire::RELEASE_UNUSED);
+  if (is_canary_id(creator) || lifetimes_.release_if_closed(relay, status)) {
     return nullptr;
   }
-  const AdmittedStream* replacement = table_.get_creator_streams(creator).find_stream(
-      [id](const AdmittedStream& other) { return other.get_id() > id && other.epoch > 0; });
-  if (is_replaced || replacement != nullptr) {
-    installer_.send_release(relay, placement, wire::RELEASE_REPLACED);
+  // This leader has released such a stream, rightly so unless a publisher is still using it. The inventory
+  // may have crossed the release, after which the relay would never end the stream.
+  const ReleasedPlacements::Entry* released = released_placements.find_entry(id);
+  const bool was_released =
+      get_admission_term(id) == term_ ||
+      (released != nullptr && released->placement.generation() >= placement.generation());
+  if (!is_valid(status.assignment()) || status.state() == wire::STREAM_ENDED ||
+      (was_released && status.state() != wire::STREAM_ACTIVE)) {
+    installer_.send_release(relay, placement, wire::RELEASE_UNUSED);
     return nullptr;
   }
   release_successor(creator);
   AdmittedStream& stream = table_.insert(status.assignment());
-  ledger_.record_admission(placement);
+  const RelayAllocation& primary = allocations_.get_allocation(placement.primary());
+  if (&primary != &relay && primary.has_inventory) {
+    stream.assignment.set_may_be_opened(true);  // The primary has lost its state.
+  }
   adopted_frames_per_second_ += stream.pool_load.frames_per_second;
   adopt_placement(stream, placement);
   return &stream;
@@ -508,6 +475,10 @@ void PlacementReconciler::repair_standby(AdmittedStream& stream) {
                                                       stream.get_viewer_load(), unusable_indexes);
   if (!can_replace(standby, best) ||
       get_standby_quality(stream, best) <= get_standby_quality(stream, standby)) {
+    return;
+  }
+  // The publisher of a stream that has lost both relays moves to the new standby at once.
+  if (!is_live(stream.relays.primary) && !is_live(standby) && !has_room_to_resume(*best, stream.get_load())) {
     return;
   }
   reserve_viewer_room(stream, *best);

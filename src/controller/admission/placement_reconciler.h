@@ -1,10 +1,6 @@
 #pragma once
 
-#include "controller/admission/ended_streams.h"
-#include "controller/admission/stream_end_log.h"
-#include "controller/admission/stream_installer.h"
-#include "controller/admission/stream_ledger.h"
-#include "controller/leases/lease_holders.h"
+#include "controller/admission/stream_lifetimes.h"
 #include "foundation/base/metrics.h"
 
 namespace privacy_relay::controller {
@@ -13,16 +9,9 @@ namespace privacy_relay::controller {
 // reports, and replaces relays that can no longer serve.
 class PlacementReconciler {
  public:
-  enum class Cause : std::uint8_t {
-    kEnded,     // By its publisher, or because it was never opened.
-    kTimedOut,  // Its publisher may be offline or on another relay, and may resume.
-    kReplaced,  // Final, even if the replacement ends first.
-  };
-
   PlacementReconciler(Runtime& runtime, std::uint64_t term, AdmittedStreams& table,
-                      RelayAllocations& allocations, StreamInstaller& installer, StreamEndLog& ends,
-                      StreamLedger& ledger, const registry::LeaseHolders& lease_holders,
-                      const Metrics& metrics);
+                      RelayAllocations& allocations, StreamInstaller& installer, StreamLifetimes& lifetimes,
+                      const registry::LeaseHolders& lease_holders, const Metrics& metrics);
 
   void handle_inventory(RelayAllocation& relay, const wire::RelayInventory& inventory);
   void handle_status(RelayAllocation& relay, const wire::StreamStatus& status);
@@ -36,22 +25,14 @@ class PlacementReconciler {
   // Ends the streams whose primary is gone and has no lease, unless the publisher has moved or asked to
   // resume.
   void expire_orphans();
-  // Forgets the removed streams that cannot resume and that no relay can have.
-  void expire_removed_streams();
-  void remove_stream(AdmittedStream& stream, Cause cause);
-  // Two leaders have granted one request, and the publisher uses the other grant.
-  void remove_duplicate_grant(AdmittedStream& stream);
   // Makes room for another stream of `creator`. A publisher that has the released grant can resume it.
   void release_successor(CreatorId creator);
-  // Gives a stream whose publisher is still there a new primary if both relays are lost.
+  // True if `relay` can add `load` to its own streams and those that it is about to take over. Unlike a new
+  // stream, a resumed one may use the reserve for failovers.
+  [[nodiscard]] bool has_room_to_resume(const RelayAllocation& relay, const StreamLoad& load) const;
+  // Gives a stream whose publisher is still there a new primary if both relays are lost and one has room.
   void resume_stream(AdmittedStream& stream);
 
-  [[nodiscard]] const EndedStreams& get_ended_streams() const { return ended_streams_; }
-  // True if a relay that has sent no inventory may be serving streams of an earlier term.
-  [[nodiscard]] bool has_unreported_lease_holder() const {
-    const auto& addresses = lease_holders_.get_addresses();
-    return !addresses || !std::ranges::includes(reported_relays_, *addresses);
-  }
   // The total rate of the streams that earlier leaders admitted, as far as they have become known.
   [[nodiscard]] double get_adopted_frames_per_second() const { return adopted_frames_per_second_; }
   // The total rate of the expired orphans that a relay which is cut off from this leader may serve again.
@@ -63,14 +44,12 @@ class PlacementReconciler {
     TimePoint expiry;
   };
 
+  void handle_stream_status(RelayAllocation& relay, AdmittedStream& stream, const wire::StreamStatus& status);
+  // It may release the stream.
   void apply_status(RelayAllocation& relay, AdmittedStream& stream, const wire::StreamStatus& status);
-  [[nodiscard]] bool is_relay_reachable(const std::string& address) const;
-  // Makes the end of the creator's older streams final, also of those that are not admitted at the moment.
-  // It is also the only lasting record of a stream that gets no end.
-  void record_opening(const wire::Placement& placement);
-  // Removes the creator's other stream if it is older than `opened`, or a second grant of the same request.
-  void remove_replaced_stream(const AdmittedStream& opened);
-  // Returns null, and releases the stream on `relay`, if it is known to have ended.
+  // Two leaders may have granted one request.
+  void release_duplicate_grant(const AdmittedStream& opened);
+  // Returns null, and releases the stream on `relay`, if it has ended or its record has closed it.
   AdmittedStream* adopt_stream(RelayAllocation& relay, const wire::StreamStatus& status);
   void adopt_placement(AdmittedStream& stream, const wire::Placement& placement);
   void detect_availability_changes();
@@ -85,11 +64,8 @@ class PlacementReconciler {
   AdmittedStreams& table_;
   RelayAllocations& allocations_;
   StreamInstaller& installer_;
-  StreamEndLog& ends_;
-  StreamLedger& ledger_;
+  StreamLifetimes& lifetimes_;
   const registry::LeaseHolders& lease_holders_;
-  std::set<std::string> reported_relays_;  // The addresses that have sent an inventory in this term.
-  EndedStreams ended_streams_;
   absl::btree_set<StreamId> repair_queue_;
   absl::btree_map<StreamId, TimePoint> orphaned_since_;
   std::map<std::string, OrphanedLoad> orphaned_loads_;  // By relay address.

@@ -34,22 +34,20 @@ void add_request_counters(const Metrics& metrics) {
   }
 }
 
-wire::Error make_not_leader_error() {
-  return make_error(wire::NOT_LEADER, "this controller is not the admission leader");
-}
-
 wire::Error make_unavailable_error(const std::string& description) {
   wire::Error error = make_error(wire::UNAVAILABLE, description);
   error.set_retry_after_ms(kRetryMilliseconds);
   return error;
 }
 
-wire::Error make_replaced_leader_error() {
-  return make_unavailable_error("the leader reaches neither the store nor a follower");
-}
-
 wire::Error make_unrenewed_leader_error() {
   return make_unavailable_error("the leader cannot renew its term in the store, and may have been replaced");
+}
+
+wire::Error make_ended_error(StreamId id, std::uint64_t frame_count) {
+  wire::Error error = make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} has ended", to_integer(id)));
+  error.set_end_sequence(frame_count);
+  return error;
 }
 
 std::optional<wire::Error> find_request_error(const wire::AdmitRequest& request, FrameFormat format) {
@@ -95,13 +93,16 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
 
 PlacementService::PlacementService(const Runtime& runtime, const Election& election,
                                    const std::unique_ptr<Leader>& leader, registry::Registry& registry,
-                                   StreamEndLog& ends, const Authorizer& authorizer, FrameFormat format,
-                                   std::string ticket_key, Metrics metrics)
+                                   StreamRecords& records, EndWriter& ends, StreamLocator& locator,
+                                   const Authorizer& authorizer, FrameFormat format, std::string ticket_key,
+                                   Metrics metrics)
     : runtime_(runtime),
       election_(election),
       leader_(leader),
       registry_(registry),
+      records_(records),
       ends_(ends),
+      locator_(locator),
       authorizer_(authorizer),
       format_(format),
       ticket_key_(std::move(ticket_key)),
@@ -110,7 +111,8 @@ PlacementService::PlacementService(const Runtime& runtime, const Election& elect
   add_request_counters(metrics_);
 }
 
-bool PlacementService::handle_request(const wire::AdmitRequest& request, Respond respond) {
+bool PlacementService::handle_request(const wire::AdmitRequest& request, TimePoint /*arrival_time*/,
+                                      Respond respond) {
   const Leader::Reply reply = create_reply("admit", request.request_id(), true, std::move(respond));
   if (!authorize_request({Action::kPublish, CreatorId{request.creator_id()}, request.token()}, reply)) {
     return false;
@@ -119,7 +121,8 @@ bool PlacementService::handle_request(const wire::AdmitRequest& request, Respond
   return true;
 }
 
-bool PlacementService::handle_request(const wire::ResumeRequest& request, Respond respond) {
+bool PlacementService::handle_request(const wire::ResumeRequest& request, TimePoint /*arrival_time*/,
+                                      Respond respond) {
   const Leader::Reply reply =
       create_reply("resume", request.request_id(), !request.has_end_sequence(), std::move(respond));
   const std::optional<wire::TicketContent> ticket = verify_ticket(request.ticket(), ticket_key_);
@@ -137,45 +140,19 @@ bool PlacementService::handle_request(const wire::ResumeRequest& request, Respon
   return credential.has_value();
 }
 
-bool PlacementService::handle_request(const wire::LocateRequest& request, Respond respond) {
-  const Leader::Reply reply =
-      create_reply("locate", request.request_id(), false, add_stream_history(request, std::move(respond)));
-  const CreatorId creator{request.creator_id()};
-  const StreamId stream{request.stream_id()};
-  const auto credential = authorize_request(
-      {Action::kSubscribe, creator, request.token(), stream, request.stream_token()}, reply);
-  const bool is_log_needed = request.previous_stream_id() != 0 || request.wait_start_stream_id() != 0;
-  if (credential && leader_ && stream == StreamId{} && is_log_needed && !ends_.is_loaded()) {
-    send_refusal(reply, make_unavailable_error("the leader has not read the creator's ended streams yet"));
-  } else if (credential) {
-    locate_stream(creator, stream == StreamId{} && leader_ ? leader_->find_missed_stream(request) : stream,
-                  *credential, reply);
+bool PlacementService::handle_request(const wire::LocateRequest& request, TimePoint arrival_time,
+                                      Respond respond) {
+  const auto send_response = count_response("locate", request.request_id(), std::move(respond));
+  const auto credential =
+      authorize_request({Action::kSubscribe, CreatorId{request.creator_id()}, request.token(),
+                         StreamId{request.stream_id()}, request.stream_token()},
+                        [&](const wire::Assignment* /*assignment*/, const wire::Error* error) {
+                          send_response(make_refusal(*error));
+                        });
+  if (credential) {
+    locator_.locate_stream({request, *credential, arrival_time, send_response});
   }
   return credential.has_value();
-}
-
-PlacementService::Respond PlacementService::add_stream_history(const wire::LocateRequest& request,
-                                                               Respond respond) const {
-  if (!leader_ || request.stream_id() != 0) {
-    return respond;
-  }
-  const StreamId previous_stream{std::max(request.previous_stream_id(), request.wait_start_stream_id())};
-  const StreamId next_stream =
-      previous_stream == StreamId{}
-          ? StreamId{}
-          : ends_.find_next_opened_stream(CreatorId{request.creator_id()}, previous_stream);
-  // A successor's earlier streams would have higher IDs.
-  const StreamId last_stream = election_.is_sole_leader() ? leader_->get_last_stream_id() : StreamId{};
-  return [next_stream, last_stream, respond = std::move(respond)](wire::PlacementResponse response) {
-    const bool is_unknown = response.error().code() == wire::UNKNOWN_STREAM;
-    if (is_unknown || to_integer(next_stream) < response.placement().stream_id()) {
-      response.set_skipped_stream_id(to_integer(next_stream));
-    }
-    if (is_unknown || response.error().code() == wire::UNAVAILABLE || response.has_placement()) {
-      response.set_last_stream_id(to_integer(last_stream));
-    }
-    respond(response);
-  };
 }
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
@@ -199,100 +176,123 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
     return;
   }
   ++pending_face_count_;
-  registry_.load_face(CreatorId{request.creator_id()}, [this, request, reply](bool is_loaded) {
-    --pending_face_count_;
-    if (leader_ && !election_.is_sole_leader()) {
-      send_refusal(reply, make_unrenewed_leader_error());
-      return;
-    }
-    if (leader_ && is_loaded) {
-      leader_->admit_stream(request, reply);
-      return;
-    }
-    send_refusal(reply, leader_ ? make_unavailable_error("the creator's face cannot be read from the store")
-                                : make_not_leader_error());
+  const CreatorId creator{request.creator_id()};
+  // One read of the store fetches both the record and the face.
+  records_.load_record(creator, [](const wire::StreamRecord*) {});
+  registry_.load_face(creator, [this, creator, request, reply](bool is_loaded) {
+    records_.load_record(creator, [this, request, reply, is_loaded](const wire::StreamRecord* record) {
+      --pending_face_count_;
+      if (!leader_) {
+        send_refusal(reply, make_not_leader_error());
+      } else if (!election_.is_sole_leader()) {
+        send_refusal(reply, make_unrenewed_leader_error());
+      } else if (!is_loaded) {
+        send_refusal(reply, make_unavailable_error("the creator's face cannot be read from the store"));
+      } else if (record == nullptr) {
+        send_refusal(reply, make_unreadable_record_error());
+      } else {
+        leader_->admit_stream(request, *record, reply);
+      }
+    });
   });
 }
 
 void PlacementService::resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
                                      Leader::Credential credential, const Leader::Reply& reply) {
+  const StreamId id{ticket.stream_id()};
+  const CreatorId creator{ticket.creator_id()};
   if (!leader_) {
     send_refusal(reply, make_not_leader_error());
-    return;
-  }
-  if (!request.has_end_sequence() && !ends_.contains(StreamId{ticket.stream_id()})) {
+  } else if (request.has_end_sequence() || ends_.is_pending(id)) {
+    end_stream(ticket, request, reply);
+  } else if (leader_->has_stream(creator, id)) {
     leader_->record_unusable_relays(ticket, request);
-    leader_->resume_stream(ticket, credential, reply);
+    leader_->resume_stream(id, reply);
+  } else {
+    records_.load_record(creator, [this, ticket, credential, reply](const wire::StreamRecord* record) {
+      if (record == nullptr || !leader_) {
+        send_refusal(reply, leader_ ? make_unreadable_record_error() : make_not_leader_error());
+      } else {
+        readmit_stream(ticket, credential, *record, reply);
+      }
+    });
+  }
+}
+
+void PlacementService::readmit_stream(const wire::TicketContent& ticket, Leader::Credential credential,
+                                      const wire::StreamRecord& record, const Leader::Reply& reply) {
+  const StreamId id{ticket.stream_id()};
+  if (!is_stream_closed(record, id)) {
+    leader_->readmit_stream(ticket, credential, record, reply);
     return;
   }
-  // Either answer tells the publisher that its stream has ended, so both wait for the store. A new end also
-  // stops the stream on its relays.
+  const wire::RecordedStream* recorded = find_recorded_stream(record, id);
+  if (recorded != nullptr && recorded->state() == wire::RecordedStream::ENDED) {
+    send_refusal(reply, make_ended_error(id, recorded->frame_count()));
+    return;
+  }
+  // After UNKNOWN_STREAM, the publisher of an unopened grant requests another, which would replace a newer
+  // stream.
+  const bool has_newer_stream =
+      std::ranges::any_of(record.streams(), [&](const wire::RecordedStream& stream) {
+        return stream.stream_id() > ticket.stream_id() && !stream.is_unopened();
+      });
+  const bool is_second_grant = ticket.request_id() != 0 && ticket.request_id() == record.request_id();
+  send_refusal(reply, has_newer_stream && !is_second_grant
+                          ? make_replaced_error()
+                          : make_unknown_stream_error(CreatorId{ticket.creator_id()}, id));
+}
+
+// Either answer tells the publisher that its stream has ended, so both wait for the store.
+void PlacementService::end_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
+                                  const Leader::Reply& reply) {
   wire::StreamEnd reported_end;
   reported_end.set_stream_id(ticket.stream_id());
   reported_end.set_creator_id(ticket.creator_id());
   reported_end.set_end_sequence(request.end_sequence());
   reported_end.set_may_be_unopened(true);
   ends_.add_end(reported_end, [reply, is_report = request.has_end_sequence()](const wire::StreamEnd& end) {
-    if (is_report) {
-      wire::Assignment assignment;
-      StreamEndLog::Entry{CreatorId{end.creator_id()}, SequenceNumber{end.end_sequence()}}.fill_placement(
-          StreamId{end.stream_id()}, *assignment.mutable_placement());
-      reply(&assignment, nullptr);
-    } else {
-      wire::Error error =
-          make_error(wire::UNKNOWN_STREAM, fmt::format("stream {} has ended", end.stream_id()));
-      error.set_end_sequence(end.end_sequence());
-      send_refusal(reply, error);
+    if (!is_report) {
+      send_refusal(reply, make_ended_error(StreamId{end.stream_id()}, end.end_sequence()));
+      return;
     }
+    wire::Assignment assignment;
+    assignment.mutable_placement()->set_stream_id(end.stream_id());
+    assignment.mutable_placement()->set_creator_id(end.creator_id());
+    assignment.mutable_placement()->set_end_sequence(end.end_sequence());
+    reply(&assignment, nullptr);
   });
 }
 
-void PlacementService::locate_stream(CreatorId creator, StreamId stream, Leader::Credential credential,
-                                     const Leader::Reply& reply) {
-  // For a recent end, only the leader knows which relays may still have the last frames.
-  const StreamEndLog::Entry* end = ends_.find_end(stream, creator);
-  if (end != nullptr && runtime_.now() - end->record_time > EndedStreams::kLocateDuration) {
-    wire::Assignment assignment;
-    end->fill_placement(stream, *assignment.mutable_placement());
-    reply(&assignment, nullptr);
-  } else if (stream == StreamId{} && election_.may_be_replaced()) {
-    // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
-    send_refusal(reply, make_replaced_leader_error());
-  } else if (leader_) {
-    leader_->locate_stream(
-        creator, stream, credential,
-        [this, reply](const wire::Assignment* assignment, const wire::Error* error) {
-          if (error != nullptr && error->code() == wire::UNKNOWN_STREAM && !election_.is_sole_leader()) {
-            send_refusal(reply, make_unrenewed_leader_error());
-          } else {
-            reply(assignment, error);
-          }
-        });
-  } else {
-    send_refusal(reply, make_not_leader_error());
-  }
+std::function<void(wire::PlacementResponse)> PlacementService::count_response(const char* request_name,
+                                                                              std::uint64_t request_id,
+                                                                              Respond respond) {
+  return [this, request_name, request_id, respond = std::move(respond)](wire::PlacementResponse response) {
+    response.set_request_id(request_id);
+    get_request_counter(metrics_, request_name,
+                        response.has_error() ? wire::ErrorCode_Name(response.error().code()) : "granted")
+        .Increment();
+    respond(response);
+  };
 }
 
 Leader::Reply PlacementService::create_reply(const char* request_name, std::uint64_t request_id,
                                              bool includes_ticket, Respond respond) {
-  return [this, request_name, request_id, includes_ticket, respond = std::move(respond)](
-             const wire::Assignment* assignment, const wire::Error* error) {
-    wire::PlacementResponse response;
-    response.set_request_id(request_id);
-    if (assignment == nullptr) {
-      *response.mutable_error() = *error;
-    } else {
-      *response.mutable_placement() = assignment->placement();
-      if (includes_ticket) {
-        response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
-        response.set_stream_token(assignment->publish_token());
-      }
-    }
-    get_request_counter(metrics_, request_name,
-                        assignment != nullptr ? "granted" : wire::ErrorCode_Name(error->code()))
-        .Increment();
-    respond(response);
-  };
+  return
+      [this, includes_ticket, send_response = count_response(request_name, request_id, std::move(respond))](
+          const wire::Assignment* assignment, const wire::Error* error) {
+        wire::PlacementResponse response;
+        if (assignment == nullptr) {
+          *response.mutable_error() = *error;
+        } else {
+          *response.mutable_placement() = assignment->placement();
+          if (includes_ticket) {
+            response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
+            response.set_stream_token(assignment->publish_token());
+          }
+        }
+        send_response(std::move(response));
+      };
 }
 
 std::optional<Leader::Credential> PlacementService::authorize_request(const Credentials& credentials,

@@ -15,10 +15,9 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
-RequestForwarder::RequestForwarder(Runtime& runtime, StreamEndLog& stream_ends,
+RequestForwarder::RequestForwarder(Runtime& runtime,
                                    std::function<std::optional<std::string>()> get_leader_address)
     : runtime_(runtime),
-      stream_ends_(stream_ends),
       get_leader_address_(std::move(get_leader_address)),
       timer_(runtime, kMaintenancePeriod, [this] {
         expire_requests();
@@ -48,14 +47,12 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
       header && message.type == MessageType::kForwardedResponse
           ? parse_proto<wire::PlacementResponse>({header->type, message.body.slice(sizeof(*header))})
           : std::nullopt;
-  wire::StreamEnds ends;
-  if (!header || !response || !ends.ParseFromString(response->unstored_replacements())) {
+  if (!header || !response) {
     disconnect();
     return;
   }
   answer_time_ = message.arrival_time;
   clock_offset_ = header->leader_time - message.arrival_time;
-  stream_ends_.add_replacements(ends);
   if (const auto entry = requests_.extract(header->forward_id)) {
     // The response to a request that was too old is empty.
     const bool is_answer = response->has_placement() || response->has_error();

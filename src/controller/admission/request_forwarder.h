@@ -7,7 +7,6 @@
 #include <optional>
 #include <string>
 
-#include "controller/admission/stream_end_log.h"
 #include "protocol/admission.pb.h"
 #include "protocol/runtime.h"
 
@@ -25,7 +24,7 @@ struct ForwardHeader {
 };
 
 // After this long a client has tried another controller. A late AdmitRequest could then reserve
-// capacity that nobody uses, so the leader refuses every older request.
+// capacity that nobody uses, so the leader refuses every older request but a lookup.
 inline constexpr Duration kMaxForwardedAge = 500ms;
 
 // Passes a follower's placement requests to the leader over one connection. A client then needs one TLS
@@ -35,8 +34,7 @@ class RequestForwarder : private ConnectionHandler {
   using Respond = std::function<void(const wire::PlacementResponse&)>;
 
   // `get_leader_address` returns nullopt while no other controller is known to lead.
-  RequestForwarder(Runtime& runtime, StreamEndLog& stream_ends,
-                   std::function<std::optional<std::string>()> get_leader_address);
+  RequestForwarder(Runtime& runtime, std::function<std::optional<std::string>()> get_leader_address);
 
   // Passes the leader's response to `respond`, or `refusal` if there is none in time.
   void forward_request(const Message& request, const wire::PlacementResponse& refusal, Respond respond);
@@ -59,7 +57,6 @@ class RequestForwarder : private ConnectionHandler {
   void disconnect();
 
   Runtime& runtime_;
-  StreamEndLog& stream_ends_;
   std::function<std::optional<std::string>()> get_leader_address_;
   std::string address_;
   std::unique_ptr<Connection> connection_;

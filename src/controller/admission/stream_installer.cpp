@@ -28,6 +28,7 @@ void StreamInstaller::place_stream(AdmittedStream& stream, RelayPair pair) {
   wire::Placement& placement = *stream.assignment.mutable_placement();
   placement.set_generation(++last_generation_);
   *placement.mutable_primary() = pair.primary->endpoint;
+  stream.assignment.set_may_be_opened(stream.assignment.may_be_opened() || stream.was_opened);
   placement.clear_standby();
   if (pair.standby != nullptr) {
     *placement.mutable_standby() = pair.standby->endpoint;
@@ -67,11 +68,17 @@ void StreamInstaller::adopt_placement(AdmittedStream& stream, const wire::Placem
 
 void StreamInstaller::send_assignments(AdmittedStream& stream) const {
   for (RelayAllocation* relay : {stream.relays.standby, stream.relays.primary}) {
-    if (relay != nullptr && relay->is_synchronized() && !stream.is_deferred &&
+    if (relay != nullptr && relay->is_synchronized() && !stream.is_deferred && !stream.is_withheld &&
         std::exchange(stream.find_installation(*relay)->sent_generation, stream.get_generation()) !=
             stream.get_generation()) {
       send_assignment(*relay, stream, false);
     }
+  }
+}
+
+void StreamInstaller::repeat_candidate_assignment(const AdmittedStream& stream) const {
+  if (stream.candidate != nullptr) {
+    send_assignment(*stream.candidate, stream, false);
   }
 }
 

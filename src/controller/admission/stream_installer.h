@@ -30,6 +30,8 @@ class StreamInstaller {
   void adopt_placement(AdmittedStream& stream, const wire::Placement& placement, RelayPair pair);
   // Sends the assignment to each relay of the pair that has not been sent this generation.
   void send_assignments(AdmittedStream& stream) const;
+  // Sends the assignment again to the candidate, if there is one.
+  void repeat_candidate_assignment(const AdmittedStream& stream) const;
   void request_hand_over(const AdmittedStream& stream) const;
   void remove_stream(AdmittedStream& stream, wire::ReleaseReason reason);
   void send_release(const RelayAllocation& relay, const wire::Placement& placement,

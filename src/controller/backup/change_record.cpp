@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "foundation/base/types.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
 namespace {
@@ -124,7 +125,10 @@ void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, Recor
   std::size_t first_index = 0;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const RecordedWrite& write = writes[index];
-    replace_write(write);
+    // A restore ends every stream, so it needs only the revisions of their writes.
+    if (!is_stream_record_id(CreatorId{write.creator_id})) {
+      replace_write(write);
+    }
     history_ids.insert(write.history_id);
     std::uint64_t& last_revision = summary_.last_revisions[write.history_id];
     last_revision = std::max(last_revision, write.version);

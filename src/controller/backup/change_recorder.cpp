@@ -113,14 +113,6 @@ void ChangeRecorder::record_direct_overrides(const wire::DirectOverrideList& lis
   request_state_write();
 }
 
-void ChangeRecorder::record_unstored_replacements(const std::string& replacements) {
-  const std::scoped_lock lock(mutex_);
-  if (replacements != state_.unstored_replacements()) {
-    state_.set_unstored_replacements(replacements);
-    request_state_write();
-  }
-}
-
 void ChangeRecorder::record_progress(RecordedProgress progress) {
   record_.set_stalled(is_write_stalled());
   const std::scoped_lock lock(mutex_);

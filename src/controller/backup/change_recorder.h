@@ -36,7 +36,6 @@ class ChangeRecorder : public registry::LocalRecord {
   void record_missing_positions(const std::vector<wire::LogPosition>& positions) override;
   void record_groups(const wire::StoredLeaseGroups& groups) override;
   void record_direct_overrides(const wire::DirectOverrideList& list) override;
-  void record_unstored_replacements(const std::string& replacements) override;
   // Also syncs the record and retries failed writes, so call it periodically.
   void record_progress(RecordedProgress progress);
 

@@ -8,6 +8,7 @@
 
 #include "controller/backup/revision_marker.h"
 #include "controller/leases/stored_groups.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
 namespace {
@@ -169,7 +170,9 @@ RecordedChanges read_recorded_changes(const RecordPaths& paths, const registry::
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const std::filesystem::path& path : paths[index]) {
       records.push_back(read_record(index, path, [&](RecordedWrite write) {
-        if (!content.contains_position(registry::make_position(write.version, write.history_id))) {
+        // A controller of release 0.3.0 records the writes of stream records like those of faces.
+        if (!is_stream_record_id(CreatorId{write.creator_id}) &&
+            !content.contains_position(registry::make_position(write.version, write.history_id))) {
           merge_write(std::move(write), changes);
         }
       }));

@@ -11,6 +11,7 @@
 #include "controller/registry/store_format.h"
 #include "foundation/database/database.h"
 #include "foundation/process/system_call.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
 namespace {
@@ -29,6 +30,10 @@ constexpr std::array kCopiedPrefixes = {std::string_view("controller/"), kRecord
 // The pages are read at different revisions, so that no compaction can interrupt a long copy.
 void copy_prefix(const TransactionExecutor& execute, std::string_view prefix, const auto& on_entry) {
   store::StoreRange range = make_prefix_range(prefix);
+  if (prefix == kRecordPrefix) {
+    // The stream records follow, and a restore ends every stream.
+    range.end_key = registry::get_record_key(get_stream_record_id(CreatorId{0}));
+  }
   range.limit = kEntriesPerRead;
   while (true) {
     const store::StoreResult result = execute({.reads = {range}});

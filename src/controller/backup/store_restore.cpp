@@ -12,6 +12,7 @@
 #include "controller/records.pb.h"
 #include "controller/registry/store_format.h"
 #include "protocol/direct_overrides.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
 namespace {
@@ -19,7 +20,6 @@ namespace {
 using namespace std::chrono;
 
 constexpr const char* kLeaderKey = "controller/leader";
-constexpr const char* kStreamsPrefix = "streams/";  // The streams that were live.
 // The start of the head during a load. It is no StoredHead, so controllers refuse the partial content.
 constexpr const char* kLoadMarker = "restoring";
 constexpr std::size_t kCreatorsPerTransaction = 500;
@@ -302,6 +302,7 @@ class Restore {
     // Records cannot reproduce a merge of two histories, so no later restore may skip to its revision.
     restore.set_branch_revision(changes_.has_diverged ? summary_.new_revision : get_known_revision());
     restore.set_new_revision(summary_.new_revision);
+    restore.set_first_stream_id(summary_.new_term << kTermShift);
     puts.push_back({registry::get_restores_key(), restores.SerializeAsString()});
     wire::LeaderRecord leader;
     leader.set_term(summary_.new_term);
@@ -312,8 +313,7 @@ class Restore {
     puts.push_back({registry::get_history_key(history_id_), std::to_string(summary_.new_revision)});
     puts.push_back({kLeaderKey, leader.SerializeAsString()});
     puts.push_back(registry::encode_batch(cipher_, empty_batch).back());
-    write_entries(std::move(puts), {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)},
-                                    make_prefix_range(kStreamsPrefix)});
+    write_entries(std::move(puts), {{registry::get_log_key(0), registry::get_log_key(UINT64_MAX)}});
   }
 
   const TransactionExecutor& execute_;

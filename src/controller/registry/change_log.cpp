@@ -8,6 +8,7 @@
 
 #include "controller/registry/guarded_store_call.h"
 #include "protocol/direct_overrides.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -43,9 +44,12 @@ std::string describe_divergence(std::uint64_t revision) {
 }  // namespace
 
 std::string describe_unreadable_record(CreatorId creator) {
-  return fmt::format(
-      "the store is damaged: its record of {} cannot be decrypted",
-      creator == kOverridesRecordId ? "the overrides" : fmt::format("creator {}", to_integer(creator)));
+  const std::string subject =
+      creator == kOverridesRecordId ? "the overrides"
+      : is_stream_record_id(creator)
+          ? fmt::format("the streams of creator {}", to_integer(list_record_creators(creator)[0]))
+          : fmt::format("creator {}", to_integer(creator));
+  return fmt::format("the store is damaged: its record of {} cannot be decrypted", subject);
 }
 
 ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
@@ -228,6 +232,9 @@ std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult
   StoreHistory history;
   if (std::string error = verify_history(read, result, history); !error.empty()) {
     return error;
+  }
+  for (const wire::RestoreList::Restore& restore : history.restores.restores()) {
+    first_stream_id_ = std::max(first_stream_id_, restore.first_stream_id());
   }
   const wire::LogPosition& head = history.head;
   if (!is_ready_) {

@@ -37,7 +37,6 @@ class LocalRecord {
   virtual void record_missing_positions(const std::vector<wire::LogPosition>& positions) = 0;
   virtual void record_groups(const wire::StoredLeaseGroups& groups) = 0;
   virtual void record_direct_overrides(const wire::DirectOverrideList& list) = 0;
-  virtual void record_unstored_replacements(const std::string& replacements) = 0;
 };
 
 }  // namespace privacy_relay::registry

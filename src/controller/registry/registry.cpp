@@ -10,6 +10,7 @@
 #include "protocol/codec.h"
 #include "protocol/controller_links.h"
 #include "protocol/relay_identity.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -320,6 +321,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void publish_record(const wire::FaceRecord& record) {
     leases_.publish_record(record);
+    if (is_stream_record_id(CreatorId{record.creator_id()})) {
+      changed_stream_records_.push_back(CreatorId{record.creator_id()});
+    }
     wire::OverrideList list;
     if (CreatorId{record.creator_id()} == kOverridesRecordId && list.ParseFromString(record.reference())) {
       direct_overrides_.remove_merged_entries(list);
@@ -397,6 +401,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     if (std::exchange(have_overrides_changed_, false) && on_override_change_) {
       on_override_change_();
     }
+    on_stream_step_(std::exchange(changed_stream_records_, {}));
     requests_.process_requests();
     // Another controller usually has the face of a new stream, so a store outage does not delay it.
     if (cache_.take_new_miss_flag()) {
@@ -488,6 +493,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::optional<TimePoint> earlier_leases_end_time_;
   bool have_overrides_changed_ = false;
   std::function<void()> on_override_change_;
+  std::vector<CreatorId> changed_stream_records_;
+  std::function<void(const std::vector<CreatorId>&)> on_stream_step_ = [](const auto&) {};
   ControllerLinks peers_;                                             // Outgoing connections.
   absl::flat_hash_map<const Connection*, std::size_t> peer_indices_;  // Incoming connections.
   std::set<std::size_t> known_peer_indices_;                          // They have connected before.
@@ -541,6 +548,33 @@ void Registry::load_face(CreatorId creator, std::function<void(bool)> on_done) {
                                               [on_done = std::move(on_done)](const FaceResult& result) {
                                                 on_done(result.status == FaceStatus::kOk);
                                               });
+}
+
+void Registry::read_stream_record(CreatorId record_id, bool is_linearizable, FaceResultCallback on_result) {
+  implementation_->get_requests().add_request(
+      is_linearizable ? RequestQueue::Kind::kStreamRead : RequestQueue::Kind::kStreamLoad,
+      {.creator = record_id}, std::move(on_result));
+}
+
+void Registry::write_stream_record(FaceWrite write, FaceResultCallback on_result) {
+  implementation_->get_requests().add_request(RequestQueue::Kind::kStreamWrite, std::move(write),
+                                              std::move(on_result));
+}
+
+const wire::FaceRecord* Registry::find_record(CreatorId record_id) const {
+  return implementation_->cache_.find_record(record_id);
+}
+
+bool Registry::is_confirmed(CreatorId record_id, FaceVersion version) const {
+  return implementation_->quorum_.is_confirmed_by_majority(record_id, version);
+}
+
+std::uint64_t Registry::get_first_stream_id() const {
+  return implementation_->log_.get_first_stream_id();
+}
+
+void Registry::set_stream_observer(std::function<void(const std::vector<CreatorId>&)> on_step) {
+  implementation_->on_stream_step_ = std::move(on_step);
 }
 
 const wire::FaceRecord* Registry::find_override_record() const {

@@ -70,6 +70,21 @@ class Registry {
   // It takes no store access if the face is cached, and gives up after one second.
   void load_face(CreatorId creator, std::function<void(bool is_loaded)> on_done);
 
+  // These two take an ID from get_stream_record_id(). A read that is not linearizable is like load_face().
+  void read_stream_record(CreatorId record_id, bool is_linearizable, FaceResultCallback on_result);
+  // Unlike write_face(), it completes at the commit, and does not wait for the leases of restarted
+  // controllers.
+  void write_stream_record(FaceWrite write, FaceResultCallback on_result);
+  // Returns null unless the record is in memory. The pointer is valid until the next non-const call.
+  [[nodiscard]] const wire::FaceRecord* find_record(CreatorId record_id) const;
+  // True if every relay that uses the record has `version` or a later one, or has lost its lease.
+  [[nodiscard]] bool is_confirmed(CreatorId record_id, FaceVersion version) const;
+  // A restore has ended every stream with a lower ID.
+  [[nodiscard]] std::uint64_t get_first_stream_id() const;
+  // `on_step` gets the stream records that have changed or been loaded, whenever is_confirmed() may have
+  // changed.
+  void set_stream_observer(std::function<void(const std::vector<CreatorId>& record_ids)> on_step);
+
   // Null until the record is loaded. Its reference is a serialized OverrideList.
   [[nodiscard]] const wire::FaceRecord* find_override_record() const;
   // The direct overrides that relays have reported and that the record does not include.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/direct_overrides.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -24,6 +25,12 @@ constexpr Duration kForwardTimeout = 150ms;
 constexpr Duration kLoadTimeout = 1s;
 // Longer than a store election. A committed write may wait one lease in addition.
 constexpr Duration kStoreTimeout = 3s;
+
+using Kind = RequestQueue::Kind;
+
+bool is_load(Kind kind) {
+  return kind == Kind::kLoad || kind == Kind::kStreamLoad;
+}
 
 std::optional<FaceVersion> find_committed_version(const wire::FaceRecord& record, std::uint64_t fingerprint) {
   for (int index = 0; index < std::min(record.write_fingerprints_size(), record.write_versions_size());
@@ -84,8 +91,11 @@ RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
 
 void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on_result) {
   const bool is_override = write.creator == kOverridesRecordId && kind != Kind::kWrite && kind != Kind::kLoad;
-  const std::optional<std::string> error = is_override ? std::nullopt : find_write_error(write);
-  const std::size_t max_count = kMaxRequestCount + (kind == Kind::kLoad ? kReservedLoadCount : 0);
+  const bool is_stream = is_stream_record_id(write.creator) && kind != Kind::kWrite && kind != Kind::kRead &&
+                         kind != Kind::kLoad;
+  const std::optional<std::string> error = is_override || is_stream ? std::nullopt : find_write_error(write);
+  const std::size_t max_count =
+      kMaxRequestCount + (kind == Kind::kLoad || is_stream ? kReservedLoadCount : 0);
   Request request{.kind = kind,
                   .fingerprint = compute_fingerprint(write),
                   .on_result = std::move(on_result),
@@ -146,12 +156,14 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     }
     return result;
   }
-  const bool is_write = request.kind != Kind::kRead && request.kind != Kind::kLoad;
-  const bool is_blocked = is_write && log_.is_ready() && !quorum_.has_majority_reported();
+  const bool is_write =
+      request.kind != Kind::kRead && request.kind != Kind::kStreamRead && !is_load(request.kind);
+  const bool is_blocked = is_write && !is_stream_record_id(request.write.creator) && log_.is_ready() &&
+                          !quorum_.has_majority_reported();
   if (is_blocked) {
     request.restart_allowance = lease_;
   }
-  if (age > (request.kind == Kind::kLoad ? kLoadTimeout : kStoreTimeout) + request.restart_allowance) {
+  if (age > (is_load(request.kind) ? kLoadTimeout : kStoreTimeout) + request.restart_allowance) {
     if (log_.get_unreadable_creators().contains(request.write.creator)) {
       return make_unavailable_result(describe_unreadable_record(request.write.creator));
     }
@@ -164,7 +176,7 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     return advance_write(request, batch);
   }
   const wire::FaceRecord* record = cache_.request_record(request.write.creator);
-  const bool is_current = request.kind == Kind::kLoad || await_barrier(request);
+  const bool is_current = is_load(request.kind) || await_barrier(request);
   if (record == nullptr || !is_current) {
     return std::nullopt;
   }
@@ -208,7 +220,8 @@ std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& b
 
 std::optional<FaceResult> RequestQueue::check_acknowledgment(const Request& request) const {
   if (!request.committed_version ||
-      !quorum_.is_confirmed_by_majority(request.write.creator, *request.committed_version)) {
+      !(is_stream_record_id(request.write.creator) ||
+        quorum_.is_confirmed_by_majority(request.write.creator, *request.committed_version))) {
     return std::nullopt;
   }
   return FaceResult{.status = FaceStatus::kOk, .version = *request.committed_version};
@@ -236,17 +249,19 @@ bool RequestQueue::await_forwarded_write(Request& request) {
 
 // A restarted controller knows only the store's head, which may be rolled back. It assigns no revision until
 // the nodes that would remember a higher one have reported; it could not acknowledge the write earlier
-// anyway.
-bool RequestQueue::can_append() const {
-  return !is_append_in_flight_ && log_.is_ready() && quorum_.has_majority_reported() &&
-         !log_.has_unverified_positions() &&
+// anyway. An admission needs no acknowledgment, so it waits only for the positions of a majority of
+// controllers, which cover every acknowledged write.
+bool RequestQueue::can_append(const Request& request) const {
+  const bool has_reports = is_stream_record_id(request.write.creator) ? quorum_.has_majority_positions()
+                                                                      : quorum_.has_majority_reported();
+  return !is_append_in_flight_ && log_.is_ready() && has_reports && !log_.has_unverified_positions() &&
          (log_.get_revision() > failed_append_revision_ ||
           log_.is_barrier_complete(failed_append_barrier_id_));
 }
 
 void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* current, Batch& batch) const {
-  if (!can_append() || batch.records.size() >= kMaxBatchRecords || batch.byte_count >= kMaxBatchBytes ||
-      !batch.creators.insert(request.write.creator).second) {
+  if (!can_append(request) || batch.records.size() >= kMaxBatchRecords ||
+      batch.byte_count >= kMaxBatchBytes || !batch.creators.insert(request.write.creator).second) {
     return;
   }
   wire::FaceRecord& record = batch.records.emplace_back();
@@ -256,7 +271,8 @@ void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* 
   record.set_is_imported(request.write.is_probably_new);
   if (current == nullptr) {
     batch.absent_creators.push_back(request.write.creator);
-  } else {
+  } else if (!is_stream_record_id(
+                 request.write.creator)) {  // Its changes are idempotent, and need no history.
     const int count = std::min(current->write_fingerprints_size(), current->write_versions_size());
     const bool drops_first_write = count >= kMaxWriteHistory && current->first_write_fingerprint() == 0;
     record.set_first_write_fingerprint(drops_first_write ? current->write_fingerprints(0)

@@ -17,7 +17,16 @@ namespace privacy_relay::registry {
 // whichever controller or attempt committed it.
 class RequestQueue {
  public:
-  enum class Kind : std::uint8_t { kWrite, kForwardedWrite, kOverrideWrite, kRead, kLoad };
+  enum class Kind : std::uint8_t {
+    kWrite,
+    kForwardedWrite,
+    kOverrideWrite,
+    kStreamWrite,
+    kRead,
+    kStreamRead,
+    kLoad,
+    kStreamLoad
+  };
 
   struct Callbacks {
     // Requests a call of process_requests().
@@ -31,7 +40,7 @@ class RequestQueue {
   RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log, const ConfirmationQuorum& quorum,
                Duration lease, Callbacks callbacks, const Metrics& metrics);
 
-  // Only write.creator is used for kRead and kLoad.
+  // Only write.creator is used for reads and loads.
   void add_request(Kind kind, FaceWrite write, FaceResultCallback on_result);
   // Advances every request as far as possible. The only function that invokes result callbacks.
   void process_requests();
@@ -67,7 +76,7 @@ class RequestQueue {
   [[nodiscard]] std::optional<FaceResult> check_acknowledgment(const Request& request) const;
   [[nodiscard]] bool await_barrier(Request& request);
   [[nodiscard]] bool await_forwarded_write(Request& request);
-  [[nodiscard]] bool can_append() const;
+  [[nodiscard]] bool can_append(const Request& request) const;
   void add_to_batch(const Request& request, const wire::FaceRecord* current, Batch& batch) const;
   void append_batch(Batch batch);
   void complete_request(Request& request, FaceResult result);

@@ -235,12 +235,9 @@ class Relay::Server : private ControllerLinks::Observer {
     dispatcher_->fill_pool_report(*load_.mutable_pool());
     if (context_.runtime.now() >= next_stream_list_time_) {
       next_stream_list_time_ = context_.runtime.now() + kStreamListPeriod;
-      streams_.list_streams(load_);
       idle_streams_.fill_load(streams_, options_.endpoint.address(), context_.runtime.now(), load_);
     }
     links_.broadcast(MessageType::kRelayLoad, load_);
-    load_.clear_stream_ids();
-    load_.clear_creator_ids();
   }
 
   // Members are destroyed in reverse order: sessions refer to streams, and streams hold routes and faces.

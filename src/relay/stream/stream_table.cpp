@@ -94,15 +94,6 @@ LoadLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second, Str
   return rates;
 }
 
-void StreamTable::list_streams(wire::RelayLoad& load) const {
-  for (const auto& [id, stream] : streams_) {
-    if (!stream.is_released()) {
-      load.add_stream_ids(to_integer(id));
-      load.add_creator_ids(stream.get_assignment().placement().creator_id());
-    }
-  }
-}
-
 bool StreamTable::is_drained() const {
   return std::all_of(streams_.begin(), streams_.end(),
                      [](const auto& entry) { return entry.second.is_drained(); });
@@ -125,11 +116,7 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
       assign_stream(*request);
     }
   } else if (message.type == MessageType::kReleaseStream) {
-    // A replacement is final, so any controller may report it.
-    auto release = parse_proto<wire::ReleaseStream>(message);
-    if (!release || release->term() != 0 || release->reason() != wire::RELEASE_REPLACED) {
-      release = accept_leader_message<wire::ReleaseStream>(controller_index, message);
-    }
+    const auto release = accept_leader_message<wire::ReleaseStream>(controller_index, message);
     if (Stream* stream = release ? find_stream(StreamId{release->stream_id()}) : nullptr) {
       stream->release(*release);
     }

@@ -26,8 +26,6 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.
   // It also sheds those from `cutoff` on, unless that is 0.
   LoadLimiter::StreamRates shed_down_to(double frames_per_second, StreamId cutoff);
-  // Adds the streams that have not been released.
-  void list_streams(wire::RelayLoad& load) const;
   [[nodiscard]] bool is_drained() const;
 
  private:

@@ -96,6 +96,6 @@ def accept_refusal(result):
     return False
 
 
-def count_locate_refusals(cluster, leader):
-    metrics = cluster.get_metrics(leader)
-    return sum(count for key, count in metrics.items() if '"locate"' in key and '"unknown_stream"' in key)
+def count_locate_refusals(cluster):
+    metrics = [item for name in cluster.list_nodes("controller") for item in cluster.get_metrics(name).items()]
+    return sum(count for key, count in metrics if '"locate"' in key and '"unknown_stream"' in key)

@@ -141,6 +141,7 @@ class Grant:
         self.primary, self.standby = (
             decode_fields(placement.get(n, b"")).get(1, b"").decode() for n in (4, 5)
         )
+        self.frame_count = placement.get(6)
         self.ticket, self.stream_token = fields.get(4, b""), fields.get(5, b"")
 
 

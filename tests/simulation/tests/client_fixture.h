@@ -8,6 +8,7 @@
 #include "client/stream/subscriber.h"
 #include "content/frame/frame.h"
 #include "simulation/simulated_cluster.h"
+#include "simulation/succession_checker.h"
 
 namespace privacy_relay::simulation {
 
@@ -60,6 +61,8 @@ class ClientFixture : public testing::Test {
     spdlog::set_level(spdlog::level::off);
     ASSERT_TRUE(cluster.start_data_plane());
   }
+
+  void TearDown() override { EXPECT_EQ(violations.format_violations(), ""); }
 
   void start_publisher() {
     publisher = std::make_unique<Publisher>(publisher_host, publisher_session,
@@ -123,6 +126,8 @@ class ClientFixture : public testing::Test {
   bench::Scenario scenario;
   SimulatedNetwork network;
   SimulatedCluster cluster{network, scenario};
+  ViolationLog violations;
+  SuccessionChecker succession_checker{cluster, violations};
   SimulatedRuntime& publisher_host = cluster.add_host("publisher", Role::kClient);
   SimulatedRuntime& subscriber_host = cluster.add_host("subscriber", Role::kClient);
   ControllerSession publisher_session{publisher_host, cluster.get_config().get_controller_addresses(), 0};

@@ -33,7 +33,7 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
     return *cluster.get_node({NodeKind::kRelay, index}).runtime;
   }
 
-  // Makes two leaders grant the publisher's request, and returns the first grant. Its relays are isolated,
+  // Makes two leaders place the publisher's stream, and returns the first grant. Its relays are isolated,
   // and no response has reached the publisher.
   wire::Placement obtain_two_grants() {
     // A connection cannot be established through a one-way partition.
@@ -58,7 +58,8 @@ class ControllerFaultTest : public ClientFixture, public testing::WithParamInter
     network.set_isolated(get_relay_host(first_grant.standby()), true);
     cluster.get_node(find_leader()).runtime->pause();
     EXPECT_TRUE(
-        network.run_until([&] { return get_leader_placement().stream_id() > first_grant.stream_id(); }));
+        network.run_until([&] { return get_leader_placement().generation() > first_grant.generation(); }));
+    EXPECT_EQ(get_leader_placement().stream_id(), first_grant.stream_id());
     return first_grant;
   }
 

@@ -36,6 +36,71 @@ TEST_F(ReplacedStreamTest, EndsOnRelaysThatAreCutOffFromTheLeader) {
   EXPECT_FALSE(newer_events.result);
 }
 
+TEST_F(ReplacedStreamTest, SuccessorWaitsForRelaysThatAreCutOffWithTheirLeaseGroup) {
+  start_publisher();
+  network.run_for(1s);
+  start_subscription();
+  publish_frames(100);
+  const wire::Placement placement = subscription->get_placement();
+  std::size_t other_count = 0;
+  for (const SimulatedNode& relay : cluster.get_nodes(NodeKind::kRelay)) {
+    if (relay.address == placement.primary().address() || relay.address == placement.standby().address() ||
+        ++other_count <= 2) {
+      partition_from(*relay.runtime, NodeKind::kController);
+    }
+  }
+  publish_frames(150);
+  PublisherEvents newer_events;
+  Publisher newer_publisher(publisher_host, publisher_session,
+                            {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token},
+                            newer_events);
+  ASSERT_TRUE(network.run_until([&] { return newer_events.is_open; }, 5s));
+  SubscriberEvents newer_output;
+  const auto newer_subscription = subscriber.subscribe(
+      {.creator = CreatorId{1}, .placement = newer_publisher.get_placement()}, newer_output);
+  const auto publish_both = [&](std::size_t frame_count) {
+    for (std::size_t index = 0; index < frame_count; ++index) {
+      newer_publisher.publish_frame(encode_frame({1, 1}, to_bytes(std::string(kTileBytes, 'b'))));
+      publish_frames(1);
+    }
+  };
+  publish_both(600);
+  EXPECT_GT(subscriber_events.verified_count, 840);
+  EXPECT_GT(newer_output.frame_count, 590);
+  EXPECT_EQ(newer_output.verified_count, 0);
+  network.heal_all();
+  publish_both(300);
+  EXPECT_THAT(publisher_events.result, testing::Optional(testing::HasSubstr("newer stream")));
+  EXPECT_GT(newer_output.verified_count, 60);
+}
+
+TEST_F(ReplacedStreamTest, SuccessorLosesNoFrameToItsWrite) {
+  start_publisher();
+  network.run_for(1s);
+  publish_frames(10);
+  PublisherEvents newer_events;
+  Publisher newer_publisher(publisher_host, publisher_session,
+                            {.creator = CreatorId{1}, .bytes_per_second = 1e5, .get_token = get_token},
+                            newer_events);
+  ASSERT_TRUE(network.run_until([&] { return newer_events.is_open; }, 5s));
+  // The write is in flight, and the first frame is verified long before its confirmation.
+  for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {
+    controller.runtime->pause();
+  }
+  newer_publisher.publish_frame(encode_frame({1, 1}, to_bytes(std::string(kTileBytes, 'b'))));
+  subscription = subscriber.subscribe({.creator = CreatorId{1},
+                                       .first_sequence = SequenceNumber{},
+                                       .placement = newer_publisher.get_placement()},
+                                      subscriber_events);
+  network.run_for(100ms);
+  EXPECT_EQ(subscriber_events.frame_count, 0);
+  for (const SimulatedNode& controller : cluster.get_nodes(NodeKind::kController)) {
+    controller.runtime->resume();
+  }
+  network.run_for(100ms);
+  EXPECT_EQ(subscriber_events.verified_count, 1);
+}
+
 TEST_F(ReplacedStreamTest, IsNotReportedForAStreamThatItsPublisherHasEnded) {
   start_publisher();
   network.run_for(1s);

@@ -138,6 +138,37 @@ TEST(Placement, ResumeGetsANewPairWhenBothRelaysAreLostAndThePoolIsOverfull) {
   }
 }
 
+TEST(Placement, ResumeWaitsForARelayWithRoom) {
+  for (const bool is_leader_lost : {false, true}) {
+    ControlPlane plane({.relay_frames_per_second = 600});
+    plane.network.run_for(2s);
+    const std::vector<wire::PlacementResponse> grants = plane.admit_streams(30);
+    ASSERT_EQ(grants.size(), 30);
+    if (is_leader_lost) {
+      plane.kill_controller(plane.wait_for_leader());
+    }
+    for (const auto& relay : plane.relays) {
+      relay->runtime.kill();
+    }
+    plane.network.run_for(100ms);
+    plane.start_relay(0);
+    plane.network.run_for(4s);
+    std::vector<wire::ResumeRequest> requests(grants.size());
+    for (std::size_t index = 0; index < grants.size(); ++index) {
+      requests[index].set_ticket(grants[index].ticket());
+    }
+    const auto count_resumed_streams = [&] {
+      return std::ranges::count_if(
+          plane.send_requests(plane.wait_for_leader(), MessageType::kResumeRequest, requests),
+          [](const auto& response) { return response.has_placement(); });
+    };
+    EXPECT_EQ(count_resumed_streams(), 20);
+    plane.start_relay(1);
+    plane.network.run_for(1s);
+    EXPECT_EQ(count_resumed_streams(), 30);
+  }
+}
+
 TEST(Placement, RelayWithUnstableReadinessReplacesOnlyALostRelay) {
   ControlPlane plane;
   const wire::PlacementResponse grant = plane.admit_streams(1).at(0);
@@ -196,7 +227,9 @@ TEST(Placement, StreamThatThePrimaryAbandonedContinuesOnItsStandby) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();
   ScriptedRelay& standby = plane.get_relay(placement.standby());
-  plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
+  ScriptedRelay& primary = plane.get_relay(placement.primary());
+  primary.streams.at(placement.stream_id()).set_is_abandoned(true);
+  primary.set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
   plane.network.partition_one_way(standby.runtime, *plane.controller_hosts[plane.wait_for_leader()]);
   standby.set_stream_state(placement.stream_id(), wire::STREAM_ACTIVE, 2);
   plane.network.run_for(200ms);
@@ -225,7 +258,7 @@ TEST(Placement, StreamThatTimedOutOnANewPairCanResumeAndAnUnusedTicketCannot) {
   EXPECT_EQ(plane.send_resume_request(unused_grant).error().code(), wire::UNKNOWN_STREAM);
 }
 
-TEST(Placement, EndedStreamCanBeLocatedBrieflyAndOnlyByItsId) {
+TEST(Placement, RelaysOfAnEndedStreamCanBeLocatedBrieflyAndOnlyByItsId) {
   ControlPlane plane;
   const wire::Placement placement = plane.admit_streams(1).at(0).placement();
   plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
@@ -235,7 +268,8 @@ TEST(Placement, EndedStreamCanBeLocatedBrieflyAndOnlyByItsId) {
     request.set_stream_id(stream_id);
     return plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request})
         .at(0)
-        .has_placement();
+        .placement()
+        .has_primary();
   };
   plane.network.run_for(4s);
   EXPECT_TRUE(can_locate(placement.creator_id(), placement.stream_id()));
@@ -363,7 +397,9 @@ TEST(Placement, IsolatedLeaderDoesNotDenyItsSuccessorsStreams) {
 
 TEST(Placement, UnusedSecondGrantOfARequestDoesNotReplaceTheStream) {
   ControlPlane plane;
-  const wire::AdmitRequest request = plane.create_admit_request(1);
+  // Only the grant of a successor is not recorded, and can be issued twice.
+  const wire::AdmitRequest request =
+      plane.create_admit_request(plane.admit_streams(1).at(0).placement().creator_id());
   const wire::Placement placement = plane.send_admit_request(request).placement();
   ScriptedRelay& primary = plane.get_relay(placement.primary());
   plane.network.set_isolated(primary.runtime, true);
@@ -379,42 +415,33 @@ TEST(Placement, UnusedSecondGrantOfARequestDoesNotReplaceTheStream) {
   EXPECT_FALSE(primary.releases.contains(placement.stream_id()));
 }
 
-TEST(Placement, ExpiredTicketTakesOverOnlyAnUnopenedGrantOfTheSameRequestAndRates) {
+TEST(Placement, ExpiredTicketTakesOverNoLaterGrant) {
   ControlPlane plane;
   const wire::AdmitRequest request = plane.create_admit_request(1);
   const wire::PlacementResponse first_grant = plane.send_admit_request(request);
   const auto set_state = [&](const wire::Placement& placement, wire::StreamState state, std::uint32_t epoch) {
     plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), state, epoch);
-    plane.network.run_for(100ms);
+    plane.network.run_for(1s);
   };
   set_state(first_grant.placement(), wire::STREAM_ENDED, 0);
 
   wire::AdmitRequest slower_request = request;
   slower_request.set_frames_per_second(1);
-  wire::AdmitRequest smaller_request = request;
-  smaller_request.set_bytes_per_second(1);
-  for (const auto& other_request : {plane.create_admit_request(1), slower_request, smaller_request}) {
+  for (const auto& [other_request, expected_code] :
+       {std::pair(plane.create_admit_request(1), wire::STREAM_REPLACED),
+        std::pair(slower_request, wire::UNKNOWN_STREAM), std::pair(request, wire::UNKNOWN_STREAM)}) {
     const wire::Placement placement = plane.send_admit_request(other_request).placement();
-    EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
+    ASSERT_GT(placement.stream_id(), first_grant.placement().stream_id());
+    EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), expected_code);
+    EXPECT_EQ(plane.list_streams().at(0).assignment.placement().stream_id(), placement.stream_id());
     set_state(placement, wire::STREAM_ENDED, 0);
   }
 
-  const std::uint64_t first_id = first_grant.placement().stream_id();
-  ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), first_id);
-  const wire::Placement resumed = plane.send_resume_request(first_grant).placement();
-  ASSERT_EQ(resumed.stream_id(), first_id);
-  // A late copy of the request does not replace the resumed stream.
-  EXPECT_EQ(plane.send_admit_request(request).placement().stream_id(), first_id);
-  EXPECT_EQ(plane.list_streams().size(), 1);
-  set_state(resumed, wire::STREAM_ENDED, 0);
-
-  const wire::Placement opened = plane.send_admit_request(request).placement();
-  ASSERT_GT(opened.stream_id(), first_id);
+  const wire::Placement opened = plane.send_admit_request(plane.create_admit_request(1)).placement();
   set_state(opened, wire::STREAM_ACTIVE, 1);
   EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
   // The replacement outlasts the opened stream.
   set_state(opened, wire::STREAM_ENDED, 1);
-  ASSERT_GT(plane.send_admit_request(request).placement().stream_id(), opened.stream_id());
   EXPECT_EQ(plane.send_resume_request(first_grant).error().code(), wire::STREAM_REPLACED);
 }
 

@@ -55,6 +55,9 @@ void ScriptedRelay::set_stream_state(std::uint64_t stream_id, wire::StreamState 
   wire::StreamStatus& status = streams.at(stream_id);
   status.set_state(state);
   status.set_epoch(epoch);
+  if (state == wire::STREAM_ENDED && epoch > 0 && !status.is_abandoned()) {
+    send_end(status.assignment().placement(), 1);
+  }
   if (leader_index_) {
     links_.send(*leader_index_, MessageType::kStreamStatus, status);
   }

@@ -46,7 +46,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
                 const std::string& domain, double max_frames_per_second, ReportFunction fill_report,
                 const std::string& zone = "");
 
-  // Reports that a publisher has opened or ended the stream here.
+  // Reports that a publisher has opened the stream here, or has ended it with one frame.
   void set_stream_state(std::uint64_t stream_id, wire::StreamState state, std::uint32_t epoch);
   // Reports the end of a stream to every controller.
   void send_end(const wire::Placement& placement, std::uint64_t end_sequence);

@@ -1,0 +1,21 @@
+# Tests changed with the stream record
+
+| Test | Change and reason | What asserts the outcome now |
+| --- | --- | --- |
+| `stream_end_log_test.cpp`, 7 tests | Deleted with the log of ends. | Confirmation only after the store: `StreamEndTest.IsConfirmedOnlyOnceItIsStored...` and `ClientClaimTest.ReportedEndIsNotConfirmedWithoutTheStore`. Opened streams and retention: `NextStreamTest.NamesEveryStreamInOrderOrSaysThatOneIsSkipped` and `ReplacedStreamIsSkipped...`. Batching: `StreamRecordTest.FortyThousandEnds...`. Faulty store: `StreamRecordTest.FaultyStoreLosesNoConfirmedEnd`. The key of 0.2.0: `NextStreamTest.EndsAndOpeningsOfEarlierReleasesAreImported`. Restore: `StreamRecordTest.RestoreEndsEveryStream`. |
+| `stream_ledger_test.cpp` | Renamed to `stream_record_test.cpp`. Seven of its tests are unchanged. | |
+| `GrantThatTheLeaderDidNotStoreResumesOnlyWithAValidToken` | Only a successor's grant is unrecorded now. With an expired token it gets `UNKNOWN_STREAM` at once, not `UNAVAILABLE`. | `GrantOfASuccessorResumesOnlyWithAValidToken` |
+| `StreamOnAnUnreachableRelayIsNeitherDeniedNorResumedAfterItsExpiry` | **Shorter.** Such a stream was kept for 1 h, also by later leaders. It is now kept while its relay may hold a lease, and for 180 s by the leader that saw the relay go. | `...UntilThatRelayReturns`, `StreamOnALostRelayExpires`, and the unchanged `UnreachableRelaysTest` for relays with leases |
+| `FaultyStoreEndsUpWithExactlyTheLiveStreams` | It counted the ledger's keys. | It locates each of the 60 creators. |
+| `Placement.ExpiredTicketTakesOverOnlyAnUnopenedGrantOfTheSameRequestAndRates` | An expired ticket takes over no grant at all now. | `ExpiredTicketTakesOverNoLaterGrant` |
+| `Placement.UnusedSecondGrantOfARequestDoesNotReplaceTheStream` | Its creator has an earlier stream, because only a successor can be granted twice. | The same assertions |
+| `ControllerFaultTest.GrantThatTheNextLeaderHasReleasedAsADuplicate...` and `DuplicateGrantWhoseRelaysAreLost...` | Their set-up waits for a second placement of the same stream ID, not for a second ID. | The same assertions |
+| `Placement.StreamThatThePrimaryAbandonedContinuesOnItsStandby`, `EndedStreamCanBeLocatedBrieflyAndOnlyByItsId` | The scripted relay now reports a frame count with an end, as a real one does. The first therefore sets `is_abandoned`, and the second asks for the relays. | The same assertions |
+| `RandomizedRun`, recovery | **An exemption.** A stream that waits for its record's confirmation need not be visible within 5 s while a majority of controllers cannot fence a lease group whose quorum lost its disks. Those relays could still show its predecessor. Seeds 3, 6 and 11 showed it. It must be visible after that wait. | `SuccessionChecker` is new, and checks every emitted frame. |
+| `replaced_stream_stays_live.py` | No expected failure any more. With `--cut=controllers` the older stream may continue while the newer one is black. | It fails if both are shown, or if the newer one is not shown after the partition. |
+| `replaced_stream_stays_live_without_store.py` | Without the store the successor now waits, and the older stream continues. | It publishes frames in the successor, and fails if an older frame follows its first shown one, or if it is not shown after the store's return. |
+| `unstored_replacement_is_forgotten.py` | Without the store nobody is told `STREAM_REPLACED` any more, which the set-up required. | It fails if the stream is shown again after its viewer was told. |
+| `unanswered_wait_misses_stream.py` | No expected failure any more. | |
+| `deposed_leader_admits_older_stream_id.py` | The follower on the deposed leader's side also reaches the new leader. A leader that reaches no other controller can start no stream now, because relays need its record from a majority. | The same assertions |
+| `stream_end_stored_during_alarm.py`, and five tests in `test_failover.py`, `test_python_client_end.py` and `test_stream_control.py` | They read the metric `recorded_stream_ends`. | They ask the controller for the frame count. |
+| Three cases that use `count_locate_refusals()` | It sums all controllers, because followers answer too. | The same assertions |
