@@ -6,14 +6,15 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from controller_support import list_admin_records
 from create_release_fixture import (DIRECTLY_FORCED_CREATOR, FORCED_CREATOR, FRAME_COUNT, REPLACED_CREATOR,
                                     STREAMING_CREATOR, read_audit_records, read_faces, run_stream)
 from test_backup import replace_store, start_nodes
+from wire_client import find_stored_end
 
 # Release 0.2.0 had no backup, change record or relay state file.
-LATER_RELEASES = ["0.3.0", "c7dc7ce"]
+LATER_RELEASES = ["0.3.0", "c7dc7ce", "02fe6bb"]
 RELEASES = ["0.2.0", *LATER_RELEASES]
 
 
@@ -47,6 +48,7 @@ def test_store_keeps_faces_overrides_and_identifiers(release_cluster, release):
     cluster.start()
     assert read_faces(cluster) == expected["faces"]
     check_overrides(cluster)
+    wait_until(lambda: find_stored_end(cluster, cluster.find_leader(), STREAMING_CREATOR) == FRAME_COUNT)
 
     for creator in [FORCED_CREATOR] + [DIRECTLY_FORCED_CREATOR] * (release in LATER_RELEASES):
         records = run_stream(cluster, creator)
