@@ -2,8 +2,8 @@
 the later one.
 
 A partition separates the leader, one follower and half of the relays from the store's majority and the third
-controller. That controller and the other relays still reach the follower. The creator goes live through the new
-leader, and 10 s later from a second device through the deposed one. The script fails if the second stream
+controller. That controller and the other relays still reach the follower. The creator goes live through the
+new leader, and 10 s later from a second device through the deposed one. The script fails if the second stream
 gets a smaller ID, or if the first one is visible after the partition.
 --control: the follower is on the new leader's side, so the deposed leader refuses, and the second device asks
 the others.

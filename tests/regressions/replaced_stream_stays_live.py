@@ -52,7 +52,7 @@ def main():
         heal_time = get_time()
         old_publisher.thread.join(20)
         if CUT == "controllers":
-            wait_until(lambda: new_subscriber.count_outcomes(heal_time, get_time())["face"], 20, "the newer stream")
+            wait_until(lambda: new_subscriber.count_outcomes(heal_time)["face"], 20, "the newer stream")
         print(
             f"15 to 30 s after the opening: stream {old_publisher.stream_id} {dict(old_counts)}, "
             f"stream {new_publisher.stream_id} "
@@ -60,7 +60,8 @@ def main():
             f"{(old_publisher.end_time or get_time()) - heal_time:.1f} s after the end of the partition"
         )
         require_condition(
-            (new_counts["face"] or CUT == "controllers") and old_subscriber.count_outcomes(0, open_time)["face"],
+            (new_counts["face"] or CUT == "controllers")
+            and old_subscriber.count_outcomes(0, open_time)["face"],
             "a stream had no verified frame",
         )
         return old_counts["face"] > 0 and new_counts["face"] > 0

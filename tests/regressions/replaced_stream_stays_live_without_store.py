@@ -38,9 +38,8 @@ def main():
             kill_nodes(cluster, cluster.list_nodes("store")[:2])
         with open_publisher(cluster, grant.primary, grant, token) as connection, \
                 WireConnection(cluster, grant.primary) as viewer:
-            viewer.send_message(
-                SUBSCRIBE, {1: 1, 2: cluster.create_token("subscribe", 1), 3: grant.creator, 4: grant.stream_id, 5: 0}
-            )
+            viewer_token = cluster.create_token("subscribe", 1)
+            viewer.send_message(SUBSCRIBE, {1: 1, 2: viewer_token, 3: grant.creator, 4: grant.stream_id})
             open_time, shown_times = get_time(), []
             for sequence in range(250):
                 if sequence == 80 and not IS_CONTROL:

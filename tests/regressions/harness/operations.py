@@ -97,5 +97,6 @@ def accept_refusal(result):
 
 
 def count_locate_refusals(cluster):
-    metrics = [item for name in cluster.list_nodes("controller") for item in cluster.get_metrics(name).items()]
+    controllers = cluster.list_nodes("controller")
+    metrics = [item for name in controllers for item in cluster.get_metrics(name).items()]
     return sum(count for key, count in metrics if '"locate"' in key and '"unknown_stream"' in key)
