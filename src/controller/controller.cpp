@@ -206,6 +206,10 @@ std::uint64_t Controller::get_membership_version() const {
   return implementation_->health_.get_membership_version();
 }
 
+void Controller::set_departure_observer(DepartureObserver observer) {
+  implementation_->health_.set_departure_observer(std::move(observer));
+}
+
 bool Controller::has_complete_membership() const {
   return implementation_->health_.has_complete_membership();
 }

@@ -49,6 +49,7 @@ class Controller {
   [[nodiscard]] std::vector<RelaySummary> list_relays() const;
   // Changes when a relay or worker connects or disconnects.
   [[nodiscard]] std::uint64_t get_membership_version() const;
+  void set_departure_observer(DepartureObserver observer);
   // False if running nodes may be missing from the lists, because this controller is new or was cut off.
   [[nodiscard]] bool has_complete_membership() const;
   // Returns at most `limit` streams with an ID above `after`, in ID order. Empty unless this is the leader.

@@ -86,6 +86,8 @@ void Session::on_message(Connection& connection, const Message& message) {
   if (get_message_group(message.type) == MessageGroup::kRegistry) {
     if (!context_.registry.on_message(connection, message)) {
       close("malformed or unauthorized registry message");
+    } else if (message.type == MessageType::kRelayLeave && relay_ != nullptr) {
+      context_.health.handle_leave(*relay_);
     }
     return;
   }

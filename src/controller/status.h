@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "foundation/base/metrics.h"
@@ -56,6 +57,9 @@ struct RelaySummary {
   std::size_t standby_stream_count = 0;
   std::string ejection_reason;  // Only on the leader, while the relay is ejected.
 };
+
+// Gets the role and the name of a relay or worker that has drained after SIGTERM and disconnected.
+using DepartureObserver = std::function<void(const std::string& role, const std::string& name)>;
 
 struct StreamSummary {
   wire::Assignment assignment;

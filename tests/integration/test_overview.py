@@ -2,6 +2,7 @@
 import base64
 import json
 import re
+import time
 
 from cluster import wait_until
 from controller_support import start_admitted_publisher, start_publisher
@@ -64,6 +65,31 @@ def test_missing_nodes_are_named_across_a_restart_of_every_controller(start_clus
                                            token=cluster.issue_token("admin"))
         assert response.status == 200
     wait_for_status(cluster, "healthy")
+
+
+def test_nodes_that_have_drained_are_not_missing_but_a_later_crash_is(start_cluster):
+    cluster = start_cluster(relays=3, settings="[relay]\nthread_count = 2")
+    start_admitted_publisher(cluster, 1)
+    wait_for_status(cluster, "healthy")
+    crashed_worker, worker, relay = *cluster.workers[:2], cluster.relays[2]
+    for node in (worker, relay):
+        node.drain()
+    # The crash is reported later than the drains would be.
+    crashed_worker.kill()
+    patterns = ["Missing workers: worker-0\\.", "relays: .* 0 missing"]
+    wait_for_status(cluster, "degraded", *patterns)
+    leader = cluster.find_leader()
+    leader.kill()
+    leader.start()
+    wait_for_status(cluster, "degraded", *patterns)
+    crashed_worker.start()
+    wait_for_status(cluster, "healthy")
+
+    worker.start()
+    wait_for_status(cluster, "healthy", "workers: +4 healthy")
+    time.sleep(1.5)  # The roster is sampled once a second.
+    worker.kill()
+    wait_for_status(cluster, "degraded", "Missing workers: worker-1\\.")
 
 
 def test_black_frames_are_explained(cluster):

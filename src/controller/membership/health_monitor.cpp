@@ -74,12 +74,18 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
 }
 
 void HealthMonitor::remove_relay(const RelayMember& relay) {
+  if (relay.has_left && on_departure_) {
+    on_departure_("relay", relay.hello.endpoint().node_name());
+  }
   publish_relay(relay, true);
   replace_subset(membership_.relays.at(relay.get_address()), {});
   membership_.relays.erase(membership_.relays.find(relay.get_address()));
 }
 
 void HealthMonitor::remove_worker(const WorkerMember& worker) {
+  if (worker.is_draining && on_departure_) {
+    on_departure_("worker", worker.hello.name());
+  }
   publish_worker(worker, true);
   --state_counts_.at(worker.state);
   listed_slot_count_ -= worker.hello.slot_count();

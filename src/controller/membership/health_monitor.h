@@ -29,7 +29,11 @@ class HealthMonitor {
   void handle_report(const RelayMember& sender, const wire::HealthReport& report, TimePoint arrival_time);
   void handle_load(const RelayMember& sender, const wire::RelayLoad& load);
   void handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat);
+  void handle_leave(const RelayMember& sender) {
+    membership_.relays.at(sender.get_address()).has_left = true;
+  }
   void apply_overrides();
+  void set_departure_observer(DepartureObserver observer) { on_departure_ = std::move(observer); }
 
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
   [[nodiscard]] const WorkerMember* find_worker_by_name(const std::string& name) const;
@@ -69,6 +73,7 @@ class HealthMonitor {
   Runtime& runtime_;
   const Overrides& overrides_;
   Metrics metrics_;
+  DepartureObserver on_departure_;
   Membership membership_;
   std::map<std::string, const WorkerMember*> workers_by_name_;
   absl::flat_hash_map<std::string, QuarantineRecord> quarantines_by_name_;

@@ -20,6 +20,7 @@ struct RelayMember {
   std::uint64_t directory_version = 0;  // Of the last directory entry that the relay has been sent.
   bool is_live = true;
   bool is_drain_requested = false;
+  bool has_left = false;  // It has drained after SIGTERM.
 
   [[nodiscard]] const std::string& get_address() const { return hello.endpoint().address(); }
   [[nodiscard]] bool can_take_streams() const { return is_live && load.is_ready() && !is_drain_requested; }

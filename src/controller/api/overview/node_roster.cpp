@@ -19,12 +19,13 @@ constexpr std::size_t kMaxMissingNodeCount = 10'000;
 
 void NodeRoster::update_nodes(const std::set<NodeName>& connected_nodes, bool is_leader, TimePoint now) {
   for (const NodeName& node : connected_nodes_) {
-    if (!connected_nodes.contains(node)) {
+    if (!connected_nodes.contains(node) && !departure_times_.contains(node)) {
       last_seen_times_[node] = update_time_;
     }
   }
   for (const NodeName& node : connected_nodes) {
     has_unsaved_changes_ |= !connected_nodes_.contains(node) && last_seen_times_.erase(node) == 0;
+    departure_times_.erase(node);
   }
   connected_nodes_ = connected_nodes;
   advance_time(is_leader, now);
@@ -35,6 +36,7 @@ void NodeRoster::advance_time(bool is_leader, TimePoint now) {
   has_unsaved_changes_ |= std::erase_if(last_seen_times_, [now](const auto& entry) {
                             return now - entry.second > kMaxAbsence;
                           }) > 0;
+  std::erase_if(departure_times_, [now](const auto& entry) { return now - entry.second > kMaxAbsence; });
   while (last_seen_times_.size() > kMaxMissingNodeCount) {
     last_seen_times_.erase(
         std::ranges::min_element(last_seen_times_, {}, [](const auto& entry) { return entry.second; }));
@@ -51,6 +53,12 @@ void NodeRoster::advance_time(bool is_leader, TimePoint now) {
   } else if (!waiting_removals_.empty() || (has_unsaved_changes_ && now >= next_save_time_)) {
     save_names();
   }
+}
+
+void NodeRoster::record_departure(const NodeName& node, TimePoint now) {
+  departure_times_[node] = now;
+  last_seen_times_.erase(node);
+  has_unsaved_changes_ = true;
 }
 
 void NodeRoster::forget_node(const NodeName& node, std::function<void(bool is_stored)> on_done) {
@@ -87,7 +95,7 @@ void NodeRoster::load_names() {
       for (const absl::string_view line : absl::StrSplit(entry.value, '\n', absl::SkipEmpty())) {
         const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
         const NodeName& node = *stored_nodes.insert({fields.first, fields.second}).first;
-        if (!connected_nodes_.contains(node)) {
+        if (!connected_nodes_.contains(node) && !departure_times_.contains(node)) {
           last_seen_times_.try_emplace(node, update_time_);
         }
       }

@@ -25,6 +25,9 @@ OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller
       store_monitor_(loop, store, config.stores, fmt::format("probe/{}", controller_index), metrics),
       roster_(store),
       sample_timer_(loop, kSamplePeriod, [this] { sample_nodes(); }) {
+  controller_.set_departure_observer([this](const std::string& role, const std::string& name) {
+    roster_.record_departure({role, name}, loop_.now());
+  });
   add_leader_route("GET", "/v1/overview", [this](const HttpRequest& request, const HttpReply& reply) {
     const auto search = request.query_parameters.find("search");
     reply(
@@ -40,6 +43,10 @@ OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller
                               : make_error_response(503, "no leading controller has stored the change"));
             });
       });
+}
+
+OverviewService::~OverviewService() {
+  controller_.set_departure_observer({});
 }
 
 void OverviewService::add_leader_route(const std::string& method, const std::string& pattern,

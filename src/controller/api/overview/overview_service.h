@@ -13,6 +13,7 @@ class OverviewService {
   OverviewService(EventLoop& loop, HttpServer& server, Controller& controller, store::Store& store,
                   const Config& config, std::size_t controller_index, const TokenAuthority& authority,
                   const Metrics& metrics);
+  ~OverviewService();
 
  private:
   // Adds a route for administrators that the leader answers, whichever controller receives the request.
