@@ -50,7 +50,8 @@ def create_frame(side, lower_text):
 def test_face_that_spans_tiles_is_never_emitted(start_cluster, tmp_path, side):
     """Two copies of 91 x 91 tiles exceed the limit of a dispatch."""
     plugin_path, input_path = tmp_path / "plugin.so", tmp_path / "input.frames"
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/content/transform",
+                    "-xc", "-",
                     "-o", plugin_path], input=CROSS_TILE_PLUGIN, text=True, cwd=SOURCE_DIRECTORY, check=True)
     input_path.write_bytes(create_frame(4, b"WALL") * 10 + create_frame(side, b"NOSE") * 5)
     cluster = start_cluster(relays=1, controllers=1, workers=3, failure_domains=3,

@@ -51,7 +51,7 @@ const PrivacyRelayPlugin* privacy_relay_get_plugin(void) {
 def build_plugin(is_faulty):
     path = WORK_DIRECTORY / f"plugin-{is_faulty:d}.so"
     subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/content/transform", "-xc", "-",
          f"-DIS_FAULTY={is_faulty:d}", "-o", path],
         input=PLUGIN_SOURCE, text=True, cwd=SOURCE_DIRECTORY, check=True,
     )

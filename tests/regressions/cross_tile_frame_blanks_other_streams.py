@@ -54,7 +54,7 @@ def create_frame(has_pattern):
 def main():
     plugin_path, input_path = WORK_DIRECTORY / "plugin.so", WORK_DIRECTORY / "input.frames"
     subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/content/transform", "-xc", "-",
          "-o", plugin_path],
         input=PLUGIN_SOURCE, text=True, cwd=SOURCE_DIRECTORY, check=True,
     )

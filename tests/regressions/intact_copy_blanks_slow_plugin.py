@@ -52,7 +52,7 @@ def main():
     plugin_path, input_path = WORK_DIRECTORY / "plugin.so", WORK_DIRECTORY / "input.frames"
     tile_count = COLUMN_COUNT * ROW_COUNT
     subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/content/transform", "-xc", "-",
          f"-DTILE_MICROSECONDS={1000 * FRAME_MS / tile_count}", "-o", plugin_path],
         input=PLUGIN_SOURCE, text=True, cwd=SOURCE_DIRECTORY, check=True,
     )

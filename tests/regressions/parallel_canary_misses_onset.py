@@ -69,7 +69,7 @@ def create_frame(first_tile):
 def main():
     plugin_path, input_path = WORK_DIRECTORY / "plugin.so", WORK_DIRECTORY / "input.frames"
     subprocess.run(
-        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/transform", "-xc", "-",
+        ["cc", "-O2", "-shared", "-fPIC", "-DREVISION=1", "-I.", "-Isrc/content/transform", "-xc", "-",
          f"-DSERVICE_MS={SERVICE_MS}", "-o", plugin_path],
         input=PLUGIN_SOURCE, text=True, cwd=SOURCE_DIRECTORY, check=True,
     )
