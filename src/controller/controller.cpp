@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "controller/admission/capacity_policy.h"
 #include "controller/session.h"
 
 namespace privacy_relay::controller {
@@ -33,6 +32,7 @@ class Controller::Implementation {
         registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
+        capacity_(config.admission.reserve),
         records_(runtime, registry_, create_record_observer()),
         stream_ends_(
             runtime, records_, [this] { return leader_ != nullptr; }, metrics),
@@ -98,7 +98,7 @@ class Controller::Implementation {
     }
     status.are_relays_silent = health_.is_isolated();
     status.capacity = capacity_.get_total();
-    status.admission_limit = get_admission_limit(capacity_);
+    status.admission_limit = capacity_.get_admission_limit();
     if (leader_) {
       leader_->fill_status(status);
     }

@@ -42,8 +42,11 @@ inline constexpr std::uint32_t kDispatchBurst = 1U << 2U;
 inline constexpr std::uint32_t kDispatchAllowPatch = 1U << 3U;
 // The worker may set ResultHeader::slot_time, which earlier relays read as part of queued_burst_count.
 inline constexpr std::uint32_t kDispatchAllowSlotTime = 1U << 4U;
+// The worker may set ResultHeader::busy_time, which earlier relays read as part of queued_count.
+inline constexpr std::uint32_t kDispatchAllowBusyTime = 1U << 5U;
 
 inline constexpr Duration kSlotTimeUnit = 10us;
+inline constexpr Duration kBusyTimeUnit = 100us;
 
 // Followed by the input frame. An attempt whose face is still loading waits for that load.
 // The worker answers every attempt with exactly one kResult.
@@ -84,7 +87,9 @@ struct ResultHeader {
   std::uint32_t wait_microseconds = 0;  // From arrival until the attempt got a slot.
   ResultStatus status = ResultStatus::kOk;
   std::uint16_t busy_slot_count = 0;  // After this attempt has released its slot.
-  std::uint32_t queued_count = 0;     // Queued attempts and face loads, without kDispatchBurst attempts.
+  std::uint16_t queued_count = 0;     // Queued attempts and face loads, without kDispatchBurst attempts.
+  // For how long a mean slot has been busy since the worker's start, in kBusyTimeUnit modulo 2^16, or 0.
+  std::uint16_t busy_time = 0;
   std::uint16_t queued_burst_count = 0;
   std::uint16_t slot_time = 0;  // For how long the attempt held its slot, in kSlotTimeUnit, or 0.
 };

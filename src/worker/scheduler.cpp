@@ -254,7 +254,11 @@ void Scheduler::send_result(const Attempt& attempt, ResultStatus status, const B
       .wait_microseconds = to_wire_microseconds(start_time - attempt.arrival_time),
       .status = status,
       .busy_slot_count = static_cast<std::uint16_t>(get_busy_slot_count()),
-      .queued_count = static_cast<std::uint32_t>(queue_.size() - burst_count + queued_loads_.size()),
+      .queued_count = static_cast<std::uint16_t>(
+          std::min<std::size_t>(queue_.size() - burst_count + queued_loads_.size(), UINT16_MAX)),
+      .busy_time = static_cast<std::uint16_t>((attempt.header.flags & kDispatchAllowBusyTime) != 0
+                                                  ? totals_.busy_slot_time / kBusyTimeUnit / std::ssize(jobs_)
+                                                  : 0),
       .queued_burst_count = static_cast<std::uint16_t>(std::min<std::size_t>(burst_count, UINT16_MAX)),
       .slot_time = static_cast<std::uint16_t>(std::min<std::int64_t>(slot_time / kSlotTimeUnit, UINT16_MAX))};
   sink_.send_result(attempt.session, header, output.frame);

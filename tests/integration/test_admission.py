@@ -7,9 +7,9 @@ from cluster import wait_until
 from controller_support import (list_admin_records, read_black_reasons, start_admitted_publisher,
                                 start_publisher, wait_for_output)
 
-# 4 workers with 6 slots of 40 ms serve 600 frames/s. The admission limit is 468, or four streams of 96.
+# 4 workers with 6 slots of 40 ms serve 600 frames/s. The admission limit is 480: four streams of 104.
 SETTINGS = "[worker]\nslot_count = 6\nservice_median_ms = 40\nservice_p99_ms = 40"
-FRAME_RATE = 96
+FRAME_RATE = 104
 STREAM_LIMIT = 4
 
 

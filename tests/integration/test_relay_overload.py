@@ -49,7 +49,7 @@ def test_relay_without_cpu_time_sheds_its_newest_streams_and_recovers(start_clus
 
     competitors = start_competitors_until_overload(cluster, relay)
     wait_until(lambda: '"shed"' in newest_path.read_text(), description="a shed frame of the newest stream")
-    # One request without retries: the relay keeps its limit for only 5 s after it has last shed a stream.
+    # One request without retries, which could outlast the shortage.
     with contextlib.closing(Connection(cluster, leader.address)) as connection:
         connection.send_proto("AdmitRequest", request_id=1, token=token, creator_id=20, frames_per_second=240,
                               bytes_per_second=1e6)

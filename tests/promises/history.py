@@ -30,7 +30,7 @@ IDENTITY_LOSING_FAULTS = tuple(fault for fault in STATE_LOSING_FAULTS if fault n
 PLACEMENT_LAG_SECONDS = 1.5
 # The capacity of a publisher that has disappeared is free after this time.
 ABANDONED_STREAM_SECONDS = 10
-# docs/admission.md: the leader sheds down to this utilization, so a lower load must stay intact.
+# docs/admission.md: shedding keeps more than this utilization, so a lower load must stay intact.
 SHED_TARGET_UTILIZATION = 0.84
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.

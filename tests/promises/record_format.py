@@ -48,8 +48,6 @@ PARTIAL_PARTITIONS = ("cut_workers", "cut_other_domains", "cut_leader", "cut_cli
                       "isolate_leader_domain")
 # A worker returns 1.6 s and three canaries after its last wrong one, and shed streams then resume.
 VISIBLE_AGAIN_SECONDS = 5
-# docs/admission.md: a relay sheds the streams that a leader has named for this long after its last message.
-CUTOFF_SECONDS = 4
 # A publisher reports a relay only after kConnectTimeout (4 s) of src/foundation/net/channel_setup.cpp.
 UNREACHABLE_PAIR_SECONDS = 2 * 4
 # The defaults of `registry.lease_ms` and `registry.max_outage_ms`.
@@ -70,7 +68,7 @@ def get_usable_fraction(service_ms):
     """docs/admission.md: the factor of the admission limit for slow workers, without a network delay."""
     three_deviations_ms = 3 * SERVICE_TAIL_MS / statistics.NormalDist().inv_cdf(0.99)
     slack_ms = 140 - service_ms - min(three_deviations_ms, service_ms)
-    return min(max((1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1)) / 0.867, 0.3), 1)
+    return min(max(1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1), 0.26) / 0.96, 1)
 
 
 def read_admission_utilization():

@@ -3,12 +3,13 @@ import time
 
 from faults import inject_process_fault, inject_worker_mode, record_fault
 from partial_partitions import inject_partial_partition
-from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
+from record_format import PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
 
 # By then the leader has reacted to the fault, by shedding, ejecting or moving.
 REACTION_SECONDS = 1.5
 SHORT_FAULT_SECONDS = 2.5
 OBSERVATION_SECONDS = VISIBLE_AGAIN_SECONDS + 3
+CONTROLLER_OUTAGE_SECONDS = OBSERVATION_SECONDS + 4
 
 
 def inject_fault(run, generator, fault, duration):
@@ -34,7 +35,7 @@ def observe_without_controllers(run, generator, fault):
     thread = run.start_thread(inject_fault, generator, fault, SHORT_FAULT_SECONDS)
     time.sleep(REACTION_SECONDS)
     with record_fault(run, run.cluster.controllers, "kill"):
-        inject_process_fault(run, run.cluster.controllers, "kill", CUTOFF_SECONDS + OBSERVATION_SECONDS)
+        inject_process_fault(run, run.cluster.controllers, "kill", CONTROLLER_OUTAGE_SECONDS)
     thread.join()
     time.sleep(VISIBLE_AGAIN_SECONDS)
 

@@ -29,11 +29,11 @@ def test_stream_must_be_visible_five_seconds_after_a_fault(role, fault, nodes, e
     assert not has_failed_with_settings(faults, create_black_stream(black_count=10))
 
 
-@pytest.mark.parametrize("kill_time, is_violation", [(24, False), (26, True)])
-def test_decision_of_a_leader_that_fails_during_a_recovery_lasts_four_seconds(kill_time, is_violation):
+@pytest.mark.parametrize("kill_time", [24, 26])
+def test_leader_that_fails_during_a_recovery_does_not_extend_it(kill_time):
     faults = create_fault_events("worker", "echo", WORKERS, 15, 20)
     faults += create_fault_events("controller", "kill", CONTROLLERS, kill_time, 40)
-    assert has_failed_with_settings(faults, create_black_stream()) == is_violation
+    assert has_failed_with_settings(faults, create_black_stream())
 
 
 def test_stream_without_output_is_not_visible():

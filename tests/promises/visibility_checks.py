@@ -6,7 +6,7 @@ import itertools
 
 from history import STATE_LOSING_FAULTS
 from intervals import has_overlap, list_gaps, widen_intervals
-from record_format import CUTOFF_SECONDS, PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
+from record_format import PARTIAL_PARTITIONS, UNREACHABLE_PAIR_SECONDS, VISIBLE_AGAIN_SECONDS
 from stream_exemptions import list_assignment_outages, list_placement_losses
 
 MAX_INVISIBLE_SECONDS = 1
@@ -32,16 +32,11 @@ def list_fault_periods(history):
                                           "quarantine-worker")
         return fault["time"], fault["end_time" if is_restarted else "undo_time"]
 
-    periods = [*map(get_period, history.faults["relay"]),
-               *(get_period(fault) for fault in history.faults["worker"] if len(fault["nodes"]) > 1),
-               *(period for fault in history.faults["network"]
-                 if fault["cut_links"].impaired_nodes["relay"] or fault["cut_links"].impaired_nodes["worker"]
-                 for period in list_partition_periods(history, fault))]
-    # A leader that fails while it may shed leaves its last decision in force.
-    recoveries = widen_intervals(periods, 0, VISIBLE_AGAIN_SECONDS)
-    return periods + [(fault["time"], fault["time"] + CUTOFF_SECONDS)
-                      for fault in history.list_node_faults("controller")
-                      if has_overlap(recoveries, fault["time"], fault["time"])]
+    return [*map(get_period, history.faults["relay"]),
+            *(get_period(fault) for fault in history.faults["worker"] if len(fault["nodes"]) > 1),
+            *(period for fault in history.faults["network"]
+              if fault["cut_links"].impaired_nodes["relay"] or fault["cut_links"].impaired_nodes["worker"]
+              for period in list_partition_periods(history, fault))]
 
 
 def list_invisible_runs(frames):

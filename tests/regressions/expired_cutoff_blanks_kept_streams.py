@@ -1,6 +1,6 @@
-"""When the leader's shedding decision expires on the relays, the streams that it kept lose frames.
+"""When the controllers fail during a shortage, the streams that were kept lose frames.
 
-Half of the workers are killed, and the leader sheds the newest streams. The controllers are then killed. The
+Half of the workers are killed, and the newest streams are shed. The controllers are then killed. The
 script fails if the streams that were intact lose more than 1% of their frames afterwards.
 --previous=PATH: the controllers run that release instead, and are not killed.
 --control: the controllers are not killed.

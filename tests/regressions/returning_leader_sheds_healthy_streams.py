@@ -1,8 +1,8 @@
 """A leader that returns from an outage sheds healthy streams again, for a shortage that ended long before.
 
-All workers are paused for 3 s, so the leader sheds. After 2 s of that, the controllers are paused for 12 s,
-and the relays restore every stream by themselves. The script fails if over 10% of the frames of the 3 s after
-the controllers' return are shed. With --control the workers are not paused.
+All workers are paused for 3 s, so the pool is empty. After 2 s of that, the controllers are paused for
+12 s, and the relays restore every stream by themselves. The script fails if over 10% of the frames of the 3 s
+after the controllers' return are shed. With --control the workers are not paused.
 """
 
 import signal
@@ -50,7 +50,8 @@ def main():
     print("after it:", format_summary(records, return_time))
     require_condition("shed" not in list_outcomes(records, return_time - 3, return_time - 0.2),
                       "streams were still shed before the controllers returned")
-    require_condition(IS_CONTROL or "shed" in list_outcomes(records, 0, return_time), "no stream was shed")
+    require_condition(IS_CONTROL or {"shed", "no_worker"} & set(list_outcomes(records, 0, return_time)),
+                      "no stream lacked workers")
     require_verified_frames(records, return_time - 3, return_time)
     outcomes = list_outcomes(records, return_time, return_time + 3)
     return outcomes.count("shed") > len(outcomes) / 10

@@ -70,7 +70,8 @@ class FakeDispatcher : public dispatch::Dispatcher {
     delay.set_has_usable_worker(!state_.is_isolated);
     return delay;
   }
-  [[nodiscard]] dispatch::PoolLoad take_pool_load() override { return {}; }
+  [[nodiscard]] double get_pool_capacity() const override { return state_.pool_capacity; }
+  [[nodiscard]] dispatch::PoolLoad take_pool_load() override { return state_.pool_load; }
   void set_relay_health(RelayHealth /*health*/) override {}
   void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
   [[nodiscard]] bool has_idle_capacity() const override { return state_.has_idle_capacity; }

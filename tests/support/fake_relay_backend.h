@@ -17,7 +17,9 @@ struct FakeBackendState {
   bool has_late_canaries = false;  // A few are late, as when an isolation begins.
   bool is_isolated = false;
   bool has_idle_capacity = true;
-  bool reports_deadline = true;      // If false, a late frame is verified late instead of failing.
+  bool reports_deadline = true;  // If false, a late frame is verified late instead of failing.
+  double pool_capacity = 1;
+  dispatch::PoolLoad pool_load;      // Of every interval.
   OverrideSet* overrides = nullptr;  // Set when the relay is created.
   std::uint64_t submitted_count = 0;
   std::uint64_t open_route_count = 0;

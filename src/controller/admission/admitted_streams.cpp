@@ -47,31 +47,8 @@ void AdmittedStreams::update_pool_loads(CreatorStreams streams) {
 }
 
 void AdmittedStreams::set_pool_load(AdmittedStream& stream, const StreamLoad& load) {
-  const StreamLoad difference = load + -stream.pool_load;
+  total_load_ += load + -stream.pool_load;
   stream.pool_load = load;
-  total_load_ += difference;
-  if (is_shed(stream.get_id())) {
-    shed_load_ += difference;
-  }
-}
-
-void AdmittedStreams::shed_down_to(double frames_per_second) {
-  auto first_shed = first_shed_id_ ? streams_.lower_bound(*first_shed_id_) : streams_.end();
-  while (first_shed != streams_.begin() && get_kept_frames_per_second() > frames_per_second) {
-    --first_shed;
-    shed_load_ += first_shed->second.pool_load;
-  }
-  while (first_shed != streams_.end() &&
-         get_kept_frames_per_second() + first_shed->second.pool_load.frames_per_second <= frames_per_second) {
-    shed_load_ += -first_shed->second.pool_load;
-    ++first_shed;
-  }
-  if (first_shed == streams_.end()) {
-    first_shed_id_.reset();
-    shed_load_ = {};
-  } else {
-    first_shed_id_ = first_shed->first;
-  }
 }
 
 }  // namespace privacy_relay::controller

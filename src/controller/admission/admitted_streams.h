@@ -88,7 +88,7 @@ struct CreatorStreams {
   }
 };
 
-// The admitted streams in admission order, with their total and their shed frame rate.
+// The admitted streams in admission order, with their total load.
 class AdmittedStreams {
  public:
   // Requires an unused ID, and a creator without a successor. The record has no relays yet.
@@ -101,14 +101,6 @@ class AdmittedStreams {
   [[nodiscard]] std::map<StreamId, AdmittedStream>& get_mutable_streams() { return streams_; }
 
   [[nodiscard]] const StreamLoad& get_total_load() const { return total_load_; }
-  [[nodiscard]] const StreamLoad& get_shed_load() const { return shed_load_; }
-  [[nodiscard]] double get_kept_frames_per_second() const {
-    return total_load_.frames_per_second - shed_load_.frames_per_second;
-  }
-  [[nodiscard]] std::optional<StreamId> get_first_shed_id() const { return first_shed_id_; }
-  [[nodiscard]] bool is_shed(StreamId id) const { return first_shed_id_ && id >= *first_shed_id_; }
-  // Keeps the oldest streams that fit in `frames_per_second`. Its cost is linear in the streams that change.
-  void shed_down_to(double frames_per_second);
 
  private:
   void update_pool_loads(CreatorStreams streams);
@@ -117,8 +109,6 @@ class AdmittedStreams {
   std::map<StreamId, AdmittedStream> streams_;
   absl::btree_map<CreatorId, CreatorStreams> streams_by_creator_;
   StreamLoad total_load_;
-  StreamLoad shed_load_;
-  std::optional<StreamId> first_shed_id_;
 };
 
 }  // namespace privacy_relay::controller

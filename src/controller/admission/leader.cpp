@@ -5,6 +5,7 @@
 namespace privacy_relay::controller {
 namespace {
 
+constexpr Duration kTickPeriod = 10ms;
 constexpr Duration kSlowTickPeriod = 1s;
 // Relays reconnect to a restarted controller within this time.
 constexpr Duration kRelayDiscoveryDuration = 1s;
@@ -40,7 +41,7 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       pool_({runtime_, health_, context.capacity, table_, allocations_, reconciler_},
             term.previous_frames_per_second, dispatches_per_frame),
       grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
-      tick_timer_(runtime_, PoolAdmission::kTickPeriod, [this] { on_tick(); }),
+      tick_timer_(runtime_, kTickPeriod, [this] { on_tick(); }),
       slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }) {
   if (has_stream_records_) {
     lifetimes_.finish_import();
@@ -109,11 +110,10 @@ void Leader::on_tick() {
     }
   }
   installer_.expire_waiters(runtime_.now());
-  const bool has_new_decision = pool_.update_limits();
   if (pool_.is_capacity_known()) {
     movement_.run_round();
   }
-  if (has_new_decision) {
+  if (pool_.update_median_share()) {
     announce_to_all();
   }
 }
@@ -137,7 +137,7 @@ void Leader::on_slow_tick() {
   if (is_rebuilt_ && pool_.is_capacity_known()) {
     reconciler_.expire_orphans();
   }
-  if (pool_.needs_repeated_announcement() || movement_.is_announcement_outdated()) {
+  if ((is_rebuilt_ && pool_.update_percentiles()) || movement_.is_announcement_outdated()) {
     announce_to_all();
   }
 }

@@ -14,7 +14,8 @@ wire::Error make_no_relay_error() {
 
 // A relay that has a limit and idle time is raising that limit.
 bool is_limit_rising(const RelayAllocation* relay) {
-  return relay != nullptr && relay->node->load.frames_per_second_limit() > 0 && relay->has_idle_time();
+  return relay != nullptr && relay->node->load.frames_per_second_limit() > 0 &&
+         relay->node->load.utilization() < kBusyUtilization;
 }
 
 bool is_shortage_provisional(RelayPair pair) {

@@ -26,8 +26,6 @@ void Leader::fill_status(ControllerStatus& status) const {
   for (const auto& [address, relay] : health_.get_membership().relays) {
     status.shed_stream_count += relay.is_live ? relay.load.shed_stream_count() : 0;
   }
-  status.shed_stream_count =
-      std::max(status.shed_stream_count, static_cast<std::size_t>(table_.get_shed_load().stream_count));
   status.admitted_load = pool_.get_admitted_frames_per_second() * pool_.get_mean_quorum_size();
   StreamRoom room{0, "election"};
   if (is_rebuilt_) {
@@ -53,8 +51,8 @@ std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limi
     const auto& [id, stream] = *entry;
     const RelayMember* primary = stream.relays.primary->node;
     const StreamId first_shed_id{primary != nullptr ? primary->load.first_shed_stream_id() : 0};
-    streams.push_back({stream.assignment, stream.epoch > 0,
-                       table_.is_shed(id) || (first_shed_id != StreamId{} && id >= first_shed_id)});
+    streams.push_back(
+        {stream.assignment, stream.epoch > 0, first_shed_id != StreamId{} && id >= first_shed_id});
     streams.back().has_live_relay = primary != nullptr && primary->is_live && health_.has_contact();
   }
   return streams;

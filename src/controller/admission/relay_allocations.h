@@ -83,7 +83,8 @@ struct RelayAllocation {
   // True if it would accept `viewers` together with those that it already has to take over from `primary`.
   [[nodiscard]] bool can_take_over_viewers(const RelayAllocation& primary, const ViewerLoad& viewers) const;
   [[nodiscard]] bool has_idle_time() const {
-    return node->load.utilization() < kBusyUtilization && !ejection.is_gray();
+    return node->load.utilization() < kBusyUtilization && node->load.frames_per_second_limit() == 0 &&
+           !node->load.is_saturated() && !ejection.is_gray();
   }
   // The share of this relay's frame or byte capacity that `load` takes. After an overload, the frame
   // capacity is the one that the relay has measured.

@@ -53,6 +53,9 @@ void visit_config(auto& root, auto& config) {
     table.visit_milliseconds("reference_load_ms", worker.reference_load, 0, 60'000);
     table.visit_boolean("patch_results", worker.is_patching_enabled);
   });
+  root.visit_table("admission", [&admission = config.admission](auto& table) {
+    table.visit_number("reserve", admission.reserve, 0, 0.9);
+  });
   root.visit_table("registry", [&registry = config.registry](auto& table) {
     table.visit_milliseconds("lease_ms", registry.lease, 500, 60'000);
     table.visit_milliseconds("max_outage_ms", registry.max_outage, 0, 3'600'000);

@@ -67,6 +67,12 @@ struct WorkerConfig {
   bool is_patching_enabled = true;  // patch_results
 };
 
+// [admission]
+struct AdmissionConfig {
+  // The share of the workers whose loss must shed no stream.
+  double reserve = 0.1;
+};
+
 // [registry]
 struct RegistryConfig {
   Duration lease = 4s;         // lease_ms
@@ -118,6 +124,7 @@ struct Config {
   std::vector<std::string> relay_addresses;
   RelayConfig relay;
   WorkerConfig worker;
+  AdmissionConfig admission;
   RegistryConfig registry;
   VideoConfig video;
   GatewayConfig gateway;

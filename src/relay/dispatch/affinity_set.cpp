@@ -21,6 +21,11 @@ AffinitySet::~AffinitySet() {
 }
 
 void AffinitySet::refresh(TimePoint now) {
+  // Workers leave and return one by one in a stall of all. Following that would load every face again.
+  if (!members_.empty() && pool_.is_in_outage(now)) {
+    remove_expired_members(now);
+    return;
+  }
   const std::size_t needed_count =
       std::min(static_cast<std::size_t>(kMembersPerBusyWorker * frames_per_second_ *
                                         pool_.get_worker_seconds_per_frame()),

@@ -109,8 +109,11 @@ void CanaryProber::send_canary_if_due(WorkerLink& link, Probe& probe, TimePoint 
 void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const Buffer& output,
                              TimePoint arrival_time) {
   const auto entry = probes_.find(link.get_source().worker_incarnation);
-  if (link.is_closed() || entry == probes_.end() || !entry->second.canary ||
-      entry->second.attempt_id != header.attempt_id) {
+  if (link.is_closed() || entry == probes_.end()) {
+    return;
+  }
+  if (!entry->second.canary || entry->second.attempt_id != header.attempt_id) {
+    link.get_health().record_late_answer(arrival_time);
     return;
   }
   Probe& probe = entry->second;
@@ -132,12 +135,13 @@ void CanaryProber::on_result(WorkerLink& link, const ResultHeader& header, const
     handle_wrong_answer(link, probe, has_passed_self_test);
   } else if (latency > WorkerHealth::kCanaryTimeout) {
     handle_timeout(link, probe);
+    link.get_health().record_late_answer(now);
   } else {
     passed_counter_.Increment();
-    link.record_service(arrival_time, pool_.get_meter().record_result(
-                                          link.get_meter(),
-                                          {header, latency, true, probe.is_cold,
-                                           link.get_source().failure_domain_hash, link.get_pending_count()}));
+    link.record_service(
+        arrival_time,
+        pool_.get_meter().record_result(link.get_meter(), {header, latency, arrival_time, true, probe.is_cold,
+                                                           link.get_source().failure_domain_hash}));
     link.get_health().record_pass(probe.due_time, probe.send_time,
                                   static_cast<double>(runtime_.generate_random() % 256) / 256);
   }

@@ -49,6 +49,8 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
   [[nodiscard]] bool has_idle_capacity() const override { return scheduler_.has_idle_capacity(); }
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 
+  [[nodiscard]] double get_pool_capacity() const override { return pool_.compute_capacity(); }
+
   [[nodiscard]] PoolLoad take_pool_load() override {
     return pool_.get_meter().take_load(pool_.get_quorum_size() > 1);
   }
@@ -123,6 +125,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     if (CanaryProber::is_canary_attempt(header.attempt_id)) {
       prober_.on_result(link, header, output, arrival_time);
     } else {
+      link.get_health().record_frame_answer(arrival_time);
       scheduler_.on_result(link, header, output, arrival_time);
     }
   }

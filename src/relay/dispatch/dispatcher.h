@@ -56,6 +56,8 @@ class Dispatcher {
   [[nodiscard]] virtual bool has_idle_capacity() const = 0;
   // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
+  // The usable slots over the dispatches that a frame needs, or 0 during an outage of all.
+  [[nodiscard]] virtual double get_pool_capacity() const = 0;
   // Returns the sums since the previous call.
   [[nodiscard]] virtual PoolLoad take_pool_load() = 0;
   // Sets the sums since the previous call.

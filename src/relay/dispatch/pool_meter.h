@@ -18,9 +18,16 @@ struct PoolSize {
 // Sums over results.
 struct PoolLoad {
   double result_count = 0;
-  double utilization = 0;      // The share of its worker's slots that each result left busy.
-  double own_utilization = 0;  // The part of `utilization` that this relay's attempts caused.
-  Duration queue_wait{};
+  double wait_seconds = 0;  // For a slot or the worker's event loop.
+  double slot_seconds = 0;
+  double busy_slot_seconds = 0;
+
+  [[nodiscard]] double get_utilization() const {
+    return slot_seconds > 0 ? busy_slot_seconds / slot_seconds : 0;
+  }
+  [[nodiscard]] Duration get_mean_wait() const {
+    return from_seconds(wait_seconds / std::max(result_count, 1.0));
+  }
 };
 
 // Sums the rates of one relay's workers. PoolCapacity combines the relays' reports. See
@@ -41,7 +48,8 @@ class PoolMeter {
   [[nodiscard]] std::uint32_t count_dispatches(std::uint32_t quorum_size) const {
     return needs_own_canaries_ ? std::max(quorum_size, 2U) + 1 : quorum_size;
   }
-  // As of the last report.
+  // These two are as of the last report.
+  [[nodiscard]] double get_mean_dispatch_count() const { return mean_dispatch_count_; }
   [[nodiscard]] bool has_recent_frame(TimePoint now) const;
   // Returns the sums since the previous call. If a frame `needs_two_domains`, the least busy one is left out:
   // it cannot take load off the others.
@@ -59,10 +67,9 @@ class PoolMeter {
     std::uint32_t frame_count = 0;
   };
 
-  [[nodiscard]] std::uint32_t compute_dispatches_per_frame(const DemandSums& sums) const;
-
   bool needs_own_canaries_;
   DemandSums demand_;
+  double mean_dispatch_count_ = count_dispatches(0);
   std::map<std::uint64_t, PoolLoad> domain_loads_;
   TimePoint report_time_;
   TimePoint frame_time_ = TimePoint::min();  // Of the last report that had a frame.

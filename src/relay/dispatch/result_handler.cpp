@@ -56,10 +56,10 @@ std::optional<verify::VerifiedFrame> ResultHandler::handle_output(PendingFrame& 
   if (!attempt.is_wrong()) {
     // Admission charges an own canary to its frame, so it must not also reduce the capacity.
     const bool is_overhead = frame.is_canary && !frame.followed_attempt_id;
-    link.record_service(
-        arrival_time, context_.pool.get_meter().record_result(
-                          link.get_meter(), {header, latency, is_overhead, attempt.is_cold,
-                                             attempt.source.failure_domain_hash, link.get_pending_count()}));
+    link.record_service(arrival_time,
+                        context_.pool.get_meter().record_result(
+                            link.get_meter(), {header, latency, arrival_time, is_overhead, attempt.is_cold,
+                                               attempt.source.failure_domain_hash}));
     link.get_health().record_correct_frame();
     if (frame.followed_attempt_id) {
       // It may take less time than a frame, so it must not shorten the hedge delay.

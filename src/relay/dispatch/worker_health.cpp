@@ -19,6 +19,7 @@ constexpr double kMaxErrorScore = 4;
 
 void WorkerHealth::record_pass(TimePoint due_time, TimePoint send_time, double jitter) {
   timeout_count_ = 0;
+  has_retried_early_ = false;
   first_miss_time_.reset();
   if (send_time < release_time_) {
     return;
@@ -34,25 +35,32 @@ void WorkerHealth::record_pass(TimePoint due_time, TimePoint send_time, double j
 void WorkerHealth::record_timeout(TimePoint send_time, bool is_evidence) {
   timeout_count_ += is_evidence ? 1 : 0;
   block_frames(send_time, 1);
-  record_missed_canary(send_time, send_time);
+  const bool is_silent = record_missed_canary(send_time) && frame_answer_time_ < send_time;
+  next_canary_time_ = is_silent ? send_time + kHealthyCanaryPeriod : send_time;
 }
 
 void WorkerHealth::record_refusal(TimePoint send_time, TimePoint now) {
-  if (is_usable(now)) {
-    next_canary_time_ = now + kRefusalRetryDelay;
-  } else {
+  if (!is_usable(now)) {
     block_frames(send_time, 1);
-    record_missed_canary(send_time, now + kRefusalRetryDelay);
+    record_missed_canary(send_time);
   }
+  next_canary_time_ = now + kRefusalRetryDelay;
 }
 
 // The run is measured between send times, so a stall of this relay cannot complete it without another miss.
-void WorkerHealth::record_missed_canary(TimePoint send_time, TimePoint retry_time) {
+bool WorkerHealth::record_missed_canary(TimePoint send_time) {
   first_miss_time_ = first_miss_time_.value_or(send_time);
-  next_canary_time_ = retry_time;
-  if (send_time - *first_miss_time_ >= (kFailureTimeoutCount - 1) * kCanaryTimeout) {
+  const bool has_failed = send_time - *first_miss_time_ >= (kFailureTimeoutCount - 1) * kCanaryTimeout;
+  if (has_failed) {
     mark_unavailable();
-    next_canary_time_ = send_time + kHealthyCanaryPeriod;
+  }
+  return has_failed;
+}
+
+// Only once: on a congested link every answer is late, and more canaries would keep it so.
+void WorkerHealth::record_late_answer(TimePoint now) {
+  if (required_pass_count_ > 0 && next_canary_time_ > now && !std::exchange(has_retried_early_, true)) {
+    next_canary_time_ = now;
   }
 }
 

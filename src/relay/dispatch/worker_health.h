@@ -44,6 +44,15 @@ class WorkerHealth {
   // postpones.
   void record_timeout(TimePoint send_time, bool is_evidence);
   void record_refusal(TimePoint send_time, TimePoint now);
+  // The worker has answered a canary after its timeout, and may have resumed from a stall.
+  void record_late_answer(TimePoint now);
+  // A worker drops the canaries that it reads during a stall, but answers its frames afterwards.
+  void record_frame_answer(TimePoint now) {
+    frame_answer_time_ = now;
+    if (state_ == State::kUnavailable) {
+      record_late_answer(now);
+    }
+  }
   void record_disconnection(TimePoint now);
 
   void record_correct_frame();
@@ -61,12 +70,15 @@ class WorkerHealth {
   static constexpr Duration kDeliveryAllowance = 250ms;
 
   void block_frames(TimePoint release_time, std::uint32_t pass_count);
-  void record_missed_canary(TimePoint send_time, TimePoint retry_time);
+  // Returns true if the misses make the worker unavailable.
+  bool record_missed_canary(TimePoint send_time);
   void mark_unavailable();
 
   std::uint32_t required_pass_count_ = 1;
   State state_ = State::kNew;
   TimePoint pass_time_ = TimePoint::min();
+  bool has_retried_early_ = false;  // Since the last pass.
+  TimePoint frame_answer_time_ = TimePoint::min();
   double error_score_ = 0;  // Rises by 1 with each suspension and falls with each correct frame.
   TimePoint release_time_ = TimePoint::min();  // A canary that was sent earlier does not count.
   TimePoint next_canary_time_ = TimePoint::min();

@@ -153,12 +153,12 @@ std::uint32_t WorkerLink::take_frame_count() {
 void WorkerLink::send_dispatch(std::uint64_t attempt_id, const verify::Verification& verification,
                                Duration remaining, std::uint32_t flags) {
   const bool has_reference = !verification.face->reference.empty() && !get_verifier().is_reference_secret();
-  const DispatchHeader header{
-      .attempt_id = attempt_id,
-      .binding = verification.binding,
-      .creator = verification.face->creator,
-      .remaining_microseconds = to_wire_microseconds(remaining),
-      .flags = flags | kDispatchAllowSlotTime | (has_reference ? 0 : kDispatchNoReference)};
+  const DispatchHeader header{.attempt_id = attempt_id,
+                              .binding = verification.binding,
+                              .creator = verification.face->creator,
+                              .remaining_microseconds = to_wire_microseconds(remaining),
+                              .flags = flags | kDispatchAllowSlotTime | kDispatchAllowBusyTime |
+                                       (has_reference ? 0 : kDispatchNoReference)};
   last_attempt_time_ = context_.runtime.now();
   send_header(*connection_, MessageType::kDispatch, header, verification.payload);
 }

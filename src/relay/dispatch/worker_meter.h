@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "protocol/worker_messages.h"
 
@@ -11,15 +12,14 @@ struct ResultSample {
   const ResultHeader& header;
   // From the dispatch until Message::arrival_time, so without the time for which this relay did not read.
   Duration latency;
+  TimePoint arrival_time;
   bool is_canary = false;
   bool is_cold = false;  // Sent before its face was loaded.
   std::uint64_t failure_domain_hash = 0;
-  std::uint32_t own_attempt_count = 0;  // This relay's other attempts on the worker.
 
   [[nodiscard]] Duration get_wait() const {
     return std::min<Duration>(header.wait_microseconds * 1us, latency);
   }
-  [[nodiscard]] Duration get_queue_wait() const { return header.queued_count > 0 ? get_wait() : Duration{}; }
 };
 
 // What one relay's results show of one worker. PoolMeter compares the workers and sums them.
@@ -31,30 +31,41 @@ class WorkerMeter {
   struct Sums {
     double result_count = 0;
     double canary_count = 0;
-    double backlogged_count = 0;
     double service_seconds = 0;
     double squared_service_seconds = 0;
-    double queue_wait_seconds = 0;
-    double worker_share = 0;
     double occupied_seconds = 0;
+  };
+
+  struct Occupancy {
+    Duration elapsed{};
+    Duration busy{};  // Of a mean slot, for any relay.
   };
 
   explicit WorkerMeter(double slot_count) : slot_count_(slot_count) {}
 
   // Returns the round trip without the credible part of the reported wait.
   Duration record_result(const ResultSample& sample);
+  // Covers the time since the previous call, and is empty for the first.
+  [[nodiscard]] Occupancy measure_occupancy(const ResultSample& sample);
   // Returns the sums since the previous call, and updates the slot time from them.
   [[nodiscard]] Sums close_interval();
-  // The reported waits can make the worker as fast as `peer_slot_seconds`. A shorter slot time must show in
-  // whole round trips.
-  void apply_peer_bound(double peer_slot_seconds);
+  // The reported waits can make the worker as fast as `peer_service_seconds`. A shorter slot time must show
+  // in whole round trips.
+  void apply_peer_bound(double peer_service_seconds);
 
   [[nodiscard]] double get_slot_count() const { return slot_count_; }
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
-  // Of the last interval, or of the last few results if it had fewer. It includes the network.
-  [[nodiscard]] double get_slot_seconds() const { return std::max(slot_seconds_, min_slot_seconds_); }
+  // These three are means of the last interval, or of the last few results if it had fewer.
+  // The round trip without the wait for a slot.
+  [[nodiscard]] double get_service_seconds() const {
+    return std::max(service_seconds_, min_service_seconds_);
+  }
+  // The part of it that the worker does not report as slot time.
+  [[nodiscard]] double get_network_seconds() const { return service_seconds_ - occupied_seconds_; }
+  // The reported slot time, but not much less than the round trip without `peer_network_seconds`.
+  [[nodiscard]] double get_slot_seconds(double peer_network_seconds) const;
   // Of the last few dozen results.
-  [[nodiscard]] double get_mean_slot_seconds() const { return std::max(mean_.seconds, min_slot_seconds_); }
+  [[nodiscard]] double get_mean_slot_seconds() const { return std::max(mean_.seconds, min_service_seconds_); }
 
  private:
   struct MovingMean {
@@ -68,12 +79,16 @@ class WorkerMeter {
   };
 
   double slot_count_;
+  std::optional<TimePoint> result_time_;
+  std::uint16_t busy_time_ = 0;  // Of the result at result_time_.
+  Duration excess_busy_time_{};  // A job counts at its end, so it can exceed the time between two results.
   Sums sums_;
   MovingMean mean_;
   MovingMean unqueued_mean_;  // Of the results that claim almost no wait.
   double sample_count_ = 0;
-  double slot_seconds_ = 0;
-  double min_slot_seconds_ = kMinSlotSeconds;
+  double service_seconds_ = 0;
+  double occupied_seconds_ = 0;
+  double min_service_seconds_ = kMinSlotSeconds;
 };
 
 }  // namespace privacy_relay::dispatch

@@ -101,6 +101,7 @@ void WorkerPool::run_maintenance(Duration elapsed) {
     load.frames_per_slot += member.link->take_frame_count() / member.link->get_slot_count();
   }
   has_usable_quorum_ = quorum_size_ > 1 ? usable_pairs.has_pair() : usable_count_ > 0;
+  outage_time_ = usable_count_ == 0 ? now : outage_time_;
   healthy_gauge_.Set(healthy_count);
   if (subset_size_.record_load(elapsed, load) || has_changed) {
     select_members(now);
@@ -135,6 +136,14 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
   report.set_predicted_quorum_size(has_prediction ? meter_.count_dispatches(predicted_size) : 0);
   report.set_face_load_seconds(to_seconds(get_cold_load_latency()));
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
+}
+
+double WorkerPool::compute_capacity() const {
+  if (is_in_outage(link_context_.runtime.now())) {
+    return 0;
+  }
+  return (quorum_size_ > 1 ? 1 - compute_unpaired_fraction() : 1) * pool_size_.slot_count /
+         std::max<double>(meter_.get_mean_dispatch_count(), quorum_size_);
 }
 
 double WorkerPool::get_worker_seconds_per_frame() const {

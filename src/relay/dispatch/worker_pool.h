@@ -47,8 +47,15 @@ class WorkerPool {
   [[nodiscard]] std::uint32_t get_usable_count() const { return usable_count_; }
   // True if some of those can verify a frame together.
   [[nodiscard]] bool has_usable_quorum() const { return has_usable_quorum_; }
+  // True while no member is usable, and until the others have had time to follow the first that returns.
+  [[nodiscard]] bool is_in_outage(TimePoint now) const {
+    return now < outage_time_ + WorkerHealth::kCanaryTimeout;
+  }
   // The healthy members, plus the workers outside the subset at the members' rate of health.
   [[nodiscard]] PoolSize get_pool_size() const { return pool_size_; }
+
+  // See Dispatcher::get_pool_capacity().
+  [[nodiscard]] double compute_capacity() const;
 
   [[nodiscard]] FaceLoadPacer& get_face_load_pacer() { return face_load_pacer_; }
   [[nodiscard]] Duration get_cold_load_latency() const { return face_load_pacer_.get_cold_load_latency(); }
@@ -89,6 +96,7 @@ class WorkerPool {
   std::uint64_t eligibility_version_ = 1;
   std::uint32_t usable_count_ = 0;
   bool has_usable_quorum_ = false;
+  TimePoint outage_time_ = TimePoint::min();  // Of the last maintenance without a usable member.
   PoolSize pool_size_;
   absl::btree_map<std::uint64_t, double> sampled_counts_;  // The workers behind pool_size_, by domain hash.
   FaceLoadPacer face_load_pacer_;

@@ -121,6 +121,7 @@ void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, T
       is_hedged ? receive_time
                 : arrival_estimator_.estimate_arrival(receive_time, context_.polls.get_poll_time(), now,
                                                       age >= kFrameDeadline);
+  context_.metrics.output.record_read(now - arrival_time);
   // The estimate and the age may both include the wait at the publisher, so they are not added.
   const TimePoint deadline = std::min(arrival_time, receive_time - age) + kFrameDeadline;
   OutputSlot slot{

@@ -2,89 +2,123 @@
 
 #include <spdlog/spdlog.h>
 
-#include <limits>
+#include <cmath>
 #include <utility>
+
+#include "protocol/pool_parameters.h"
 
 namespace privacy_relay::relay {
 namespace {
 
-constexpr double kNoLimit = std::numeric_limits<double>::infinity();
-// Covers a change of leader.
-constexpr Duration kCutoffLifetime = 4s;
+// The leader moves streams only for a shortage of this length, because a move outlasts its cause.
+constexpr Duration kLastingDuration = 2s;
 
 }  // namespace
 
 OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
     : context_(context),
       streams_(streams),
-      totals_(read_totals(context.runtime.now())),
+      sweep_time_(context.runtime.now()),
+      idle_time_(context.runtime.get_idle_time()),
       utilization_gauge_(context.metrics.registry.add_gauge(
           "relay_loop_utilization", "The share of time in which the event loop had work.")),
       shed_gauge_(context.metrics.registry.add_gauge(
           "relay_shed_frames_per_second",
           "Declared rate of the streams that are black for lack of CPU time or workers.")),
-      overload_counter_(context.metrics.registry.add_counter(
-          "relay_overloads_total", "Times that the relay lowered its frame rate limit.")) {}
-
-OverloadGuard::Totals OverloadGuard::read_totals(TimePoint now) const {
-  const OutputStatistics& output = context_.metrics.output;
-  return {now, context_.runtime.get_idle_time(), output.get_attempted_frame_count(),
-          output.get_late_frame_count()};
-}
+      overload_counter_(context.metrics.registry.add_counter("relay_overloads_total",
+                                                             "Times that the relay began to shed.")) {}
 
 void OverloadGuard::sweep(TimePoint now) {
-  if (now >= cutoff_expiry_time_ && std::exchange(cluster_cutoff_, {}) != StreamId{} &&
-      rates_.shed_count > 0) {
-    // From a limit below one stream's rate, the first stream would take seconds to return.
-    limiter_.apply_limit(
-        std::max(rates_.kept_frames_per_second,
-                 (rates_.offered_frames_per_second - rates_.kept_frames_per_second) / rates_.shed_count));
+  const Duration elapsed = now - std::exchange(sweep_time_, now);
+  const Duration previous_idle_time = std::exchange(idle_time_, context_.runtime.get_idle_time());
+  const dispatch::PoolLoad pool_load = context_.dispatcher.take_pool_load();
+  const FrameCounts frames = context_.metrics.output.take_frame_counts();
+  const double loop_utilization = 1 - to_seconds(idle_time_ - previous_idle_time) / to_seconds(elapsed);
+  const Duration read_delay = context_.metrics.output.take_mean_read_delay();
+  // A loop with idle time reads late only from the clients that it throttles.
+  LoadShedder::Sample loop{elapsed, loop_utilization, loop_utilization > kBusyUtilization ? read_delay : 0ms,
+                           loop_cutoff_.kept_share, frames};
+  LoadShedder::Sample pool{elapsed, pool_load.get_utilization(), pool_load.get_mean_wait(),
+                           pool_cutoff_.kept_share, frames};
+  // Only the bottleneck is charged with the black frames.
+  (loop.get_pressure() > pool.get_pressure() ? pool : loop).frames.missed = 0;
+  loop_.record_sample(loop);
+  if (pool_load.result_count > 0 || pool_.get_share() < 1) {
+    pool_.record_sample(pool);
   }
-  const double previous_limit = limiter_.get_limit().value_or(kNoLimit);
-  const Totals previous = std::exchange(totals_, read_totals(now));
-  const Duration elapsed = now - previous.time;
-  const double loop_utilization = 1 - to_seconds(totals_.idle - previous.idle) / to_seconds(elapsed);
-  const dispatch::PoolLoad pool = context_.dispatcher.take_pool_load();
-  const double result_count = std::max(pool.result_count, 1.0);
-  const double pool_utilization = pool.utilization / result_count;
-  limiter_.record_sample(
-      {.elapsed = elapsed,
-       .utilization = std::max(loop_utilization, pool_utilization),
-       .queue_wait = from_seconds(to_seconds(pool.queue_wait) / result_count),
-       .frame_count = totals_.frame_count - previous.frame_count,
-       .late_frame_count = totals_.late_frame_count - previous.late_frame_count,
-       .foreign_utilization = std::max(loop_utilization, pool_utilization) -
-                              std::max(loop_utilization, pool.own_utilization / result_count)},
-      rates_);
+  if (is_shedding()) {
+    spdlog::debug(
+        "{} of {} frames missed; workers: {:.2f} busy, {} ms of wait, share {:.2f}; loop: {:.2f}, {} ms, "
+        "{:.2f}",
+        frames.missed, frames.total, pool.utilization, pool.wait / 1ms, pool_.get_share(), loop.utilization,
+        loop.wait / 1ms, loop_.get_share());
+  }
+  limited_duration_ =
+      std::min(loop_.get_share(), pool_.get_share()) < 1 ? limited_duration_ + elapsed : Duration{};
+  utilization_gauge_.Set(loop_.get_utilization());
   shed_streams();
-  utilization_gauge_.Set(
-      std::lerp(utilization_gauge_.Value(), loop_utilization, LoadLimiter::kUtilizationGain));
-  if (limiter_.get_limit().value_or(kNoLimit) < previous_limit) {
-    overload_counter_.Increment();
-    spdlog::warn("relay {} lacks {}: it processes {:.0f} of {:.0f} frames/s and sheds its newest streams",
-                 context_.options.endpoint.address(),
-                 loop_utilization > pool_utilization ? "CPU time" : "workers", rates_.kept_frames_per_second,
-                 rates_.offered_frames_per_second);
-  }
 }
 
-void OverloadGuard::set_cluster_cutoff(StreamId first_shed_id) {
-  cutoff_expiry_time_ = context_.runtime.now() + kCutoffLifetime;
-  if (std::exchange(cluster_cutoff_, first_shed_id) != first_shed_id) {
+void OverloadGuard::check_pool_capacity() {
+  const double previous_share = pool_.get_share();
+  pool_.record_capacity(context_.dispatcher.get_pool_capacity());
+  if (pool_.get_share() != previous_share) {
     shed_streams();
   }
 }
 
+void OverloadGuard::apply_announcement(const wire::LeaderAnnouncement& announcement) {
+  if (const auto& stream_ids = announcement.load_percentiles(); !stream_ids.empty()) {
+    cluster_percentiles_ = LoadPercentiles({stream_ids.begin(), stream_ids.end()});
+  }
+  median_pool_share_ = announcement.median_pool_share();
+  shed_streams();
+}
+
 void OverloadGuard::shed_streams() {
-  rates_ = streams_.shed_down_to(limiter_.get_limit().value_or(kNoLimit), cluster_cutoff_);
-  shed_gauge_.Set(limiter_.get_limit() ? rates_.offered_frames_per_second - rates_.kept_frames_per_second
-                                       : 0);
+  const bool was_shedding = std::exchange(was_shedding_, is_shedding());
+  if (!is_shedding() && !was_shedding) {
+    return;
+  }
+  const auto get_rate = [](const Stream& stream) {
+    return stream.has_publisher() ? stream.get_assignment().frames_per_second() : 0;
+  };
+  const auto own_percentiles = LoadPercentiles::compute(streams_.get_streams(), get_rate);
+  loop_cutoff_ = own_percentiles.find_cutoff(loop_.get_share(), loop_cutoff_);
+  // Relays that nearly agree use one cutoff. An outdated median does little harm, so it needs no expiry.
+  double pool_share = pool_.get_share();
+  if (pool_share < 1 && median_pool_share_ > 0 &&
+      std::abs(pool_share - median_pool_share_) < kShareTolerance) {
+    pool_share = median_pool_share_;
+  }
+  pool_cutoff_ = (cluster_percentiles_.get_stream_ids().empty() ? own_percentiles : cluster_percentiles_)
+                     .find_cutoff(pool_share, pool_cutoff_);
+  rates_ = {};
+  for (auto& [id, stream] : streams_.get_streams()) {
+    const bool is_shed = id >= std::min(loop_cutoff_.first_shed_id, pool_cutoff_.first_shed_id);
+    // Omitted payloads save CPU time, but delay a stream's return.
+    stream.set_shed(is_shed, /*omits_payloads=*/id >= loop_cutoff_.first_shed_id);
+    (is_shed ? rates_.shed_frames_per_second : rates_.kept_frames_per_second) += get_rate(stream);
+    if (is_shed && stream.has_publisher() && ++rates_.shed_count == 1) {
+      rates_.first_shed_id = id;
+    }
+  }
+  shed_gauge_.Set(rates_.shed_frames_per_second);
+  if (!was_shedding) {
+    overload_counter_.Increment();
+    spdlog::warn("relay {} lacks {}: it processes {:.0f} of {:.0f} frames/s and sheds its newest streams",
+                 context_.options.endpoint.address(), loop_.is_shedding() ? "CPU time" : "workers",
+                 rates_.kept_frames_per_second,
+                 rates_.kept_frames_per_second + rates_.shed_frames_per_second);
+  }
 }
 
 void OverloadGuard::fill_load(wire::RelayLoad& load) const {
-  load.set_is_saturated(limiter_.has_backlog());
-  load.set_utilization(limiter_.get_utilization());
-  load.set_frames_per_second_limit(limiter_.get_limit().value_or(0));
+  const bool is_lasting = limited_duration_ >= kLastingDuration;
+  load.set_is_saturated(!is_lasting && (is_shedding() || loop_.has_backlog() || pool_.has_backlog()));
+  load.set_utilization(std::max(loop_.get_utilization(), pool_.get_utilization()));
+  load.set_frames_per_second_limit(is_lasting ? std::max(rates_.kept_frames_per_second, 1.0) : 0);
+  load.set_pool_share(pool_.get_share() < 1 ? pool_.get_share() : 0);
   load.set_first_shed_stream_id(to_integer(rates_.first_shed_id));
   load.set_shed_stream_count(rates_.shed_count);
 }

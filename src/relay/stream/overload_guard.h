@@ -1,39 +1,49 @@
 #pragma once
 
-#include "relay/stream/load_limiter.h"
+#include "protocol/load_percentiles.h"
+#include "relay/stream/load_shedder.h"
 #include "relay/stream/stream_table.h"
 
 namespace privacy_relay::relay {
 
-// Sheds the newest streams of an overloaded relay, so that the others meet their deadlines (P5).
+// Sheds the newest streams while the relay lacks CPU time or workers, so that the others meet their deadlines
+// (P5). No other node sheds.
 class OverloadGuard {
  public:
   OverloadGuard(RelayContext& context, StreamTable& streams);
 
+  // Call it every kSweepPeriod.
   void sweep(TimePoint now);
-  // The leader sheds the streams from this ID on for the whole pool. 0 sheds none. A cutoff that the leader
-  // does not repeat becomes a limit of this relay, which rises while the workers have room.
-  void set_cluster_cutoff(StreamId first_shed_id);
+  // Call it several times in a frame's deadline.
+  void check_pool_capacity();
+  void apply_announcement(const wire::LeaderAnnouncement& announcement);
   void fill_load(wire::RelayLoad& load) const;
 
  private:
-  struct Totals {
-    TimePoint time;
-    Duration idle{};
-    std::uint64_t frame_count = 0;
-    std::uint64_t late_frame_count = 0;
+  // The declared rates of the streams that are published to this relay.
+  struct StreamRates {
+    double kept_frames_per_second = 0;
+    double shed_frames_per_second = 0;
+    std::uint32_t shed_count = 0;
+    StreamId first_shed_id{};  // 0 if no stream is shed.
   };
 
-  [[nodiscard]] Totals read_totals(TimePoint now) const;
+  [[nodiscard]] bool is_shedding() const { return loop_.is_shedding() || pool_.is_shedding(); }
   void shed_streams();
 
   RelayContext& context_;
   StreamTable& streams_;
-  LoadLimiter limiter_;
-  LoadLimiter::StreamRates rates_;
-  StreamId cluster_cutoff_{};
-  TimePoint cutoff_expiry_time_;
-  Totals totals_;  // At the last sweep.
+  LoadShedder loop_{/*is_shared=*/false};  // Its share is of this relay's load.
+  LoadShedder pool_{/*is_shared=*/true};   // Its share is of the cluster's load.
+  double median_pool_share_ = 0;           // Of the relays that shed. 0 if none does.
+  LoadPercentiles cluster_percentiles_;    // They stay valid without a leader, because nothing is admitted.
+  LoadPercentiles::Cutoff loop_cutoff_;
+  LoadPercentiles::Cutoff pool_cutoff_;
+  StreamRates rates_;
+  bool was_shedding_ = false;
+  Duration limited_duration_{};  // For how long a share has been below 1.
+  TimePoint sweep_time_;
+  Duration idle_time_;  // At sweep_time_.
   prometheus::Gauge& utilization_gauge_;
   prometheus::Gauge& shed_gauge_;
   prometheus::Counter& overload_counter_;

@@ -21,7 +21,7 @@ namespace {
 constexpr Duration kReadinessPeriod = 20ms;
 constexpr Duration kLoadReportPeriod = 200ms;
 constexpr Duration kStreamListPeriod = 1s;
-// The leader must shed before the queues of the remaining workers grow, so such a loss is reported at once.
+// The leader must not admit streams into lost workers, so such a loss is reported at once.
 constexpr double kUrgentSlotLoss = 0.1;
 constexpr Duration kDrainTimeout = 5s;
 // Relays reconnect to a returning controller within 750 ms of each other (journal/failover.md).
@@ -82,6 +82,7 @@ class Relay::Server : private ControllerLinks::Observer {
                            context_.polls.record_tick(context_.runtime.now(),
                                                       context_.runtime.get_idle_time());
                            measure_delay();
+                           overload_guard_.check_pool_capacity();
                            update_readiness();
                          }),
         sweep_timer_(runtime, kSweepPeriod, [this] { sweep(); }),
@@ -128,9 +129,7 @@ class Relay::Server : private ControllerLinks::Observer {
     if (ejection_.is_ejected() && !was_ejected) {
       update_readiness();  // A throttled relay may not reach its timer in this time slice.
     }
-    if (!announcement.keeps_shedding()) {
-      overload_guard_.set_cluster_cutoff(StreamId{announcement.shed_from_stream_id()});
-    }
+    overload_guard_.apply_announcement(announcement);
   }
 
   void measure_delay() {

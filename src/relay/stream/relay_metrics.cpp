@@ -44,9 +44,12 @@ void OutputStatistics::record_frame(std::optional<BlackReason> black_reason, Dur
   ++(black_reason ? black_counts_[to_integer(*black_reason)] : verified_count_);
   ++delay_counts_[std::min<std::size_t>(delay / kDelayResolution, delay_counts_.size() - 1)];
   delay_sum_ += delay;
-  if (!black_reason || black_reason == BlackReason::kDeadline) {
-    ++attempted_frame_count_;
-    late_frame_count_ += delay > kLateFrameDelay ? 1 : 0;
+  if (!black_reason || black_reason == BlackReason::kDeadline || black_reason == BlackReason::kNoWorker ||
+      black_reason == BlackReason::kUnverified) {
+    ++frame_counts_.total;
+    // A frame that arrived with most of its deadline used is black sooner, and shows no shortage.
+    frame_counts_.late += delay > kLateFrameDelay ? 1 : 0;
+    frame_counts_.missed += delay > kLateFrameDelay && black_reason ? 1 : 0;
   }
 }
 

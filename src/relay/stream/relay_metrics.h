@@ -8,6 +8,7 @@
 #include "foundation/base/types.h"
 #include "protocol/admission.pb.h"
 #include "protocol/black_reason.h"
+#include "relay/stream/load_shedder.h"
 
 namespace privacy_relay::relay {
 
@@ -18,10 +19,16 @@ class OutputStatistics {
   explicit OutputStatistics(const Metrics& metrics);
 
   void record_frame(std::optional<BlackReason> black_reason, Duration delay);
-  // Totals since the start, of the frames that were verified or missed their deadline, and of those among
-  // them that used most of the deadline.
-  [[nodiscard]] std::uint64_t get_attempted_frame_count() const { return attempted_frame_count_; }
-  [[nodiscard]] std::uint64_t get_late_frame_count() const { return late_frame_count_; }
+  // `delay` is the time from a frame's arrival until the relay read it.
+  void record_read(Duration delay) {
+    read_delay_sum_ += delay;
+    ++read_count_;
+  }
+  // These two cover the time since their previous call.
+  [[nodiscard]] FrameCounts take_frame_counts() { return std::exchange(frame_counts_, {}); }
+  [[nodiscard]] Duration take_mean_read_delay() {
+    return std::exchange(read_delay_sum_, {}) / std::max(std::exchange(read_count_, 0), 1);
+  }
   void record_egress(std::size_t byte_count) { egress_bytes_ += byte_count; }
   // Updates the Prometheus series, and the counters, percentiles and egress rate of `load`.
   void flush(TimePoint now, wire::RelayLoad& load);
@@ -39,8 +46,9 @@ class OutputStatistics {
   prometheus::Counter& egress_counter_;
   prometheus::Histogram& delay_histogram_;
 
-  std::uint64_t attempted_frame_count_ = 0;
-  std::uint64_t late_frame_count_ = 0;
+  FrameCounts frame_counts_;
+  Duration read_delay_sum_{};
+  int read_count_ = 0;
 
   // Since the last flush.
   std::uint64_t verified_count_ = 0;

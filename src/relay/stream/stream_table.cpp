@@ -74,26 +74,6 @@ void StreamTable::sweep() {
   context_.metrics.reserved_streams.Set(reserved_count);
 }
 
-LoadLimiter::StreamRates StreamTable::shed_down_to(double frames_per_second, StreamId cutoff) {
-  LoadLimiter::StreamRates rates;
-  for (auto& [id, stream] : streams_) {
-    if (stream.has_publisher()) {
-      rates.offered_frames_per_second += stream.get_assignment().frames_per_second();
-    }
-    const bool is_over_limit =
-        rates.offered_frames_per_second > frames_per_second && rates.kept_frames_per_second > 0;
-    const bool is_shed = is_over_limit || (cutoff != StreamId{} && id >= cutoff);
-    // Omitted payloads save CPU time, but delay a stream's return.
-    stream.set_shed(is_shed, /*omits_payloads=*/is_over_limit);
-    if (!is_shed) {
-      rates.kept_frames_per_second = rates.offered_frames_per_second;
-    } else if (stream.has_publisher() && ++rates.shed_count == 1) {
-      rates.first_shed_id = id;
-    }
-  }
-  return rates;
-}
-
 bool StreamTable::is_drained() const {
   return std::all_of(streams_.begin(), streams_.end(),
                      [](const auto& entry) { return entry.second.is_drained(); });

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 
-#include "relay/stream/load_limiter.h"
 #include "relay/stream/pending_ends.h"
 #include "relay/stream/stream.h"
 
@@ -23,9 +22,6 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   [[nodiscard]] std::map<StreamId, Stream>& get_streams() { return streams_; }
   void update_publishers();
   void sweep();
-  // Keeps the oldest published streams that fit in `frames_per_second`, at least one, and sheds the others.
-  // It also sheds those from `cutoff` on, unless that is 0.
-  LoadLimiter::StreamRates shed_down_to(double frames_per_second, StreamId cutoff);
   [[nodiscard]] bool is_drained() const;
 
  private:

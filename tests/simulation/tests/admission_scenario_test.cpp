@@ -49,7 +49,7 @@ TEST(AdmissionScenario, DistantWorkers) {
   scenario.worker.reference_load = 20ms;
   scenario.limits = {};
   const nlohmann::json report = expect_scenario_passes(scenario, {.latency = 12ms, .latency_jitter = 6ms});
-  EXPECT_LT(report.at("blank_ppm"), 100);
+  EXPECT_LT(report.at("blank_ppm"), 100) << bench::format_summary(report);
   EXPECT_GT(report.at("admitted_streams"), 180);
 }
 

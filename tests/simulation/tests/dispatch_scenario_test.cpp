@@ -79,7 +79,7 @@ TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewes
     const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
     EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction);
     EXPECT_GT(dispatched_fraction, 0.77);
-    EXPECT_GT(shed_count, 2000);
+    EXPECT_GT(shed_count, 1000);
     EXPECT_LE(report.at("kept_blank_frames"), 5);
     mean_dispatched_fraction += dispatched_fraction / kSeedCount;
   }

@@ -78,9 +78,7 @@ TEST_F(KnownSheddingTest, StreamsWithoutPublishersCauseNoShedding) {
       },
       2s);
   ASSERT_GT(report.at("admitted_streams"), 0);
-  if (const std::size_t shed_count = black_streams[BlackReason::kShed].size(); shed_count > 0) {
-    GTEST_SKIP() << "known issue: " << shed_count << " streams are shed on a pool that is a third full";
-  }
+  EXPECT_EQ(black_streams[BlackReason::kShed].size(), 0);
 }
 
 TEST_F(KnownSheddingTest, OldestStreamsAreIntactOneSecondAfterTheirRelayRunsShortOfCpuTime) {

@@ -7,18 +7,13 @@ namespace {
 
 using testing::HasSubstr;
 
-// 78.5% of 10 workers at 800 frames/s is 6,280 frames/s, less a rounding error of the estimate.
-constexpr double kStreamLimit = 209;
+// 86.4% of 10 workers at 800 frames/s is 6,912 frames/s.
+constexpr double kStreamLimit = 230;
 
 // Returns the grants. Afterwards the leader knows its capacity and refuses further streams.
 std::vector<wire::PlacementResponse> fill_pool(ControlPlane& plane) {
   plane.network.run_for(2s);
   return plane.admit_streams(400);
-}
-
-double get_kept_utilization(ControlPlane& plane) {
-  const ControllerStatus status = plane.get_leader_status();
-  return 30.0 * static_cast<double>(status.stream_count - status.shed_stream_count) / status.capacity;
 }
 
 void kill_workers(ControlPlane& plane, std::size_t count) {
@@ -63,29 +58,34 @@ TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
   }
   plane.network.run_for(20s);
   const std::size_t early_count = plane.admit_streams(100).size();
-  EXPECT_LT(early_count, 58);
+  EXPECT_LT(early_count, 65);
   EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
   for (const auto& worker : plane.workers) {
     worker->frames_per_heartbeat = 100;
   }
   plane.network.run_for(1s);
-  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 62);
+  EXPECT_EQ(early_count + plane.admit_streams(100).size(), 69);
 }
 
-TEST(Admission, RefusalIsFinalOnlyOnceASmallDecreaseOfTheCapacityHasLasted) {
+TEST(Admission, BriefSlowdownRefusesNoStreamAndALastingOneDoes) {
   ControlPlane plane;
-  plane.network.run_for(2s);
-  ASSERT_EQ(plane.admit_streams(203).size(), 203);
+  plane.network.run_for(10s);
+  ASSERT_EQ(plane.admit_streams(224).size(), 224);
   const auto request_after = [&](Duration duration, Duration service_time) {
     for (const auto& worker : plane.workers) {
       worker->service_time = service_time;
     }
     plane.network.run_for(duration);
-    return plane.send_admit_request(plane.create_admit_request(1));
+    return plane.send_admit_request(plane.create_admit_request(1'000'000 + duration / 1s));
   };
-  EXPECT_EQ(request_after(1s, 10'500us).error().code(), wire::UNAVAILABLE);
+  EXPECT_TRUE(request_after(1s, 10'500us).has_placement());
   EXPECT_EQ(request_after(4s, 10'500us).error().code(), wire::NO_CAPACITY);
-  EXPECT_TRUE(request_after(1s, 10ms).has_placement());
+  EXPECT_TRUE(request_after(3s, 10ms).has_placement());
+}
+
+TEST(Admission, ReserveSetsTheLimit) {
+  ControlPlane plane({.admission = {.reserve = 0.5}});
+  EXPECT_NEAR(fill_pool(plane).size(), 0.5 * 0.96 * 8000 / 30, 1);
 }
 
 TEST(Admission, WitnessDoublesTheCost) {
@@ -207,14 +207,6 @@ TEST(Admission, ClientCannotSendNodeMessages) {
   EXPECT_EQ(plane.controllers[0]->get_status().worker_count, 10);
 }
 
-TEST(Shedding, LossOfATenthOfTheWorkersShedsNothing) {
-  ControlPlane plane;
-  fill_pool(plane);
-  kill_workers(plane, 1);
-  plane.network.run_for(5s);
-  EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
-}
-
 TEST(Admission, PoolThatWasScaledDownKeepsItsWholeReserve) {
   ControlPlane plane;
   plane.network.run_for(3s);
@@ -224,7 +216,7 @@ TEST(Admission, PoolThatWasScaledDownKeepsItsWholeReserve) {
   kill_workers(plane, 2);
   plane.network.run_for(1s);
   const ControllerStatus status = plane.controllers[0]->get_status();
-  EXPECT_NEAR(status.admission_limit / status.capacity, 0.785, 0.005);
+  EXPECT_NEAR(status.admission_limit / status.capacity, 0.864, 0.005);
 }
 
 TEST(Admission, EndedStreamIsReplacedAfterTheLossOfATenthOfTheWorkersButNotOfMore) {
@@ -238,109 +230,20 @@ TEST(Admission, EndedStreamIsReplacedAfterTheLossOfATenthOfTheWorkersButNotOfMor
   }
 }
 
-TEST(Shedding, LoadNearTheMeasuredCapacityIsShedOnlyOnceFramesWait) {
-  ControlPlane plane;
-  fill_pool(plane);
-  kill_workers(plane, 2);
-  plane.network.run_for(5s);
-  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
-  plane.queue_wait = 20ms;
-  plane.network.run_for(500ms);
-  EXPECT_NEAR(get_kept_utilization(plane), 0.84, 0.01);
-}
-
-TEST(Shedding, StreamsReturnOnceTheLoadIsBelowThatAtWhichTheQueueBegan) {
-  ControlPlane plane({.worker_count = 20});
-  plane.network.run_for(2s);
-  plane.admit_streams(800);
-  kill_workers(plane, 4);
-  plane.network.run_for(5s);
-  plane.queue_wait = 20ms;
-  plane.network.run_for(500ms);
-  plane.queue_wait = {};
-  plane.network.run_for(500ms);
-  EXPECT_GT(plane.get_leader_status().shed_stream_count, 0);
-  EXPECT_GT(get_kept_utilization(plane), 0.89);
-  plane.start_worker(0);
-  plane.network.run_for(2s);
-  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
-}
-
-TEST(Shedding, NewestStreamsAreShedWithoutOscillationAndRestored) {
+TEST(Admission, FewSlowWorkersReduceOnlyTheirOwnCapacity) {
   ControlPlane plane({.worker_count = 40});
   plane.network.run_for(2s);
-  ASSERT_EQ(plane.admit_streams(720).size(), 720);
-  kill_workers(plane, 20);
-  plane.network.run_for(200ms);
-  EXPECT_NEAR(get_kept_utilization(plane), 0.5, 0.005);
-  plane.network.run_for(250ms);
-  EXPECT_NEAR(get_kept_utilization(plane), 0.84, 0.005);
-  const std::vector<StreamSummary> streams = plane.list_streams();
-  EXPECT_TRUE(std::is_partitioned(streams.begin(), streams.end(),
-                                  [](const auto& stream) { return !stream.is_shed; }));
-
-  // A change of leader neither lifts nor moves the threshold.
-  plane.kill_controller(plane.wait_for_leader());
-  plane.network.run_for(10s);
-  EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 3);
-
-  for (std::size_t index = 0; index < 20; ++index) {
-    plane.start_worker(index);
-  }
-  EXPECT_TRUE(plane.wait_until([&] { return plane.relays[0]->shed_thresholds.back() == 0; }, 1s));
-}
-
-TEST(Shedding, ResumedLeaderDoesNotRepeatAStaleThreshold) {
-  ControlPlane plane;
-  fill_pool(plane);
-  kill_workers(plane, 5);
-  plane.network.run_for(1s);
-  std::vector<std::uint64_t>& thresholds = plane.relays[0]->shed_thresholds;
-  ASSERT_NE(thresholds.back(), 0);
-  SimulatedRuntime& leader_host = *plane.controller_hosts[plane.wait_for_leader()];
-  plane.store.faults.is_unavailable = true;
-  leader_host.pause();
-  for (std::size_t index = 0; index < 5; ++index) {
-    plane.start_worker(index);
-  }
-  plane.network.run_for(10s);
-  thresholds = {0};  // A real relay's threshold has expired by now.
-  leader_host.resume();
-  plane.network.run_for(5s);
-  EXPECT_EQ(thresholds.size(), 1);
-  EXPECT_EQ(plane.get_leader_status().shed_stream_count, 0);
-}
-
-TEST(Shedding, FewSlowWorkersReduceOnlyTheirOwnCapacity) {
-  ControlPlane plane({.worker_count = 40});
-  plane.network.run_for(2s);
-  ASSERT_EQ(plane.admit_streams(800).size(), 800);
   for (std::size_t index = 0; index < 3; ++index) {
     plane.workers[index]->service_time = 400ms;
   }
   plane.network.run_for(30s);
   EXPECT_NEAR(plane.get_leader_status().capacity, 37 * 800, 100);
-  EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
 }
 
-TEST(Shedding, SlowdownOfTheWholePoolSheds) {
+TEST(Admission, WorkersThatOnlyTheLeaderHasLostStillCount) {
   ControlPlane plane;
-  fill_pool(plane);
-  for (const auto& worker : plane.workers) {
-    worker->service_time = 20ms;
-  }
-  plane.queue_wait = 20ms;
-  EXPECT_TRUE(plane.wait_until([&] { return plane.get_leader_status().shed_stream_count > 0; }, 1s));
-  plane.network.run_for(15s);
-  EXPECT_NEAR(get_kept_utilization(plane), 0.83, 0.035);
-}
-
-TEST(Shedding, WorkersThatOnlyTheLeaderHasLostStillCount) {
-  ControlPlane plane;
-  fill_pool(plane);
+  plane.network.run_for(2s);
   SimulatedRuntime& leader_host = *plane.controller_hosts[plane.wait_for_leader()];
-  leader_host.reset_connections();
-  plane.network.run_for(3s);
   leader_host.reset_connections();
   plane.network.run_for(1ms);
   for (std::size_t index = 0; index < 5; ++index) {
@@ -348,10 +251,10 @@ TEST(Shedding, WorkersThatOnlyTheLeaderHasLostStillCount) {
   }
   plane.network.run_for(10s);
   EXPECT_EQ(plane.get_leader_status().healthy_worker_count, 5);
-  EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
+  EXPECT_NEAR(plane.get_leader_status().capacity, 8000, 1);
 }
 
-TEST(Shedding, RestartedOrPausedLeaderShedsNothing) {
+TEST(Admission, RestartedOrPausedLeaderKeepsEveryStream) {
   ControlPlane plane;
   const std::size_t stream_count = fill_pool(plane).size();
   const std::size_t leader = plane.wait_for_leader();
@@ -367,20 +270,33 @@ TEST(Shedding, RestartedOrPausedLeaderShedsNothing) {
   plane.controller_hosts[leader]->resume();
   plane.network.run_for(5s);
   EXPECT_EQ(plane.get_leader_status().stream_count, stream_count);
-  EXPECT_EQ(plane.relays[0]->shed_thresholds.size(), 1);
   EXPECT_TRUE(plane.relays[0]->releases.empty());
 }
 
-TEST(Admission, SurgeIsAdmittedBeyondTheRoundTripOnlyAsItsLoadIsMeasured) {
+TEST(Shedding, RelaysLearnTheOrderOfTheClustersLoad) {
   ControlPlane plane;
-  const double round_trip_limit = plane.get_leader_status().admission_limit;
-  plane.busy_slot_count = 1;
-  plane.network.run_for(3s);
-  ASSERT_GT(plane.get_leader_status().admission_limit, 1.5 * round_trip_limit);
-  EXPECT_NEAR(30.0 * static_cast<double>(plane.admit_streams(400).size()), round_trip_limit, 30);
-  EXPECT_EQ(plane.send_admit_request(plane.create_admit_request(1)).error().code(), wire::UNAVAILABLE);
-  plane.network.run_for(20s);
-  EXPECT_GT(plane.admit_streams(400).size(), 10);
+  plane.network.run_for(2s);
+  std::vector<std::uint64_t> expected_ids;
+  for (const wire::PlacementResponse& grant : plane.admit_streams(4)) {
+    expected_ids.insert(expected_ids.end(), 25, grant.placement().stream_id());
+  }
+  std::ranges::sort(expected_ids);
+  plane.network.run_for(1100ms);
+  EXPECT_THAT(plane.relays[0]->announcement.load_percentiles(), testing::ElementsAreArray(expected_ids));
+}
+
+TEST(Shedding, RelaysLearnTheMedianShareOfThoseThatShedWithoutItsNoise) {
+  ControlPlane plane;
+  const auto announce_shares = [&](const std::vector<double>& shares) {
+    for (std::size_t index = 0; index < shares.size(); ++index) {
+      plane.relays[index]->initial_load.set_pool_share(shares[index]);
+    }
+    plane.network.run_for(200ms);
+    return plane.relays[0]->announcement.median_pool_share();
+  };
+  EXPECT_EQ(announce_shares({0, 0.1, 0.6, 0.9}), 0.6);
+  EXPECT_EQ(announce_shares({0, 0.1, 0.61, 0.9}), 0.6);
+  EXPECT_EQ(announce_shares({0, 0, 0, 0}), 0);
 }
 
 }  // namespace

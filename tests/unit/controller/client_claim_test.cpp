@@ -76,7 +76,7 @@ TEST_F(ClientClaimTest, SecondPublisherWithoutAHigherEpochLearnsThePrimarysEpoch
 TEST_F(ClientClaimTest, AbandonedStreamResumesOnlyIfThatShedsNoOther) {
   abandon_stream();
   plane.network.run_for(2s);
-  plane.admit_streams(400);
+  plane.admit_streams(209);
   for (std::size_t index = 0; index < 2; ++index) {
     plane.workers[index]->runtime.kill();
   }

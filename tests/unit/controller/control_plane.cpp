@@ -29,6 +29,7 @@ ControlPlane::ControlPlane(const ControlPlaneOptions& options)
       workers(options.worker_count),
       relays(options.relay_count) {
   spdlog::set_level(spdlog::level::err);
+  config_.admission = options.admission;
   config_.verifier = options.verifier;
   for (std::size_t index = 0; index < kControllerCount; ++index) {
     const std::string name = fmt::format("controller-{}", index);
@@ -85,8 +86,6 @@ void ControlPlane::fill_pool_report(wire::PoolReport& report) const {
     report.set_result_count(report.result_count() + static_cast<std::uint32_t>(count));
     report.set_service_seconds(report.service_seconds() + count * seconds);
     report.set_squared_service_seconds(report.squared_service_seconds() + count * seconds * seconds);
-    report.set_queue_wait_seconds(report.queue_wait_seconds() + count * to_seconds(queue_wait));
-    report.set_worker_share(report.worker_share() + count / busy_slot_count);
   }
 }
 

@@ -21,6 +21,7 @@ struct ControlPlaneOptions {
   VerifierKind verifier = VerifierKind::kChecker;
   std::uint64_t seed = 1;
   std::size_t relays_per_zone = 0;  // Zones are named "0", "1" and so on. 0 gives no relay a zone.
+  AdmissionConfig admission;
 };
 
 class ControlPlane {
@@ -72,8 +73,6 @@ class ControlPlane {
   SimulatedNetwork network;
   MemoryStoreBackend store;
   std::optional<std::size_t> controller_without_store;  // The index of one that cannot reach the store.
-  Duration queue_wait{};                                // Of every result.
-  double busy_slot_count = ScriptedWorker::kSlotCount;  // By the report of every result.
   std::vector<SimulatedRuntime*> controller_hosts;
 
  private:

@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <numeric>
 
-#include "controller/admission/capacity_policy.h"
 #include "relay/dispatch/domain_balance.h"
 #include "relay/dispatch/pool_meter.h"
 
@@ -15,11 +15,9 @@ namespace {
 struct Traffic {
   double results_per_second = 4000;
   Duration service = 10ms;  // With the network.
+  Duration network{};
   Duration wait{};
-  std::uint16_t busy_slot_count = 5;
-  std::uint32_t queued_count = 0;
   double stalled_fraction = 0;  // Of the results, which take 130 ms.
-  bool is_cold = false;
 };
 
 class PoolCapacityTest : public testing::Test {
@@ -47,6 +45,7 @@ class PoolCapacityTest : public testing::Test {
       relay.load.mutable_pool()->set_worker_count(worker_count);
       relay.load.mutable_pool()->set_slot_count(8 * worker_count);
       fill_report();
+      capacity.update(now - 100ms, membership);
       capacity.update(now, membership);
       lowest = std::min(lowest, capacity.get_total());
     }
@@ -56,11 +55,11 @@ class PoolCapacityTest : public testing::Test {
   void record_result(std::size_t worker_index, const Traffic& common_traffic, bool is_stalled) {
     const Traffic traffic =
         worker_index == 0 ? first_worker_traffic.value_or(common_traffic) : common_traffic;
-    const ResultHeader header{.wait_microseconds = to_wire_microseconds(traffic.wait),
-                              .busy_slot_count = static_cast<std::uint16_t>(traffic.busy_slot_count - 1),
-                              .queued_count = traffic.queued_count};
-    meter.record_result(workers[worker_index], {header, traffic.wait + (is_stalled ? 130ms : traffic.service),
-                                                false, traffic.is_cold});
+    const Duration service = is_stalled ? 130ms : traffic.service;
+    const ResultHeader header{
+        .wait_microseconds = to_wire_microseconds(traffic.wait),
+        .slot_time = static_cast<std::uint16_t>((service - traffic.network) / kSlotTimeUnit)};
+    meter.record_result(workers[worker_index], {header, traffic.wait + service, now});
   }
 
   void fill_report() {
@@ -75,7 +74,7 @@ class PoolCapacityTest : public testing::Test {
   std::uint32_t worker_count = 10;
   dispatch::PoolMeter meter;
   Membership membership;
-  PoolCapacity capacity;
+  PoolCapacity capacity{/*reserve=*/0.1};
 };
 
 TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) {
@@ -92,90 +91,69 @@ TEST_F(PoolCapacityTest, EarlyReportWithABurstOfResultsDoesNotRaiseTheCapacity) 
   EXPECT_NEAR(capacity.get_total(), expected_capacity, 0.02 * expected_capacity);
 }
 
-TEST_F(PoolCapacityTest, FaceLoadsLowerTheAdmissionLimitBeforeTheSheddingCapacity) {
-  run_traffic({.results_per_second = 5000, .service = 12ms}, 10s);
-  const double shedding_capacity = get_shedding_capacity(capacity);
-  run_traffic({.results_per_second = 5000, .service = 12ms, .busy_slot_count = 8}, 400ms);
-  EXPECT_LT(capacity.get_total(), 0.93 * shedding_capacity);
-  EXPECT_GT(get_shedding_capacity(capacity), 0.96 * shedding_capacity);
-}
-
-TEST_F(PoolCapacityTest, IdlePoolIsMeasuredByTheRoundTrip) {
-  run_traffic({.results_per_second = 20, .busy_slot_count = 1}, 2s);
+TEST_F(PoolCapacityTest, IdlePoolIsMeasuredByItsFewResults) {
+  run_traffic({.results_per_second = 20}, 2s);
   EXPECT_NEAR(capacity.get_total(), 8000, 1);
   EXPECT_LT(capacity.get_confidence(), 0.95);
 }
 
 TEST_F(PoolCapacityTest, DelayOfTheNetworkLowersOnlyTheAdmissionLimit) {
-  run_traffic({.service = 40ms, .busy_slot_count = 4}, 2s);
-  EXPECT_NEAR(get_shedding_capacity(capacity), 8000 / 1.09, 1);
-  EXPECT_LT(get_admission_limit(capacity), 0.9 * kAdmissionUtilization * capacity.get_total());
+  run_traffic({.service = 40ms, .network = 30ms}, 2s);
+  EXPECT_NEAR(capacity.get_total(), 8000, 1);
+  EXPECT_LT(capacity.get_admission_limit(), 0.7 * capacity.get_total());
+}
+
+TEST_F(PoolCapacityTest, OneDistantRelayDoesNotLowerTheAdmissionLimit) {
+  run_traffic({.service = 80ms, .network = 70ms}, 200ms);
+  membership.relays["distant relay"] = membership.relays["relay"];
+  run_traffic({}, 10s);
+  EXPECT_NEAR(capacity.get_admission_limit(), 0.864 * 8000, 10);
 }
 
 TEST_F(PoolCapacityTest, StallOfTheHostsIsNoLossOfCapacity) {
-  run_traffic({}, 2s);
-  EXPECT_GT(run_traffic({.results_per_second = 2000, .busy_slot_count = 8, .stalled_fraction = 0.05}, 200ms),
-            7000);
+  run_traffic({}, 10s);
+  EXPECT_GT(run_traffic({.results_per_second = 2000, .stalled_fraction = 0.2}, 400ms), 7700);
 }
 
-TEST_F(PoolCapacityTest, SlowdownIsFoundAtOnceAndHoldsAfterShedding) {
+TEST_F(PoolCapacityTest, LastingSlowdownIsFoundAndHoldsAfterShedding) {
   run_traffic({}, 2s);
-  run_traffic(
-      {.results_per_second = 2000, .service = 40ms, .wait = 80ms, .busy_slot_count = 8, .queued_count = 9},
-      400ms);
+  run_traffic({.results_per_second = 2000, .service = 40ms, .wait = 80ms}, 1s);
+  run_traffic({.results_per_second = 1500, .service = 40ms}, 20s);
   EXPECT_NEAR(capacity.get_total(), 2000, 50);
-  run_traffic({.results_per_second = 1500, .service = 40ms, .busy_slot_count = 6}, 120s);
-  EXPECT_NEAR(capacity.get_total(), 2000, 1);
-  run_traffic({.results_per_second = 1500, .busy_slot_count = 2}, 600ms);
-  EXPECT_GT(capacity.get_total(), 7500);
+  run_traffic({}, 10s);
+  EXPECT_GT(capacity.get_total(), 6500);
 }
 
 TEST_F(PoolCapacityTest, LossOfWorkersCountsInTheReportThatStillHasTheirResults) {
   run_traffic({}, 2s);
   worker_count = 5;
-  EXPECT_LE(run_traffic({}, 200ms), 4000 * 1.2);
+  EXPECT_NEAR(run_traffic({}, 200ms), 4000, 1);
 }
 
 TEST_F(PoolCapacityTest, ResultsOfASilentRelayAreNotCountedTwice) {
-  const Traffic traffic{.service = 20ms, .busy_slot_count = 8};
-  run_traffic(traffic, 2s);
+  run_traffic({.service = 20ms}, 2s);
   membership.relays["silent relay"] = membership.relays["relay"];
-  run_traffic(traffic, 800ms);
+  run_traffic({.service = 20ms}, 800ms);
   EXPECT_NEAR(capacity.get_total(), 4000, 1);
 }
 
-TEST_F(PoolCapacityTest, StandingWaitWithFreeSlotsMakesTheThroughputTheCapacity) {
-  const Traffic backlog{.service = 1ms, .wait = 60ms, .busy_slot_count = 1};
-  EXPECT_GT(run_traffic(backlog, 800ms), 70'000);
-  EXPECT_NEAR(run_traffic(backlog, 1s), 4000, 1);
-  run_traffic({.results_per_second = 3000, .service = 1ms, .busy_slot_count = 1}, 2s);
-  EXPECT_LT(capacity.get_total(), 4400);
-}
-
-TEST_F(PoolCapacityTest, BacklogLimitIgnoresTheThroughputOfSheddingAndExpires) {
-  run_traffic({.service = 1ms, .wait = 60ms, .busy_slot_count = 1}, 2s);
-  capacity.set_kept_load(2000);
-  EXPECT_NEAR(
-      run_traffic({.results_per_second = 2000, .service = 1ms, .wait = 60ms, .busy_slot_count = 1}, 2s), 4000,
-      1);
-  run_traffic({.results_per_second = 2000, .service = 1ms, .busy_slot_count = 1}, 11s);
-  EXPECT_GT(capacity.get_total(), 70'000);
-}
-
-TEST_F(PoolCapacityTest, WaitsForFaceLoadsAreNoBacklog) {
-  EXPECT_GT(run_traffic({.results_per_second = 300, .wait = 50ms, .is_cold = true}, 3s), 7500);
+TEST_F(PoolCapacityTest, WaitsAreNoSlotTime) {
+  EXPECT_GT(run_traffic({.results_per_second = 300, .wait = 50ms}, 3s), 7500);
 }
 
 TEST_F(PoolCapacityTest, FastWorkerWithMostResultsCountsOnlyForItsSlots) {
-  first_worker_traffic = {.results_per_second = 700, .busy_slot_count = 8};
-  run_traffic({.results_per_second = 200, .service = 40ms, .busy_slot_count = 1}, 4s);
+  first_worker_traffic = {.results_per_second = 700};
+  run_traffic({.results_per_second = 200, .service = 40ms}, 4s);
   EXPECT_NEAR(capacity.get_total(), 800 + 9 * 200, 50);
 }
 
 TEST_F(PoolCapacityTest, FalseReportOfOneWorkerHardlyChangesTheCapacity) {
-  first_worker_traffic = {.results_per_second = 100, .service = 0ms, .wait = 40ms, .busy_slot_count = 1};
-  EXPECT_GT(run_traffic({.results_per_second = 1000, .service = 40ms}, 4s), 1950);
-  EXPECT_LT(capacity.get_total(), 2100);
+  for (const Traffic& report : {Traffic{.results_per_second = 100, .service = 0ms, .wait = 40ms},
+                                Traffic{.results_per_second = 100, .service = 40ms, .network = 39ms}}) {
+    first_worker_traffic = report;
+    EXPECT_GT(run_traffic({.results_per_second = 1000, .service = 40ms}, 4s), 1950);
+    EXPECT_LT(capacity.get_total(), 2100);
+  }
 }
 
 TEST_F(PoolCapacityTest, RelayThatHasJustConnectedDoesNotKnowTheCapacity) {
@@ -186,6 +164,22 @@ TEST_F(PoolCapacityTest, RelayThatHasJustConnectedDoesNotKnowTheCapacity) {
   EXPECT_FALSE(capacity.is_known());
   run_traffic({.results_per_second = 0}, 1s);
   EXPECT_TRUE(capacity.is_known());
+}
+
+TEST(PoolMeter, UtilizationFollowsTheBusyTimeAcrossItsOverflowAndIsAtMostOne) {
+  dispatch::PoolMeter meter;
+  dispatch::WorkerMeter worker(1);
+  TimePoint now;
+  ResultHeader header{.busy_time = UINT16_MAX - 1000};
+  const auto measure_utilization = [&](Duration busy_time) {
+    for (int index = 0; index < 10; ++index) {
+      header.busy_time = static_cast<std::uint16_t>(header.busy_time + busy_time / kBusyTimeUnit);
+      meter.record_result(worker, {header, busy_time, now += 40ms});
+    }
+    return meter.take_load(false).get_utilization();
+  };
+  EXPECT_NEAR(measure_utilization(30ms), 0.75, 1e-6);
+  EXPECT_NEAR(measure_utilization(900ms), 1, 1e-6);
 }
 
 TEST(DomainBalance, LargestDomainOfEachVersionCountsForNoMoreThanTheOthers) {

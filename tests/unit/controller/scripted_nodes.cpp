@@ -74,10 +74,9 @@ void ScriptedRelay::send_end(const wire::Placement& placement, std::uint64_t end
 
 void ScriptedRelay::on_link_message(std::size_t controller_index, const Message& message) {
   if (message.type == MessageType::kLeaderAnnouncement) {
-    const auto announcement = parse_proto<wire::LeaderAnnouncement>(message).value();
-    if (accept_term(controller_index, announcement.term()) && !announcement.keeps_shedding() &&
-        announcement.shed_from_stream_id() != shed_thresholds.back()) {
-      shed_thresholds.push_back(announcement.shed_from_stream_id());
+    const auto received = parse_proto<wire::LeaderAnnouncement>(message).value();
+    if (accept_term(controller_index, received.term())) {
+      announcement = received;
     }
   } else if (message.type == MessageType::kAssignStream) {
     const auto request = parse_proto<wire::AssignStream>(message).value();

@@ -66,7 +66,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   std::map<std::uint64_t, wire::ReleaseReason> releases;
   std::set<std::uint64_t> handed_over_streams;
   std::set<std::uint64_t> stored_ends;
-  std::vector<std::uint64_t> shed_thresholds{0};  // Every distinct value in turn.
+  wire::LeaderAnnouncement announcement;  // The last one that it has accepted.
 
  private:
   void on_link_message(std::size_t controller_index, const Message& message) override;

@@ -16,20 +16,20 @@ class OverloadTest : public testing::Test {
     }
   }
 
-  // Relay 0 has no idle time, and reads its connections once in each iteration. A frame waits for
-  // one or two iterations, so it is late but within its deadline.
-  void run_long_iterations(int iteration_count) {
+  // Relay 0 has no idle time, and reads its connections once in each iteration. A frame waits for one or two
+  // iterations, so it is late. It misses its deadline only if `iteration_duration` is over half of that.
+  void run_long_iterations(int iteration_count, Duration iteration_duration = 75ms) {
     for (int count = 0; count < iteration_count; ++count) {
       cluster.relays[0].runtime.pause();
-      cluster.network.run_for(68ms);
+      cluster.network.run_for(iteration_duration);
       cluster.relays[0].runtime.resume();
       cluster.network.run_for(0ns);
     }
   }
 
-  // Returns the black frame count of each stream. Every frame must have one output.
+  // Returns the shed frame count of each stream. Every frame must have one output.
   std::vector<std::size_t> finish_streams() {
-    std::vector<std::size_t> black_counts;
+    std::vector<std::size_t> shed_counts;
     for (TestPublisher& publisher : publishers) {
       publisher.finish();
     }
@@ -37,12 +37,10 @@ class OverloadTest : public testing::Test {
       const TestSubscriber& subscriber = subscribers[index];
       EXPECT_TRUE(cluster.network.run_until([&] { return subscriber.is_finished; }));
       EXPECT_EQ(subscriber.frames.size(), publishers[index].publish_times.size());
-      for (const OutputFrame& frame : subscriber.frames) {
-        EXPECT_EQ(frame.black_reason.value_or(BlackReason::kShed), BlackReason::kShed);
-      }
-      black_counts.push_back(subscriber.count_black_frames());
+      shed_counts.push_back(
+          std::ranges::count(subscriber.frames, BlackReason::kShed, &OutputFrame::black_reason));
     }
-    return black_counts;
+    return shed_counts;
   }
 
   RelayCluster cluster;
@@ -56,11 +54,20 @@ TEST_F(OverloadTest, BacklogOfMostOfASecondShedsNothing) {
   EXPECT_THAT(finish_streams(), testing::Each(0));
 }
 
+TEST_F(OverloadTest, BacklogThatMissesNoDeadlineShedsNothing) {
+  run_long_iterations(100, 68ms);
+  cluster.network.run_for(1s);
+  EXPECT_THAT(finish_streams(), testing::Each(0));
+  for (const TestSubscriber& subscriber : subscribers) {
+    EXPECT_EQ(subscriber.count_black_frames(), 0);
+  }
+}
+
 TEST_F(OverloadTest, NewestStreamsAreShedAndRestored) {
   run_long_iterations(22);
   cluster.network.run_for(1s);
   EXPECT_FALSE(subscribers.back().frames.back().black_reason);
-  EXPECT_THAT(finish_streams(), testing::ElementsAre(0, 0, testing::Gt(0), testing::Gt(0)));
+  EXPECT_THAT(finish_streams(), testing::ElementsAre(0, 0, 0, testing::Gt(0)));
   for (const TestPublisher& publisher : publishers) {
     EXPECT_THAT(publisher.moves, testing::IsEmpty());
   }

@@ -67,10 +67,10 @@ class WireTest : public testing::Test {
     cluster.network.run_for(30ms);
   }
 
-  void announce_leader(std::uint64_t term, std::uint64_t shed_from_stream_id) {
+  void announce_leader(std::uint64_t term, std::uint64_t oldest_stream_id) {
     wire::LeaderAnnouncement announcement;
     announcement.set_term(term);
-    announcement.set_shed_from_stream_id(shed_from_stream_id);
+    announcement.add_load_percentiles(oldest_stream_id);
     send_from_leader(MessageType::kLeaderAnnouncement, announcement);
   }
 
@@ -207,7 +207,7 @@ TEST_F(WireTest, FrameWithoutALeaseIsBlackBeforeReadinessChanges) {
 
 // A publisher that lags by more than the time between two periods of shedding sends this sequence.
 TEST_F(WireTest, OmittedPayloadAfterAWholeFrameIsStillShed) {
-  relay.backend.get_service_time = [](SequenceNumber) { return 60ms; };
+  relay.backend.get_service_time = [](SequenceNumber) { return 100ms; };
   const TestPublisher older_publisher(cluster, 2);
   cluster.network.run_for(300ms);
   placement = admit_stream();
@@ -240,12 +240,15 @@ TEST_F(WireTest, OmittedPayloadAfterAWholeFrameIsStillShed) {
   EXPECT_EQ(new_subscriber.frames.at(sequence - 1).black_reason, BlackReason::kShed);
 }
 
-TEST_F(WireTest, OnlyTheHighestTermSheds) {
-  announce_leader(6, placement.stream_id());
+TEST_F(WireTest, OnlyTheHighestTermOrdersTheStreamsForShedding) {
+  relay.backend.pool_load = {.result_count = 1, .slot_seconds = 1, .busy_slot_seconds = 1};
+  cluster.network.run_for(1s);
+  relay.backend.pool_capacity /= 2;
+  announce_leader(6, placement.stream_id() - 1);
   send_frames(0, 0);
-  announce_leader(5, 0);
+  announce_leader(5, placement.stream_id());
   send_frames(1, 1);
-  announce_leader(6, placement.stream_id() + 1);
+  announce_leader(6, placement.stream_id());
   send_frames(2, 2);
   EXPECT_EQ(collect_reasons(), (Reasons{BlackReason::kShed, BlackReason::kShed, kVerified}));
   const auto inventories = leader.get_protos<wire::RelayInventory>(MessageType::kRelayInventory);

@@ -22,6 +22,16 @@ TEST_F(WorkerTest, ReportsTheSlotTimeOnlyIfTheRelayAllowsIt) {
   EXPECT_EQ(expect_result(ids[1]).slot_time * kSlotTimeUnit, 10ms);
 }
 
+TEST_F(WorkerTest, ReportsTheBusyTimeOfAMeanSlotOnlyIfTheRelayAllowsIt) {
+  start_worker();
+  const std::array ids = {dispatch(140ms, kDispatchAllowBusyTime), dispatch(),
+                          dispatch(140ms, kDispatchAllowBusyTime)};
+  const Duration first_busy_time = expect_result(ids[0]).busy_time * kBusyTimeUnit;
+  EXPECT_EQ(expect_result(ids[1]).busy_time, 0);
+  EXPECT_EQ(expect_result(ids[2]).busy_time * kBusyTimeUnit - first_busy_time,
+            20ms / options.config.slot_count);
+}
+
 TEST_F(WorkerTest, ServesInDeadlineOrderWithBurstAttemptsLast) {
   start_worker();
   const std::array ids = {dispatch(), dispatch(128ms, kDispatchBurst), dispatch(130ms), dispatch(90ms)};
