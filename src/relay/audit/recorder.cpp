@@ -196,6 +196,9 @@ void Recorder::report_stop() {
 
 void Recorder::hand_over_archives() {
   std::vector<Archive*> archives = {archive_.find_open_file(), adopted_archive_.find_archive()};
+  if (archives.front() == nullptr) {
+    spdlog::warn("keep {}, which cannot be opened and so is not handed over", archive_.get_path().string());
+  }
   std::erase(archives, nullptr);
   HandoverSender sender(loop_, relay_.name(), archives, [this] { return is_destroyed_.load(); });
   std::string error = "no other relay is known";
