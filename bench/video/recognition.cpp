@@ -42,6 +42,10 @@ std::pair<Buffer, Regions> search_scene(Detector& detector, const Buffer& pictur
 void embed_photograph(Detector& detector, const std::string& path, std::mt19937& random) {
   const Buffer photograph = read_photograph(path);
   Json line = {{"enrolled", nullptr}, {"probe", nullptr}};
+  if (photograph.empty()) {  // The decoder drops a damaged file.
+    std::cout << line << '\n';
+    return;
+  }
   try {
     line["enrolled"] = detector.enroll_face(photograph.view());
   } catch (const std::runtime_error& error) {

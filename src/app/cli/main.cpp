@@ -41,6 +41,17 @@ void limit_environment_to_selected_commands(CLI::App& parent) {
   }
 }
 
+// The standard library's messages for these two name no resource.
+const char* describe_exception(const std::exception& error) {
+  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+    return "out of memory";
+  }
+  if (std::make_error_code(std::errc::resource_unavailable_try_again).message() == error.what()) {
+    return "cannot start a thread: out of memory, or at the limit of tasks (RLIMIT_NPROC or TasksMax)";
+  }
+  return error.what();
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -71,7 +82,8 @@ int main(int argument_count, char** arguments) {
     }
     return 0;
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "privacy-relay: %s\n", error.what());  // fmt::print() throws if the write fails.
+    // fmt::print() throws if the write fails.
+    std::fprintf(stderr, "privacy-relay: %s\n", describe_exception(error));
     return 1;
   }
 }

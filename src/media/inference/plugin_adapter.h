@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <dnnl.hpp>
 #include <exception>
 #include <vector>
 
@@ -17,6 +18,10 @@ struct PluginAdapter {
     return new Instance(model_directory, *info);
   } catch (const std::bad_alloc&) {
     std::snprintf(error, error_size, "out of memory");
+    return nullptr;
+  } catch (const dnnl::error& exception) {
+    std::snprintf(error, error_size, "oneDNN %s%s", exception.what(),
+                  exception.status == dnnl_out_of_memory ? ": out of memory" : "");
     return nullptr;
   } catch (const std::exception& exception) {
     std::snprintf(error, error_size, "%s", exception.what());
