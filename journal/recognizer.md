@@ -43,6 +43,8 @@ half is the pessimistic one, and the margin would have cost 4 points. The target
 
 In Intel's `face-demographics-walking-and-pause` a man with glasses walks up to the camera. He was registered from the first frame of `head-pose-face-detection-male`, without glasses.
 His distance is 1.1 to 1.3 while his face is under 50 pixels wide in 720p, about 0.95 at 60 to 75 pixels, and 0.75 to 0.88 close up. The other misses are nine frames in which he turns away.
+On a cluster he was visible in 144 of the 156 frames with a face from 64 pixels (92%), and in 146 of all 190 in which YuNet finds it (77%). An earlier run, at a load of 136 on 32 cores,
+had 110 and 112: every further miss was a recognition that ended after 120 ms. The relay starts it only after the quorum, and embeds two faces in turn.
 The clip has 768 x 432 pixels, so a larger scene cannot help much. A looser distance for small faces would be the wrong way round.
 
 ## Threads, memory and number formats
@@ -50,6 +52,8 @@ The clip has 768 x 432 pixels, so a larger scene cannot help much. A looser dist
 - OpenBLAS starts a thread for each core when libdlib loads it. A constructor now sets `OPENBLAS_NUM_THREADS` and `OMP_NUM_THREADS` to 1 before `main()`, and child processes inherit them.
 - **That alone did not end the hangs.** With 192 to 448 MiB of address space, 4 of 24 starts still neither exited nor became ready: OpenBLAS maps 128 MiB for each calling thread and retries forever. dlib
   called it only for the small matrices of the alignment, so its templates are now compiled without BLAS: 0 of 24. MMOD in `face register` still calls it.
+- Three more failures then showed at other limits: a thread's bare "Resource temporarily unavailable", a worker that ignored its detector's failure on the first picture, and a crash in oneDNN, which does not check
+  the mapping for its generated code. The first two now name their cause, and each layer first tests for 64 MiB of address space.
 - bf16 was used wherever the CPU has it. On an Intel Xeon with AVX-512 BF16 and no AMX, oneDNN's primitives took 25 ms for YuNet's passes over one frame against 15.8 in f32, and 17.5 against 13.6 for SFace (two alternating runs,
   on a busy host). bf16 now needs AMX or an AMD CPU.
 

@@ -17,8 +17,9 @@ class RegionProcessor final : public FrameProcessor {
     const Buffer picture = CanaryScene(static_cast<int>(config.detection_height), 0, false)
                                .draw_payload(SearchMode::kAllOrientations);
     while (idle_detectors_.size() < slot_count) {
-      std::ignore =
-          find_regions(idle_detectors_.emplace_back(plugin, config.model_directory), picture.view());
+      if (!find_regions(idle_detectors_.emplace_back(plugin, config.model_directory), picture.view())) {
+        throw std::runtime_error("the detector fails on a canary picture, so this worker cannot start");
+      }
     }
     model_ = idle_detectors_.front().get_model();
   }

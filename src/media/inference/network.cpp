@@ -1,5 +1,7 @@
 #include "media/inference/network.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -82,6 +84,16 @@ dnnl::memory::data_type select_inner_type() {
              : kFloat;
 }
 
+// oneDNN crashes if it cannot map the code that it generates for a layer.
+void require_address_space() {
+  constexpr std::size_t kByteCount = std::size_t{64} << 20U;
+  void* mapping = mmap(nullptr, kByteCount, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  munmap(mapping, kByteCount);
+}
+
 }  // namespace
 
 Network::Network(const std::vector<Layer>& layers, int width, int height) : inner_type_(select_inner_type()) {
@@ -98,6 +110,7 @@ Network::Network(const std::vector<Layer>& layers, int width, int height) : inne
     tensors_.push_back(allocate_tensor(
         compute_output_shape(layer, tensors_.at(layer.inputs.front()), tensors_.at(layer.inputs.back())),
         reader_counts[tensors_.size()] > 0 ? inner_type_ : kFloat));
+    require_address_space();
     add_step(layer, tensors_.back());
     for (const std::size_t input : layer.inputs) {
       if (--reader_counts[input] == 0 && input > 0) {
