@@ -26,6 +26,7 @@ class RelayServer : private ReplySink {
   [[nodiscard]] bool take_heartbeat_request() { return std::exchange(is_heartbeat_requested_, false); }
 
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
   [[nodiscard]] std::size_t get_face_count() const { return face_cache_.size(); }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   // Counts the relay connections that have delivered a message after `start_time`.

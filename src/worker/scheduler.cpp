@@ -33,7 +33,8 @@ Scheduler::Scheduler(Runtime& runtime, const WorkerOptions& options, JobRunner& 
       queue_(kMaxQueuedAttemptsPerSlot * options.config.slot_count),
       preload_timer_(runtime.create_timer([this] { fill_slots(); })),
       jobs_(options.config.slot_count),
-      free_slot_indices_(jobs_.size()) {
+      free_slot_indices_(jobs_.size()),
+      slot_count_(options.config.slot_count) {
   std::iota(free_slot_indices_.begin(), free_slot_indices_.end(), 0);
   runner.set_finish_callback([this](std::size_t slot_index) { finish_job(slot_index); });
 }
@@ -93,10 +94,17 @@ void Scheduler::drop_queued_attempts(SessionId session) {
   }
 }
 
+void Scheduler::set_slot_count(std::uint32_t slot_count) {
+  slot_count_ = slot_count;
+  fill_slots();
+}
+
 bool Scheduler::is_stalled(TimePoint now) const {
-  return free_slot_indices_.empty() && std::ranges::all_of(jobs_, [now](const Job& job) {
-           return !job.face_to_load && now - job.start_time > kStallDuration;
-         });
+  const auto is_stalled_job = [&](const Job& job) {
+    return std::ranges::count(free_slot_indices_, &job - jobs_.data()) == 0 && !job.face_to_load &&
+           now - job.start_time > kStallDuration;
+  };
+  return !has_free_slot() && std::ranges::count_if(jobs_, is_stalled_job) >= slot_count_;
 }
 
 bool Scheduler::can_finish_in_time(const Attempt& attempt, TimePoint now) const {
@@ -105,10 +113,10 @@ bool Scheduler::can_finish_in_time(const Attempt& attempt, TimePoint now) const 
     return now <= attempt.deadline;
   }
   Duration needed = estimate_.get_mean() / 2;
-  if (free_slot_indices_.empty()) {
+  if (!has_free_slot()) {
     const std::size_t start_count = queue_.count_ahead_of(attempt, now) + 1;
     const Duration wait =
-        estimate_.get_mean() * static_cast<int>(start_count) / static_cast<int>(jobs_.size());
+        estimate_.get_mean() * static_cast<int>(start_count) / static_cast<int>(slot_count_);
     // A late hedge has less time than the upper bound on any worker, so a short wait is its best option.
     needed = std::min(estimate_.get_upper_bound() + wait, estimate_.get_mean() + 2 * wait);
   }
@@ -131,7 +139,7 @@ void Scheduler::fill_slots() {
   if (std::exchange(is_filling_slots_, true)) {
     return;
   }
-  while (!free_slot_indices_.empty() && start_next_job()) {
+  while (has_free_slot() && start_next_job()) {
   }
   is_filling_slots_ = false;
 }
@@ -172,7 +180,7 @@ bool Scheduler::start_next_job() {
 
 // Loads that no attempt waits for leave half of the slots to frames that are about to arrive.
 bool Scheduler::start_preload() {
-  if (queued_loads_.empty() || running_load_count_ >= (jobs_.size() + 1) / 2) {
+  if (queued_loads_.empty() || running_load_count_ >= (slot_count_ + 1) / 2) {
     return false;
   }
   const TimePoint now = runtime_.now();

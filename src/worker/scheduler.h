@@ -25,7 +25,7 @@ struct SchedulerTotals {
   std::uint64_t reference_load_count = 0;  // Without the faces of canaries.
 };
 
-// Decides which attempt or face load gets each of a fixed number of slots.
+// Decides which attempt or face load gets each slot.
 class Scheduler {
  public:
   // All arguments must outlive it.
@@ -39,13 +39,17 @@ class Scheduler {
   void refuse_attempt(const Attempt& attempt, ResultStatus status);
   void cancel_attempt(SessionId session, std::uint64_t attempt_id);
   void drop_queued_attempts(SessionId session);
+  // From 1 to the configured number. Running jobs beyond it finish.
+  void set_slot_count(std::uint32_t slot_count);
 
+  [[nodiscard]] std::uint32_t get_slot_count() const { return slot_count_; }
   [[nodiscard]] std::size_t get_busy_slot_count() const { return jobs_.size() - free_slot_indices_.size(); }
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
   [[nodiscard]] Duration get_mean_service_time() const { return estimate_.get_mean(); }
   [[nodiscard]] const SchedulerTotals& get_totals() const { return totals_; }
 
  private:
+  [[nodiscard]] bool has_free_slot() const { return get_busy_slot_count() < slot_count_; }
   [[nodiscard]] bool is_stalled(TimePoint now) const;
   [[nodiscard]] bool can_finish_in_time(const Attempt& attempt, TimePoint now) const;
   void expire_attempts(TimePoint now);
@@ -73,6 +77,7 @@ class Scheduler {
   std::unique_ptr<Timer> preload_timer_;
   std::vector<Job> jobs_;  // By slot index.
   std::vector<std::size_t> free_slot_indices_;
+  std::uint32_t slot_count_;
   std::size_t running_load_count_ = 0;
   bool is_filling_slots_ = false;
   SchedulerTotals totals_;

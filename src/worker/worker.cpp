@@ -69,6 +69,17 @@ class Worker::Implementation : public ControllerLinks::Observer {
     return false;
   }
 
+  void limit_slots(std::uint32_t max_count) {
+    const std::uint32_t slot_count = std::min(max_count, options_.config.slot_count);
+    if (slot_count != server_.get_scheduler().get_slot_count()) {
+      spdlog::info("worker {} uses {} of its {} slots", options_.name, slot_count,
+                   options_.config.slot_count);
+      server_.get_scheduler().set_slot_count(slot_count);
+      metrics_.slots.Set(slot_count);
+      links_.broadcast(MessageType::kWorkerHeartbeat, create_heartbeat());
+    }
+  }
+
   void start_drain(std::function<void()> on_drained) {
     on_drained_ = std::move(on_drained);
     spdlog::info("worker {} starts draining", options_.name);
@@ -138,6 +149,7 @@ class Worker::Implementation : public ControllerLinks::Observer {
   [[nodiscard]] wire::WorkerHeartbeat create_heartbeat() const {
     wire::WorkerHeartbeat heartbeat;
     heartbeat.set_is_draining(drain_start_time_.has_value());
+    heartbeat.set_slot_count(server_.get_scheduler().get_slot_count());
     return heartbeat;
   }
 
@@ -168,6 +180,10 @@ Worker::~Worker() = default;
 
 void Worker::set_fault(const Fault& fault) {
   implementation_->get_server().set_fault(fault);
+}
+
+void Worker::limit_slots(std::uint32_t slot_count) {
+  implementation_->limit_slots(slot_count);
 }
 
 void Worker::start_drain(std::function<void()> on_drained) {

@@ -49,6 +49,8 @@ class Worker {
 
   // Replaces the current fault and frees every stalled slot.
   void set_fault(const Fault& fault);
+  // Uses and announces at most `slot_count` of the configured slots from now on. It must be positive.
+  void limit_slots(std::uint32_t slot_count);
   // Announces the drain, serves until relays have moved away, and then invokes `on_drained` from a timer.
   void start_drain(std::function<void()> on_drained);
 

@@ -19,6 +19,7 @@ namespace {
 
 // At 400 frames/s, most frames are then read in the wake-up that sends an earlier result.
 constexpr Duration kMaxInputDelay = 3ms;
+constexpr Duration kQuotaPollPeriod = 1s;
 
 struct WorkerFlags {
   PoolNodeFlags node;
@@ -49,7 +50,7 @@ void run_worker(const WorkerFlags& flags) {
   std::shared_ptr<const worker::FrameProcessor> processor;
   if (config.verifier == VerifierKind::kRegions) {
     // A detector computes for its whole slot time, so further slots would add delay and no capacity.
-    config.worker.slot_count = std::min(config.worker.slot_count, count_usable_cores());
+    config.worker.slot_count = std::min(config.worker.slot_count, count_affinity_cores());
     processor =
         worker::create_region_processor(Detector::load_plugin(name), config.video, config.worker.slot_count);
   } else {
@@ -91,6 +92,13 @@ void run_worker(const WorkerFlags& flags) {
                                        .processor = processor,
                                        .executor = is_stand_in ? nullptr : &pool},
                  node.get_metrics());
+  // Within its quota a container runs at full speed, so no measurement at low load would show that limit.
+  std::optional<PeriodicTimer> quota_timer;
+  if (config.verifier == VerifierKind::kRegions) {
+    worker->limit_slots(count_usable_cores());
+    quota_timer.emplace(node.get_loop(), kQuotaPollPeriod,
+                        [&] { worker->limit_slots(count_usable_cores()); });
+  }
   add_debug_routes(node, *worker);
   node.set_readiness_check([&] { return worker->is_ready(); });
   spdlog::info("worker listens on {} with transform {} ({:#018x}) and {} slots", flags.node.listen_address,

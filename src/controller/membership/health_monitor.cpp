@@ -161,6 +161,13 @@ RelayMember& HealthMonitor::record_report(const RelayMember& sender) {
 void HealthMonitor::handle_heartbeat(const WorkerMember& sender, const wire::WorkerHeartbeat& heartbeat) {
   WorkerMember& worker = membership_.workers.at(sender.hello.incarnation());
   worker.last_heartbeat_time = runtime_.now();
+  if (heartbeat.slot_count() != 0 && heartbeat.slot_count() != worker.hello.slot_count()) {
+    const double added_count = static_cast<double>(heartbeat.slot_count()) - worker.hello.slot_count();
+    listed_slot_count_ += added_count;
+    membership_.provisioned_slot_count += added_count;
+    worker.hello.set_slot_count(heartbeat.slot_count());
+    publish_worker(worker, false);
+  }
   if (std::exchange(worker.is_draining, heartbeat.is_draining()) != heartbeat.is_draining()) {
     refresh_forced_state(worker);
     publish_worker(worker, false);

@@ -1,15 +1,17 @@
 #pragma once
 
-#include <sched.h>
-
 #include <cstdint>
+#include <filesystem>
+#include <optional>
 
 namespace privacy_relay {
 
-// The size of this process's CPU affinity mask.
-[[nodiscard]] inline std::uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
+// The lowest CPU quota, in cores, of the cgroup that `process_directory` is in and of its ancestors.
+[[nodiscard]] std::optional<double> read_cpu_quota(
+    const std::filesystem::path& process_directory = "/proc/self");
+
+[[nodiscard]] std::uint32_t count_affinity_cores();
+// The cores that this process can keep busy, at least 1: its CPU affinity mask, bounded by its quota.
+[[nodiscard]] std::uint32_t count_usable_cores();
 
 }  // namespace privacy_relay

@@ -86,7 +86,10 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
     }
     worker->second.listing_controllers.set(controller_index);
     unlisted_workers_.erase(worker->first);
-    return std::exchange(worker->second.is_draining, entry.is_draining()) != entry.is_draining() || is_new;
+    const bool has_other_slots = worker->second.hello.slot_count() != hello.slot_count();
+    worker->second.hello.set_slot_count(hello.slot_count());
+    return std::exchange(worker->second.is_draining, entry.is_draining()) != entry.is_draining() || is_new ||
+           has_other_slots;
   }
   const std::uint64_t address_hash = hash_text(entry.relay_address());
   if (address_hash == own_hash_ || (entry.is_removed() && !relays_.contains(entry.relay_address()))) {

@@ -53,6 +53,7 @@ class WorkerMeter {
   // in whole round trips.
   void apply_peer_bound(double peer_service_seconds);
 
+  void set_slot_count(double slot_count) { slot_count_ = slot_count; }
   [[nodiscard]] double get_slot_count() const { return slot_count_; }
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
   // These three are means of the last interval, or of the last few results if it had fewer.

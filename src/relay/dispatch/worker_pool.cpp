@@ -244,6 +244,7 @@ void WorkerPool::select_members(TimePoint now) {
 // Returns null if this relay may not use the worker.
 WorkerPool::Member* WorkerPool::find_or_add_member(const wire::WorkerHello& hello) {
   if (const auto member = members_.find(hello.incarnation()); member != members_.end()) {
+    member->second.link->get_meter().set_slot_count(std::max(1U, hello.slot_count()));
     return &member->second;
   }
   if (excluded_names_.contains(hello.name()) || retry_times_.contains(hello.incarnation())) {
