@@ -30,7 +30,7 @@ struct ControllerStatus {
   double admission_limit = 0;
   double admitted_load = 0;
   // On the leader: how many more streams of the mean admitted rates fit, and what limits that: "workers",
-  // "relay_frames", "relay_bytes", "relay_count", "store" or "election".
+  // "relay_frames", "relay_bytes", "relay_connections", "relay_count", "store" or "election".
   std::size_t room_stream_count = 0;
   std::string binding_limit;
 

@@ -104,13 +104,13 @@ class Node:
     def resume(self):
         self.send_signal(signal.SIGCONT)
 
-    def start(self, *extra_arguments, output=None):
+    def start(self, *extra_arguments, output=None, **options):
         """Start an exited node again, without waiting for readiness. `output` replaces its log."""
         assert not self.is_running(), f"{self.name} is still running"
         with self.log_path.open("ab") as log:
             self.restarted_process = self.cluster.start_command(
                 *self.arguments, *extra_arguments, stdout=output or log, stderr=subprocess.STDOUT,
-                process_group=0)
+                process_group=0, **options)
         os.close(self.pid_descriptor)
         self.pid = self.restarted_process.pid
         self.pid_descriptor = os.pidfd_open(self.pid)

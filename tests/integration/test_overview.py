@@ -2,6 +2,7 @@
 import base64
 import json
 import re
+import resource
 import time
 
 from cluster import wait_until
@@ -98,6 +99,15 @@ def test_black_frames_are_explained(cluster):
         worker.set_fault("echo")
     wait_for_status(cluster, "failing", "No worker is healthy",
                     "100% of the frames are black because .*(no healthy worker|lack the capacity)")
+
+
+def test_descriptor_limit_of_the_relays_limits_admission(start_cluster):
+    cluster = start_cluster(settings="[relay]\nthread_count = 2")
+    for relay in cluster.relays:
+        relay.kill()
+        relay.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256)))
+    # Each of the four loops gets 64 connections, of which 60 are for streams.
+    wait_for_status(cluster, "healthy", "room for 60 more streams, limited by the relays' connection")
 
 
 def test_room_is_the_number_of_streams_that_the_full_relays_still_admit(start_cluster):

@@ -67,7 +67,9 @@ class RelayThread {
     std::ranges::replace(options.file_name, '/', '_');
     options.state_file = directory::open_relay_state_file(
         config.state_directory, options.file_name, options.endpoint.address(), loop_.generate_random());
-    options.max_connection_count = loop_.get_core().authenticated_clients.get_max_connection_count();
+    // The loops share the process's descriptors.
+    options.max_connection_count = std::min(loop_.get_core().authenticated_clients.get_max_connection_count(),
+                                            limit_by_descriptors(SIZE_MAX, std::size_t{2} * loop_count));
     options.audit_sink = recorder != nullptr ? &recorder->get_sink(loop_index) : nullptr;
     result_ = std::async(std::launch::async, [this, &node, &config, &authorizer, options, metrics] {
       try {

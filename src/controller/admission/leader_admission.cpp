@@ -104,6 +104,9 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
   } else if (!pair.primary->can_load_faces()) {
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE,
                                          "no relay reaches a majority of the controllers, to load the face"));
+  } else if (const auto shortage = RelayAllocations::find_connection_shortage(pair);
+             shortage && previous == nullptr) {
+    send_refusal(reply, make_retry_error(wire::NO_CAPACITY, *shortage));
   } else if (!has_capacity && !is_within_previous_load && is_shortage_provisional(pair)) {
     send_refusal(reply,
                  make_retry_error(wire::UNAVAILABLE, "the relays are short of CPU time at the moment"));

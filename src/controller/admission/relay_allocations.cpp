@@ -1,5 +1,7 @@
 #include "controller/admission/relay_allocations.h"
 
+#include <fmt/format.h>
+
 #include <tuple>
 
 #include "protocol/pool_parameters.h"
@@ -79,6 +81,20 @@ double RelayAllocation::get_utilization(const StreamLoad& load) const {
          ejection.get_load_fraction();
 }
 
+// Each connects to both relays. Further viewers count as they are reported, so a margin covers the clients
+// that have not connected yet.
+std::int64_t RelayAllocation::count_connection_room() const {
+  constexpr std::int64_t kConnectionsPerStream = 2;
+  constexpr std::int64_t kMarginDivisor = 16;
+  const std::int64_t limit = node->load.max_client_connection_count();
+  const std::int64_t used_count =
+      std::max<std::int64_t>(kConnectionsPerStream * (primary_load + standby_load).stream_count,
+                             node->load.client_connection_count());
+  return limit == 0
+             ? INT32_MAX
+             : std::max<std::int64_t>(limit - limit / kMarginDivisor - used_count, 0) / kConnectionsPerStream;
+}
+
 ViewerLoad RelayAllocation::get_viewer_load(StreamId stream) const {
   if (node == nullptr) {
     return {};
@@ -156,10 +172,10 @@ void RelayAllocations::erase_unused_allocations() {
 
 RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& zone) {
   RelayAllocation* primary = select_best(allocations_, [&](const RelayAllocation& relay) {
-    return std::optional(std::tuple(!relay.can_load_faces(), !has_primary_capacity(relay, load),
-                                    !zone.empty() && relay.endpoint.zone() != zone, relay.lacks_workers(),
-                                    !relay.has_idle_time(),
-                                    relay.get_utilization(relay.primary_load + load)));
+    return std::optional(std::tuple(
+        !relay.can_load_faces(), !has_primary_capacity(relay, load) || relay.count_connection_room() == 0,
+        !zone.empty() && relay.endpoint.zone() != zone, relay.lacks_workers(), !relay.has_idle_time(),
+        relay.get_utilization(relay.primary_load + load)));
   });
   return {primary, primary == nullptr ? nullptr : select_standby(*primary, load)};
 }
@@ -174,8 +190,9 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
     }
     const auto count = primary.standby_counts.find(relay.index);
     return Rank(std::ranges::count(unusable_indexes, relay.index) > 0, !relay.can_load_faces(),
-                !has_standby_capacity(primary, relay, load), relay.ejection.is_gray(),
-                !relay.can_take_over_viewers(primary, viewers), relay.domain_index == primary.domain_index,
+                !has_standby_capacity(primary, relay, load) || relay.count_connection_room() == 0,
+                relay.ejection.is_gray(), !relay.can_take_over_viewers(primary, viewers),
+                relay.domain_index == primary.domain_index,
                 count == primary.standby_counts.end() ? 0 : count->second,
                 relay.get_utilization(relay.primary_load + relay.standby_load));
   });
@@ -184,6 +201,19 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
 bool RelayAllocations::has_capacity(RelayPair pair, const StreamLoad& load) {
   return has_primary_capacity(*pair.primary, load) &&
          (pair.standby == nullptr || has_standby_capacity(*pair.primary, *pair.standby, load));
+}
+
+std::optional<std::string> RelayAllocations::find_connection_shortage(RelayPair pair) {
+  for (const RelayAllocation* relay : {pair.primary, pair.standby}) {
+    if (relay != nullptr && relay->count_connection_room() == 0) {
+      return fmt::format(
+          "relay {} accepts only {} client connections, which depends on its descriptor limit "
+          "(RLIMIT_NOFILE); "
+          "raise that limit or add relays",
+          relay->endpoint.node_name(), relay->node->load.max_client_connection_count());
+    }
+  }
+  return std::nullopt;
 }
 
 bool RelayAllocations::can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const {
@@ -226,6 +256,7 @@ StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {
   StreamRoom room{0, "relay_count"};
   absl::btree_set<std::uint32_t> domains;
   absl::btree_set<std::uint32_t> nodes;
+  std::int64_t connection_room = 0;
   for (const auto& [address, relay] : allocations_) {
     if (!relay.is_available() || !relay.can_load_faces()) {
       continue;
@@ -238,13 +269,17 @@ StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {
     const bool do_frames_bind =
         relay.get_utilization({load.frames_per_second}) == relay.get_utilization(load);
     room.binding_limit = do_frames_bind ? "relay_frames" : "relay_bytes";
+    connection_room += relay.count_connection_room();
     domains.insert(relay.domain_index);
     nodes.insert(relay.node_index);
   }
   // The other relays keep room for the share of any one failure domain, or process if there is one domain.
   const auto failure_count = static_cast<double>(domains.size() > 1 ? domains.size() : nodes.size());
   room.stream_count *= failure_count > 1 ? 1 - 1 / failure_count : 1;
-  return room;
+  connection_room /= nodes.size() > 1 ? 2 : 1;  // A primary and a standby.
+  return static_cast<double>(connection_room) < room.stream_count
+             ? StreamRoom{static_cast<double>(connection_room), "relay_connections"}
+             : room;
 }
 
 void RelayAllocations::set_endpoint(RelayAllocation& allocation, const wire::RelayEndpoint& endpoint) {

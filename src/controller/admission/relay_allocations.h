@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "controller/admission/ejection_state.h"
@@ -82,6 +83,8 @@ struct RelayAllocation {
   [[nodiscard]] bool has_viewer_room(const ViewerLoad& viewers, double capacity_factor) const;
   // True if it would accept `viewers` together with those that it already has to take over from `primary`.
   [[nodiscard]] bool can_take_over_viewers(const RelayAllocation& primary, const ViewerLoad& viewers) const;
+  // The further streams whose publisher and first subscriber it could accept connections from.
+  [[nodiscard]] std::int64_t count_connection_room() const;
   [[nodiscard]] bool has_idle_time() const {
     return node->load.utilization() < kBusyUtilization && node->load.frames_per_second_limit() == 0 &&
            !node->load.is_saturated() && !ejection.is_gray();
@@ -122,6 +125,8 @@ class RelayAllocations {
 
   // True if both relays can add `load` and still take over their share of any one failure.
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);
+  // Returns an error that names the limit if a relay of `pair` has no connections left for a new stream.
+  [[nodiscard]] static std::optional<std::string> find_connection_shortage(RelayPair pair);
   // True if the other relays can carry all streams, and still survive the loss of a failure domain.
   [[nodiscard]] bool can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const;
   // Estimates how many further streams of `load` has_capacity() would accept.

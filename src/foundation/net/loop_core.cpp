@@ -25,13 +25,6 @@ constexpr std::size_t kMaxAuthenticatedBufferedBytes = std::size_t{192} << 20U;
 // Reading this many nodes takes about half a millisecond.
 constexpr std::size_t kMinLongBatchSize = 24;
 
-// Clients leave descriptors for the connections among nodes. Nodes raise their soft limit to the hard limit.
-std::size_t limit_by_descriptors(std::size_t connection_count, std::size_t divisor) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<std::size_t>(connection_count, limit.rlim_max / divisor);
-}
-
 prometheus::Counter& add_eviction_counter(const Metrics& metrics, const std::string& client_class) {
   return metrics.add_counter("client_evictions_total",
                              "Clients disconnected at the limit of their number or memory.",
@@ -44,6 +37,12 @@ timespec to_timespec(TimePoint time) {
 }
 
 }  // namespace
+
+std::size_t limit_by_descriptors(std::size_t connection_count, std::size_t divisor) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(connection_count, limit.rlim_max / divisor);
+}
 
 TimePoint read_boot_clock() {
   return TimePoint(read_clock(CLOCK_BOOTTIME));

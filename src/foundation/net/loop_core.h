@@ -17,6 +17,10 @@
 
 namespace privacy_relay {
 
+// At most the hard descriptor limit divided by `divisor`, so that clients leave descriptors for the
+// connections among nodes. Nodes raise their soft limit to the hard limit.
+[[nodiscard]] std::size_t limit_by_descriptors(std::size_t connection_count, std::size_t divisor);
+
 // The state that an EventLoop shares with its channels, listeners and HTTP endpoints.
 class LoopCore {
  public:

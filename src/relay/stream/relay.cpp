@@ -220,6 +220,8 @@ class Relay::Server : private ControllerLinks::Observer {
     load_.set_is_ready(is_ready());
     load_.set_is_readiness_unstable(is_readiness_unstable_);
     load_.set_subscriber_count(context_.receiver_count);
+    load_.set_client_connection_count(context_.authenticated_connection_count);
+    load_.set_max_client_connection_count(std::min<std::size_t>(options_.max_connection_count, UINT32_MAX));
     load_.set_is_ejected(ejection_.is_ejected());
     load_.set_is_suspect(ejection_.is_suspect());
     ejection_.record_report();

@@ -29,6 +29,24 @@ TEST_F(OverloadedRelayTest, NewestStreamsAboveTheLimitAreHandedOver) {
             std::set(std::next(stream_ids.begin(), 14), stream_ids.end()));
 }
 
+TEST(ConnectionLimit, AdmissionReservesTwoConnectionsOnBothRelaysAndCountsViewers) {
+  ControlPlane plane({.relay_count = 2});
+  const auto set_connection_counts = [&](std::uint32_t count, std::uint32_t limit) {
+    plane.relays[0]->initial_load.set_client_connection_count(count);
+    plane.relays[0]->initial_load.set_max_client_connection_count(limit);
+    plane.network.run_for(1s);
+  };
+  set_connection_counts(0, 32);
+  EXPECT_EQ(plane.admit_streams(20).size(), 15);
+  const wire::Error error = plane.send_admit_request(plane.create_admit_request(1)).error();
+  EXPECT_EQ(error.code(), wire::NO_CAPACITY);
+  EXPECT_THAT(error.description(), testing::HasSubstr("32 client connections"));
+  set_connection_counts(60, 64);
+  EXPECT_EQ(plane.admit_streams(1).size(), 0);
+  set_connection_counts(30, 64);
+  EXPECT_EQ(plane.admit_streams(20).size(), 15);
+}
+
 TEST_F(OverloadedRelayTest, BusyStandbysGetNoStreams) {
   for (const auto& relay : plane.relays) {
     relay->loop_utilization = 0.9;

@@ -171,9 +171,13 @@ std::string_view get_severity_name(Severity severity) {
 
 std::string_view explain_limit(std::string_view limit) {
   static const std::map<std::string_view, std::string_view> kTexts = {
-      {"workers", "the workers' capacity"},          {"relay_frames", "the relays' frame rate"},
-      {"relay_bytes", "the relays' bandwidth"},      {"relay_count", "the number of ready relays"},
-      {"store", "the leader's access to the store"}, {"election", "a change of leader"}};
+      {"workers", "the workers' capacity"},
+      {"relay_frames", "the relays' frame rate"},
+      {"relay_bytes", "the relays' bandwidth"},
+      {"relay_count", "the number of ready relays"},
+      {"store", "the leader's access to the store"},
+      {"election", "a change of leader"},
+      {"relay_connections", "the relays' connection or descriptor limit"}};
   const auto entry = kTexts.find(limit);
   return entry == kTexts.end() ? limit : entry->second;
 }
