@@ -1,5 +1,6 @@
 """A video worker in a cgroup of the test's own."""
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -29,8 +30,15 @@ def test_slots_follow_the_quota(cpu_group, start_cluster):
     if not quota_path.exists() or len(os.sched_getaffinity(0)) < 2:
         pytest.skip("needs the cpu controller and two cores")
     cluster = start_cluster(**get_video_options())
-    (cpu_group / "cgroup.procs").write_text(str(cluster.workers[0].pid))
-    for quota, slot_count in (("150000", 1), ("max" if is_v2 else "-1", 2)):
+    # `up` has divided the cores among the workers.
+    settings = cluster.config_path.read_text()
+    cluster.config_path.write_text(re.sub(r"slot_count = \d+", "slot_count = 2", settings))
+    worker = cluster.workers[0]
+    worker.kill()
+    worker.start()
+    (cpu_group / "cgroup.procs").write_text(str(worker.pid))
+    for quota, slot_count in (("200000", 2), ("150000", 1), ("max" if is_v2 else "-1", 2)):
         quota_path.write_text(quota)
-        wait_until(lambda: [worker["slot_count"] for worker in
-                            cluster.controllers[0].get_json("/v1/workers")["workers"]] == [slot_count, 2, 2])
+        wait_until(lambda: [entry["slot_count"]
+                            for entry in cluster.controllers[0].get_json("/v1/workers")["workers"]
+                            if entry["name"] == worker.name] == [slot_count])
