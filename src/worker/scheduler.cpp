@@ -220,6 +220,7 @@ void Scheduler::finish_job(std::size_t slot_index) {
   Job job = std::move(jobs_[slot_index]);
   free_slot_indices_.push_back(slot_index);
   totals_.busy_slot_time += now - job.start_time;
+  mean_busy_time_ += (now - job.start_time) / slot_count_;
   if (job.face_to_load) {
     finish_face_load(job);
   } else if (job.status == ResultStatus::kInvalidInput) {
@@ -264,9 +265,8 @@ void Scheduler::send_result(const Attempt& attempt, ResultStatus status, const B
       .busy_slot_count = static_cast<std::uint16_t>(get_busy_slot_count()),
       .queued_count = static_cast<std::uint16_t>(
           std::min<std::size_t>(queue_.size() - burst_count + queued_loads_.size(), UINT16_MAX)),
-      .busy_time = static_cast<std::uint16_t>((attempt.header.flags & kDispatchAllowBusyTime) != 0
-                                                  ? totals_.busy_slot_time / kBusyTimeUnit / std::ssize(jobs_)
-                                                  : 0),
+      .busy_time = static_cast<std::uint16_t>(
+          (attempt.header.flags & kDispatchAllowBusyTime) != 0 ? mean_busy_time_ / kBusyTimeUnit : 0),
       .queued_burst_count = static_cast<std::uint16_t>(std::min<std::size_t>(burst_count, UINT16_MAX)),
       .slot_time = static_cast<std::uint16_t>(std::min<std::int64_t>(slot_time / kSlotTimeUnit, UINT16_MAX))};
   sink_.send_result(attempt.session, header, output.frame);

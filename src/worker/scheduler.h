@@ -81,6 +81,7 @@ class Scheduler {
   std::size_t running_load_count_ = 0;
   bool is_filling_slots_ = false;
   SchedulerTotals totals_;
+  Duration mean_busy_time_{};  // Of one slot. Relays use its increase, so it must not jump with slot_count_.
 };
 
 }  // namespace privacy_relay::worker
