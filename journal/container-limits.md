@@ -18,7 +18,7 @@ A client that shares one connection among its streams needs fewer than are reser
 ## CPU quota
 
 Workers with two slots and a quota of one core were admitted as two cores, and 1 to 20% of the frames were black. A video worker now reads the lowest quota of its cgroup and that group's
-ancestors every second, and uses only as many slots as that has whole cores. In the same run, 239 of 239 frames were verified and the groups were never throttled.
+ancestors every second, and uses only as many slots as that has whole cores. In the same run, all 3,102 frames of 13 streams were verified and the groups were never throttled.
 
 | Way to apply a change | Why not |
 | --- | --- |
