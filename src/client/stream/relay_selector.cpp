@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "foundation/base/backoff.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
 
@@ -124,8 +125,7 @@ class RelaySelector::Probe : private ConnectionHandler {
   void schedule_retry() {
     is_waiting_ = false;
     has_failed_ = true;
-    timer_->arm_at(selector_.runtime_.now() + retry_delay_);
-    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    timer_->arm_at(selector_.runtime_.now() + backoff_.take_delay());
     selector_.start_next_probe();
     const auto on_progress = selector_.callbacks_.on_progress;
     on_progress();
@@ -143,7 +143,7 @@ class RelaySelector::Probe : private ConnectionHandler {
   bool is_waiting_ = false;
   bool has_failed_ = false;
   bool has_yielded_ = false;
-  Duration retry_delay_ = kMinRetryDelay;
+  Backoff backoff_{kMinRetryDelay, kMaxRetryDelay};
 };
 
 RelaySelector::RelaySelector(Runtime& runtime, StreamId stream, StandbyConnection& standby,

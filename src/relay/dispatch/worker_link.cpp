@@ -17,7 +17,7 @@ constexpr Duration kMaxBatchDuration = 4ms;
 // The kernel builds packets of at most 64 KiB, so a longer write saves little more.
 constexpr std::size_t kMaxSharedWriteBytes = std::size_t{64} << 10U;
 constexpr Duration kMinConnectBackoff = 50ms;
-constexpr std::uint32_t kMaxBackoffDoublings = 4;
+constexpr Duration kMaxConnectBackoff = 800ms;
 // The directory may list a restarted worker's previous process for this long.
 constexpr Duration kReplacedWorkerBackoff = 10s;
 constexpr Duration kMinDomainBackoff = 500ms;
@@ -35,6 +35,8 @@ WorkerLink::WorkerLink(const Context& context, const wire::WorkerHello& hello, v
       name_(hello.name()),
       address_(hello.address()),
       declared_domain_(hello.failure_domain()),
+      connect_backoff_(kMinConnectBackoff, kMaxConnectBackoff),
+      domain_backoff_(kMinDomainBackoff, kReplacedWorkerBackoff),
       name_hash_(hash_text(name_)) {}
 
 // The handshake may still complete, but the subset does not wait for it.
@@ -175,8 +177,7 @@ void WorkerLink::on_message(Connection& connection, const Message& message) {
       on_closed(connection,
                 fmt::format("its certificate belongs to another failure domain than {}", declared_domain_));
       // A renamed domain is accepted soon after the certificate's last connection from the earlier one.
-      domain_backoff_ = std::clamp<Duration>(2 * domain_backoff_, kMinDomainBackoff, kReplacedWorkerBackoff);
-      connect_time_ += domain_backoff_;
+      connect_time_ += domain_backoff_.take_delay();
     }
     return;
   }
@@ -207,7 +208,7 @@ bool WorkerLink::handle_message(const Message& message) {
       return false;
     }
     connection_->limit_retransmission(kRetransmissionTimeout);
-    connect_failure_count_ = 0;
+    connect_backoff_.reset();
     return true;
   }
   if (message.type == MessageType::kResult) {
@@ -240,7 +241,7 @@ void WorkerLink::on_closed(Connection& /*connection*/, const std::string& reason
   }
   disconnect();
   const TimePoint now = context_.runtime.now();
-  connect_time_ = now + kMinConnectBackoff * (1U << std::min(connect_failure_count_++, kMaxBackoffDoublings));
+  connect_time_ = now + connect_backoff_.take_delay();
   health_.record_disconnection(now);
   context_.delegate.on_link_failed(*this);
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "content/verify/verifier.h"
+#include "foundation/base/backoff.h"
 #include "foundation/base/metrics.h"
 #include "protocol/runtime.h"
 #include "relay/dispatch/load_estimate.h"
@@ -154,7 +155,6 @@ class WorkerLink : ConnectionHandler {
   std::uint32_t pending_burst_count_ = 0;  // Included in pending_count_.
   std::uint32_t overdue_count_ = 0;
   std::uint32_t new_frame_count_ = 0;
-  std::uint32_t connect_failure_count_ = 0;
   TimePoint ramp_end_time_ = TimePoint::min();
   TimePoint last_attempt_time_;
   LoadEstimate load_;
@@ -169,7 +169,8 @@ class WorkerLink : ConnectionHandler {
   std::string name_;
   std::string address_;
   std::string declared_domain_;
-  Duration domain_backoff_{};  // After the last refusal of declared_domain_.
+  Backoff connect_backoff_;
+  Backoff domain_backoff_;  // For refusals of declared_domain_.
   std::uint64_t name_hash_;
   absl::node_hash_map<CreatorId, FaceHold> faces_;
 };
