@@ -65,6 +65,23 @@ Seeing the marker bit also ends a frame without waiting for the next one, which 
   Repeated picture order counts from libav's parser would cover only the first case. `FrameNumberChecker` parses the number itself.
 - libde265 parsed H.265 in MPEG-TS a second time, at 1.2 times the cost of decoding, to find the loss of 16 packets. Such input is now either numbered by SRT or `creator_only`, so it is deleted.
 
+A recording of 4K H.265 took 3 times its duration on one thread, so recordings use four frame threads; a live input would get 3 frames of delay. That needs checks that do not
+depend on when a thread finishes. H.264's error flags race with the output in libav 5.1, so H.264 now also has a sentinel in each block, with concealment off. A packet is checked just before the first
+frame that could refer to it. Without concealment libav flags every frame of several slices, which obscured them all until the flags were ignored.
+
+| Seconds for a clip of 2 s, on 4 cores of a loaded machine, one run | One thread | Four |
+| --- | --- | --- |
+| 1080p60 H.264 | 2.4 | 1.6 |
+| 1080p30 H.265 with HLG | 2.1 | 1.6 |
+| 4K30 H.265 with HLG | 5.9 | 2.9 |
+| 4K60 H.265 | 7.4 | 3.6 |
+
+| Of 100 MP4 files with zeros over a part of one frame, those with a visible damaged picture | H.264 CABAC | CAVLC | H.265 |
+| --- | --- | --- | --- |
+| 02fe6bb | 26 | 0 | 99 |
+| Error flags for H.264, sentinels for H.265 | 21 | 0 | 69 |
+| Sentinels for both (chosen) | 22 | 0 | 69 |
+
 SRT's numbers do not say which PID lost data. A gap of one or two datagrams has at most 14 packets, so the video's counter is conclusive, and lost audio obscures nothing.
 A longer gap counts as a loss of video.
 
@@ -74,4 +91,6 @@ A disconnection made the last two frames of every SRT stream count as truncated.
 
 - A sender that discards encoded frames before it numbers them, as a phone under congestion may, is judged by the bitstream alone. The timestamps caught
   the gaps of over 8 frames that this misses, at the price of obscuring every pause. Only a counter from the sender, as in an SEI unit, would close it.
+- Overwritten bytes in a file often decode without an error, as the last table shows. A run of zeros inside a slice is invalid, and is not checked.
+- 4K is still slower than real time on four loaded cores. The conversion runs between two calls of the decoder, and could have its own thread.
 - The end of a chunked HTTP response is still taken from a log line. It affects the exit code, and no picture.

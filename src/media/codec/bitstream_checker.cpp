@@ -6,24 +6,26 @@ extern "C" {
 
 #include <algorithm>
 #include <cstring>
-#include <utility>
+
+#include "media/codec/libav_versions.h"
 
 namespace privacy_relay {
 namespace {
 
-// Each block of a new H.265 frame holds these bytes until it is decoded.
+// Each block of a new frame holds these bytes until it is decoded.
 constexpr std::string_view kSentinel = "\xfd\x03\x9b\xf1\x07\xe8\x2c\xfa";
 constexpr int kMinBlockSide = 16;
-// The filters of adjacent blocks do not reach this row of a block.
+// The filters of adjacent blocks do not reach this row of a block. The next row has the other field.
 constexpr int kSentinelRow = 4;
 constexpr std::size_t kRecoveryPointType = 6;
 
 void visit_sentinels(const AVFrame& frame, const auto& visit) {
   const std::ptrdiff_t sample_bytes =
       av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format))->comp[0].step;
-  for (std::ptrdiff_t y = kSentinelRow; y < frame.height; y += kMinBlockSide) {
+  for (std::ptrdiff_t y = kSentinelRow; y + 1 < frame.height; y += kMinBlockSide) {
     for (int x = 0; x + std::ssize(kSentinel) <= frame.width; x += kMinBlockSide) {
       visit(frame.data[0] + y * frame.linesize[0] + x * sample_bytes);
+      visit(frame.data[0] + (y + 1) * frame.linesize[0] + x * sample_bytes);
     }
   }
 }
@@ -33,6 +35,7 @@ void visit_sentinels(const AVFrame& frame, const auto& visit) {
 BitstreamChecker::BitstreamChecker(AVCodecContext& decoder) : codec_id_(decoder.codec_id) {
   decoder.opaque = this;
   decoder.get_buffer2 = allocate_frame;
+  decoder.error_concealment = 0;  // It would overwrite the sentinels.
   // The synthesis of film grain would allocate a second frame.
   decoder.export_side_data |= AV_CODEC_EXPORT_DATA_FILM_GRAIN;
 }
@@ -48,35 +51,45 @@ int BitstreamChecker::allocate_frame(AVCodecContext* decoder, AVFrame* frame, in
     return status;
   }
   BitstreamChecker& self = *static_cast<BitstreamChecker*>(decoder->opaque);
+  const std::scoped_lock lock(self.mutex_);
+  Allocations& allocations = self.allocations_[std::abs(get_frame_tag(*frame))];
   // H.265 allocates the packet's frame before any substitute, and H.264 after them.
-  if (++self.allocation_count_ == 1 && self.codec_id_ == AV_CODEC_ID_HEVC) {
-    visit_sentinels(*frame,
-                    [](std::uint8_t* block) { std::memcpy(block, kSentinel.data(), kSentinel.size()); });
-    return av_frame_ref(self.samples_.get(), frame);
+  if (++allocations.count > 1 && self.codec_id_ == AV_CODEC_ID_HEVC) {
+    return 0;
   }
-  self.decoder_frame_ = frame;
-  return 0;
+  visit_sentinels(*frame,
+                  [](std::uint8_t* block) { std::memcpy(block, kSentinel.data(), kSentinel.size()); });
+  av_frame_unref(allocations.frame.get());
+  return av_frame_ref(allocations.frame.get(), frame);
 }
 
-BitstreamChecker::Result BitstreamChecker::check_packet(std::span<const NalUnit> units) {
+BitstreamChecker::HeaderResult BitstreamChecker::check_headers(std::span<const NalUnit> units) {
+  if (codec_id_ != AV_CODEC_ID_H264) {
+    return {};
+  }
+  const bool is_idr = std::ranges::any_of(units, &NalUnit::is_idr);
+  const auto is_recovery_point = [](const NalUnit& unit) {
+    return find_sei_payload(unit, kRecoveryPointType).has_value();
+  };
+  return {.is_key = is_idr || std::ranges::any_of(units, is_recovery_point),
+          .is_self_contained =
+              is_idr && std::ranges::count(units, kH264SequenceParametersType, &NalUnit::type) > 0,
+          .follows_loss = frame_numbers_.add_packet(units),
+          .max_visible_loss_count = frame_numbers_.get_max_visible_loss_count()};
+}
+
+BitstreamChecker::DecodingResult BitstreamChecker::check_decoding(std::int64_t packet_index) {
+  const std::scoped_lock lock(mutex_);
+  const auto allocations = allocations_.extract(packet_index);
+  if (allocations.empty()) {
+    return {};
+  }
   // The decoder allocates a substitute for each reference that the frame numbers of H.264 or the reference
   // picture set of H.265 name, and that it lacks.
-  Result result{.follows_loss = std::exchange(allocation_count_, 0) > 1};
-  if (codec_id_ == AV_CODEC_ID_H264) {
-    // The output has the same flags, but only after the B-frames that refer to this frame.
-    result.is_incomplete = decoder_frame_ != nullptr && decoder_frame_->decode_error_flags != 0;
-    result.follows_loss |= frame_numbers_.add_packet(units);
-    result.max_visible_loss_count = frame_numbers_.get_max_visible_loss_count();
-    result.is_self_contained = std::ranges::any_of(units, &NalUnit::is_idr) &&
-                               std::ranges::count(units, kH264SequenceParametersType, &NalUnit::type) > 0;
-    result.is_key = std::ranges::any_of(
-        units, [](const NalUnit& unit) { return unit.is_idr || find_sei_payload(unit, kRecoveryPointType); });
-  } else if (samples_->data[0] != nullptr) {
-    visit_sentinels(*samples_, [&](const std::uint8_t* block) {
-      result.is_incomplete |= std::memcmp(block, kSentinel.data(), kSentinel.size()) == 0;
-    });
-    av_frame_unref(samples_.get());
-  }
+  DecodingResult result{.follows_loss = allocations.mapped().count > 1};
+  visit_sentinels(*allocations.mapped().frame, [&](const std::uint8_t* block) {
+    result.is_incomplete |= std::memcmp(block, kSentinel.data(), kSentinel.size()) == 0;
+  });
   return result;
 }
 

@@ -54,7 +54,7 @@ class PictureDecoder {
         on_picture_(on_picture),
         duration_(get_frame_duration(rate)),
         timeline_(duration_, get_frame_duration(options.max_frames_per_second)),
-        decoder_(demuxer.get_stream(), first_packet),
+        decoder_(demuxer.get_stream(), first_packet, demuxer.is_recording()),
         converter_(options.max_height) {
     if (options.on_audio_packet && !options.clock_url.empty()) {
       aligner_.emplace(options.clock_url);

@@ -15,8 +15,10 @@ class OrientationTracker {
  public:
   OrientationTracker(const AVStream& stream, const AVPacket& first_packet);
 
-  // Call it in decoding order, for each packet that is not corrupt.
+  // Call it in decoding order.
   void add_packet(std::int64_t packet_index, std::span<const NalUnit> units);
+  // Call it for a corrupt packet, whose bytes can read as an orientation message.
+  void discard_packet(std::int64_t packet_index) { changes_.erase(packet_index); }
   // Call it in display order, also for a frame that is dropped. Returns the orientation of `frame`.
   [[nodiscard]] DisplayMatrix add_frame(std::int64_t packet_index, const AVFrame& frame);
 

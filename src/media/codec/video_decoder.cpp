@@ -8,10 +8,17 @@ namespace {
 
 // An encoder of a variable rate declares its clock instead, such as 1,000 or 90,000.
 constexpr double kMaxDeclaredRate = 480;
+// A phone's 4K recording at 60 frames/s needs nearly this many cores.
+constexpr int kThreadCount = 4;
 
 CodecContext create_decoder(const AVStream& stream) {
   const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
-  check_status(codec == nullptr ? AVERROR_DECODER_NOT_FOUND : 0, "decode the input's video");
+  check_status(
+      codec == nullptr ? AVERROR_DECODER_NOT_FOUND : 0,
+      stream.codecpar->codec_id == AV_CODEC_ID_NONE
+          ? "decode the input's video, whose codec is unknown; H.265 and AV1 in FLV or RTMP need FFmpeg 7"
+          : fmt::format("decode the input's video, which is {}",
+                        avcodec_get_name(stream.codecpar->codec_id)));
   CodecContext decoder(avcodec_alloc_context3(codec));
   check_status(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the decoder");
   decoder->pkt_timebase = stream.time_base;
@@ -22,10 +29,12 @@ CodecContext create_decoder(const AVStream& stream) {
 
 }  // namespace
 
-VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet)
+VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool may_delay_frames)
     : decoder_(create_decoder(stream)), orientation_(stream, first_packet) {
   if (has_nal_units(decoder_->codec_id)) {
     checker_.emplace(*decoder_);
+    decoder_->thread_type = FF_THREAD_FRAME;
+    decoder_->thread_count = may_delay_frames ? kThreadCount : 1;
   } else {
     // With H.264 and H.265 it would also refuse invalid metadata, which some cameras put into every frame.
     decoder_->err_recognition |= AV_EF_EXPLODE;
@@ -42,16 +51,29 @@ void VideoDecoder::add_extradata(ByteView extradata) {
 }
 
 void VideoDecoder::decode_packet(AVPacket& packet, const FrameHandler& on_frame) {
-  if (packet.size == 0) {
-    avcodec_send_packet(decoder_.get(), nullptr);
-  } else {
-    send_packet(packet);
+  const bool is_flushing = packet.size == 0;
+  if (!is_flushing) {
+    prepare_packet(packet);
   }
-  int status = 0;
-  while ((status = avcodec_receive_frame(decoder_.get(), frame_.get())) >= 0) {
+  if (avcodec_send_packet(decoder_.get(), is_flushing ? nullptr : &packet) < 0) {
+    record_error(is_flushing);
+  }
+  for (int status = 0; (status = avcodec_receive_frame(decoder_.get(), frame_.get())) != AVERROR(EAGAIN) &&
+                       status != AVERROR_EOF;) {
+    if (status < 0) {
+      check_status(status == AVERROR(ENOMEM) ? status : 0, "decode the input's video");
+      record_error(is_flushing);
+      if (!checker_) {
+        break;  // An external decoder may repeat its error.
+      }
+      continue;
+    }
     const std::int64_t tag = get_frame_tag(*frame_);
     const std::int64_t packet_index = std::abs(tag);
-    if (frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
+    // The decoder finishes packets in order, and a frame refers only to earlier ones.
+    check_packets(packet_index);
+    // Without concealment, the H.264 decoder sets an error flag for every frame of several slices.
+    if ((!checker_ && frame_->decode_error_flags != 0) || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
       damage_.record_corrupt_packet(packet_index);
     }
     const DecodedFrame frame{*frame_, orientation_.add_frame(packet_index, *frame_),
@@ -60,12 +82,52 @@ void VideoDecoder::decode_packet(AVPacket& packet, const FrameHandler& on_frame)
       on_frame(frame);
     }
   }
-  if (status != AVERROR(EAGAIN) && status != AVERROR_EOF) {
-    damage_.record_corrupt_packet(packet_index_);
+  // A frame's second field is in the next packet.
+  check_packets(packet_index_ - decoder_->thread_count);
+}
+
+// With n threads, the result of a packet follows n - 1 packets later. The H.264 decoder also refuses a packet
+// that has only metadata.
+void VideoDecoder::record_error(bool is_flushing) {
+  const std::int64_t first_index = std::max<std::int64_t>(1, packet_index_ - (decoder_->thread_count - 1));
+  const std::int64_t last_index = is_flushing ? packet_index_ : first_index;
+  const auto is_candidate = [&](const PendingPacket& packet) {
+    return packet.index >= first_index && packet.index <= last_index;
+  };
+  if (std::ranges::any_of(pending_packets_, [&](const PendingPacket& packet) {
+        return is_candidate(packet) && packet.is_metadata;
+      })) {
+    return;
+  }
+  for (PendingPacket& packet : pending_packets_) {
+    packet.is_corrupt |= is_candidate(packet);
+  }
+  if (pending_packets_.empty() || pending_packets_.front().index > first_index) {
+    damage_.record_corrupt_packet(first_index);
   }
 }
 
-void VideoDecoder::send_packet(AVPacket& packet) {
+void VideoDecoder::check_packets(std::int64_t last_index) {
+  for (; !pending_packets_.empty() && pending_packets_.front().index <= last_index;
+       pending_packets_.pop_front()) {
+    const PendingPacket& packet = pending_packets_.front();
+    const auto result =
+        checker_ ? checker_->check_decoding(packet.index) : BitstreamChecker::DecodingResult{};
+    if (packet.is_corrupt || result.is_incomplete) {
+      damage_.record_corrupt_packet(packet.index);
+      orientation_.discard_packet(packet.index);
+      continue;
+    }
+    if (packet.headers.follows_loss || result.follows_loss) {
+      damage_.record_loss_before(packet.index);
+    }
+    if (packet.headers.is_key) {
+      damage_.add_key_packet(packet.index);
+    }
+  }
+}
+
+void VideoDecoder::prepare_packet(AVPacket& packet) {
   std::size_t extradata_bytes = 0;
   if (const std::uint8_t* extradata =
           av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &extradata_bytes)) {
@@ -78,24 +140,15 @@ void VideoDecoder::send_packet(AVPacket& packet) {
   ++packet_index_;
   tag_packet(*decoder_, packet, (packet.flags & AV_PKT_FLAG_DISCARD) != 0 ? -packet_index_ : packet_index_);
   packet.flags &= ~AV_PKT_FLAG_DISCARD;
-  // The H.264 decoder also refuses a packet that has only metadata.
-  const bool is_refused = avcodec_send_packet(decoder_.get(), &packet) < 0 &&
-                          (units.empty() || std::ranges::any_of(units, &NalUnit::is_slice));
-  const BitstreamChecker::Result result =
-      checker_ ? checker_->check_packet(units) : BitstreamChecker::Result{};
+  const auto headers = checker_ ? checker_->check_headers(units) : BitstreamChecker::HeaderResult{};
   // A media server discards a browser's padding packets, which leaves a gap without a loss.
   const bool is_gap_checked =
-      loss_count > 0 && (loss_count <= result.max_visible_loss_count || result.is_self_contained);
-  if (is_refused || result.is_incomplete || ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !is_gap_checked)) {
-    damage_.record_corrupt_packet(packet_index_);
-    return;  // Corrupt bytes can read as an orientation message.
-  }
-  if (result.follows_loss) {
-    damage_.record_loss_before(packet_index_);
-  }
-  if (result.is_key) {
-    damage_.add_key_packet(packet_index_);
-  }
+      loss_count > 0 && (loss_count <= headers.max_visible_loss_count || headers.is_self_contained);
+  pending_packets_.push_back(
+      {.index = packet_index_,
+       .is_metadata = !units.empty() && std::ranges::none_of(units, &NalUnit::is_slice),
+       .is_corrupt = (packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !is_gap_checked,
+       .headers = headers});
   orientation_.add_packet(packet_index_, units);
 }
 

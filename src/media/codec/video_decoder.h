@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "media/codec/bitstream_checker.h"
@@ -19,8 +20,9 @@ class VideoDecoder {
  public:
   using FrameHandler = std::function<void(const DecodedFrame&)>;
 
+  // With `may_delay_frames`, H.264 and H.265 use several threads, which delays each frame by a few packets.
   // Throws std::runtime_error if libav cannot decode the codec.
-  VideoDecoder(const AVStream& stream, const AVPacket& first_packet);
+  VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool may_delay_frames);
 
   // `packet` has the flags of Demuxer::read_packet(). An empty one flushes the decoder.
   void decode_packet(AVPacket& packet, const FrameHandler& on_frame);
@@ -28,15 +30,27 @@ class VideoDecoder {
   [[nodiscard]] std::optional<double> find_declared_rate() const;
 
  private:
-  void add_extradata(ByteView extradata);
-  void send_packet(AVPacket& packet);
+  // A packet that the decoder may not have finished.
+  struct PendingPacket {
+    std::int64_t index = 0;
+    bool is_metadata = false;
+    bool is_corrupt = false;
+    BitstreamChecker::HeaderResult headers;
+  };
 
+  void add_extradata(ByteView extradata);
+  void prepare_packet(AVPacket& packet);
+  void record_error(bool is_flushing);
+  // Passes the damage of the packets up to `last_index`, which the decoder has finished, to damage_.
+  void check_packets(std::int64_t last_index);
+
+  std::optional<BitstreamChecker> checker_;  // It outlives the threads of decoder_.
   CodecContext decoder_;
-  std::optional<BitstreamChecker> checker_;
   OrientationTracker orientation_;
   DamageTracker damage_;
   std::size_t length_prefix_bytes_ = 0;
   std::int64_t packet_index_ = 0;
+  std::deque<PendingPacket> pending_packets_;
   LibavFrame frame_{av_frame_alloc()};
 };
 
