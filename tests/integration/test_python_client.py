@@ -232,3 +232,18 @@ def test_move_uses_the_standby_connection(cluster):
             await asyncio.to_thread(stream.get_relay().drain)
             assert stream.publisher._link.connection is connection
     run_test(drain_relay())
+
+
+def test_largest_reference_of_a_video_cluster_is_registered_and_read(start_cluster, tmp_path):
+    cluster = start_cluster(relays=1, controllers=1, workers=2, settings='verifier = "regions"')
+    reference = b"EMB1" + b"face" * 4095
+
+    async def check_faces():
+        faces = create_client(client.FaceRegistry, cluster, 1)
+        version = await faces.register_face(reference)
+        assert await faces.get_face() == client.Face(version, reference)
+        with pytest.raises(ValueError, match="16384"):
+            await faces.register_face(reference + b"x")
+    run_test(check_faces())
+    cluster.run_command("face", "get", "--creator", 1, "--output", tmp_path / "face")
+    assert (tmp_path / "face").read_bytes() == reference

@@ -59,8 +59,8 @@ typedef struct {
                           int32_t capacity);
   /* Writes the embedding of the face in `box`, or returns false. `outline` gets the bounding box of an
    * ellipse that contains only that face: if it is the creator's, that ellipse stays visible. It is empty if
-   * `box` shows no recognizable face, which must take the same time, because capacity depends on it. Never
-   * called if embedding_length is 0. */
+   * `box` shows no recognizable face, and `embedding` is then unused. Never called if embedding_length is 0.
+   */
   bool (*compute_embedding)(void* instance, PrivacyRelayPicture picture, PrivacyRelayBox box,
                             float* embedding, PrivacyRelayBox* outline);
 } PrivacyRelayDetector;

@@ -22,6 +22,7 @@ class FaceEmbedder {
 
  private:
   std::vector<Detector> detectors_;
+  bool has_reported_missing_model_ = false;
 };
 
 }  // namespace privacy_relay

@@ -89,17 +89,19 @@ class SfaceDetector {
   PrivacyRelayBox compute_embedding(PrivacyRelayPicture picture, PrivacyRelayBox box, float* embedding) {
     const FaceCrop crop = crop_face(picture, box);
     const Detection coarse = yunet_.detect_central_face(crop.image, crop.search_area);
+    // Most scenes have a low-scoring false box, which would otherwise take as long as the creator's face.
+    if (coarse.score < kMinRecognitionScore) {
+      return {};
+    }
     Detection face = yunet_.detect_central_face(
         crop.image, {crop.search_area, dlib::chip_dims(kLandmarkCopySide, kLandmarkCopySide), coarse.roll});
-    const bool is_recognizable = coarse.score >= kMinRecognitionScore && face.score > 0;
-    // Without a face the network runs too, which takes the same time.
-    run_network(
-        sample_image(crop.image,
-                     is_recognizable ? find_alignment(face.landmarks) : dlib::point_transform_affine(),
-                     {kSfaceInputSide, kSfaceInputSide}),
-        embedding);
+    if (face.score == 0) {
+      return {};
+    }
+    run_network(sample_image(crop.image, find_alignment(face.landmarks), {kSfaceInputSide, kSfaceInputSide}),
+                embedding);
     std::ranges::transform(face.landmarks, face.landmarks.begin(), crop.map_to_picture);
-    return is_recognizable ? compute_outline(face.landmarks) : PrivacyRelayBox{};
+    return compute_outline(face.landmarks);
   }
 
  private:
