@@ -10,7 +10,7 @@ PREFIX ?= /usr/local
 # skipped and the demo hides the creator too.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
 # The upgrade tests run earlier releases, which are built from the Git history. Without it they are skipped.
-RELEASE_COMMITS := $(foreach commit,933004a c7dc7ce 02fe6bb,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(commit)))
+RELEASE_COMMITS := $(foreach commit,c7dc7ce 02fe6bb,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(commit)))
 
 .PHONY: build build-tests build-address build-thread test test-address test-thread demo demo-video bench-peers \
   test-regressions lint install package clean

@@ -19,3 +19,5 @@
 | `deposed_leader_admits_older_stream_id.py` | The follower on the deposed leader's side also reaches the new leader. A leader that reaches no other controller can start no stream now, because relays need its record from a majority. | The same assertions |
 | `stream_end_stored_during_alarm.py`, and five tests in `test_failover.py`, `test_python_client_end.py` and `test_stream_control.py` | They read the metric `recorded_stream_ends`. | They ask the controller for the frame count. |
 | Three cases that use `count_locate_refusals()` | It sums all controllers, because followers answer too. | The same assertions |
+| `test_upgrade.py` | It upgrades from 02fe6bb only. Rolling upgrades from 0.2.0, 933004a and c7dc7ce are no longer promised, and their clients are no longer run. | It also runs the Python client of 02fe6bb, and a stream that was replaced before the upgrade. `test_release_data.py` opens the data of all four releases. |
+| `relay_added_during_upgrade_has_no_group_lease.py` | It upgrades from 02fe6bb instead of 933004a, which CI no longer builds. | The same assertions |

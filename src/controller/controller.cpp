@@ -45,14 +45,14 @@ class Controller::Implementation {
                         [this] { return election_.is_sole_leader(); },
                         options.ticket_key},
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
-        locator_(runtime, election_, leader_, records_),
-        placement_service_(runtime, election_, leader_, registry_, records_, stream_ends_, locator_,
-                           authorizer, get_frame_format(config.verifier), options.ticket_key, metrics),
         forwarder_(runtime,
                    [this, addresses = config.get_controller_addresses()] {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
                      return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;
                    }),
+        locator_(runtime, election_, leader_, records_, stream_ends_, health_, forwarder_),
+        placement_service_(runtime, election_, leader_, registry_, records_, stream_ends_, locator_,
+                           authorizer, get_frame_format(config.verifier), options.ticket_key, metrics),
         context_{
             runtime,
             health_,
@@ -133,6 +133,7 @@ class Controller::Implementation {
     return {.on_elected =
                 [this](const Election::Term& term) {
                   on_elected_(term.number);
+                  registry_.raise_settled_revision(term.settled_revision);
                   leader_ = std::make_unique<Leader>(leader_context_, term, dispatches_per_frame_, metrics_);
                 },
             .on_deposed = [this] { leader_.reset(); },
@@ -140,6 +141,7 @@ class Controller::Implementation {
             .has_relay = [this] { return health_.has_contact(); },
             .is_leader_responsive = [this] { return forwarder_.is_leader_responsive(); },
             .has_stream_records = [this] { return leader_->has_stream_records(); },
+            .get_settled_revision = [this] { return registry_.get_settled_revision(); },
             .get_admitted_frames_per_second =
                 [this] { return leader_->get_pool().get_installed_frames_per_second(); }};
   }
@@ -173,9 +175,9 @@ class Controller::Implementation {
   EndWriter stream_ends_;
   Leader::Context leader_context_;
   Election election_;
+  RequestForwarder forwarder_;
   StreamLocator locator_;
   PlacementService placement_service_;
-  RequestForwarder forwarder_;
   SessionContext context_;
   std::unique_ptr<Listener> listener_;
   PeriodicTimer housekeeping_timer_;

@@ -108,6 +108,7 @@ store::StoreTransaction Election::create_swap(std::uint64_t term) const {
   record.set_has_resigned(has_resigned_);
   record.set_has_no_relay(!callbacks_.has_relay());
   record.set_has_stream_records(is_leader_ ? callbacks_.has_stream_records() : record_.has_stream_records());
+  record.set_settled_revision(is_leader_ ? callbacks_.get_settled_revision() : record_.settled_revision());
   record.set_admitted_frames_per_second(is_leader_ ? callbacks_.get_admitted_frames_per_second()
                                                    : record_.admitted_frames_per_second());
   return {.conditions = {{kLeaderKey, record_revision_}},
@@ -152,8 +153,8 @@ void Election::handle_result(const store::StoreResult& result, bool is_write, Ti
     is_leader_ = true;
     last_own_term_ = record_.term();
     spdlog::info("elected leader in term {}", last_own_term_);
-    callbacks_.on_elected(
-        {last_own_term_, record_.admitted_frames_per_second(), record_.has_stream_records()});
+    callbacks_.on_elected({last_own_term_, record_.admitted_frames_per_second(), record_.has_stream_records(),
+                           record_.settled_revision()});
   }
 }
 

@@ -19,6 +19,7 @@ class Election {
     std::uint64_t number = 0;
     double previous_frames_per_second = 0;  // The load that the previous leader had admitted.
     bool has_stream_records = false;        // See LeaderRecord.
+    std::uint64_t settled_revision = 0;
   };
 
   struct Callbacks {
@@ -31,6 +32,7 @@ class Election {
     // True while the leader answers this controller directly.
     std::function<bool()> is_leader_responsive;
     std::function<bool()> has_stream_records;
+    std::function<std::uint64_t()> get_settled_revision;
     std::function<double()> get_admitted_frames_per_second;
   };
 

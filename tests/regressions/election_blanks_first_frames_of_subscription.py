@@ -1,7 +1,8 @@
 """A subscription that starts during an election gets verified frames as black.
 
-The leader is paused as soon as a stream is open, and `subscribe --from 0` starts. Only a leader locates a
-stream, and the relay retains 500 ms. The script fails if over 15 frames are `not_retained`.
+The leader is paused as soon as a stream is open, and `subscribe --from 0` starts. Followers forward lookups
+to it for 1 s more, and the relay retains 500 ms. The script fails if over 15 frames are
+`not_retained`.
 --control pauses no controller.
 """
 

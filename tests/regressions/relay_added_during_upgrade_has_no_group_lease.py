@@ -1,8 +1,8 @@
-"""Relays that are added during the upgrade from 0.3.0 get no group lease, so their streams are black in a
-controller outage.
+"""Relays that are added during an upgrade get no group lease, so their streams are black in a controller
+outage.
 
 The controllers are upgraded first, as the changelog says, and two relays of the new release are added. They
-discard the grants of the 0.3.0 members, which do not repeat their holder_disk_id.
+need the grants of the members that still run the previous release.
 
 --control: the three earlier relays are upgraded before the outage.
 """
@@ -22,7 +22,7 @@ VARIANTS = [Variant(seconds=40, core_count=2)]
 
 
 def main():
-    previous_binary = find_release_binary("933004a")
+    previous_binary = find_release_binary("02fe6bb")
 
     def set_binary(cluster, binary=previous_binary):
         for command in cluster.commands.values():

@@ -53,6 +53,7 @@ class RandomizedRun {
   [[nodiscard]] const FrameCounts& get_frame_counts() const { return context_.frame_counts; }
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
+  [[nodiscard]] SuccessionChecker& get_succession_checker() { return succession_checker_; }
   [[nodiscard]] QuarantineChecker& get_quarantine_checker() { return quarantine_checker_; }
   [[nodiscard]] AdmissionChecker& get_admission_checker() { return admission_checker_; }
   [[nodiscard]] std::list<SimulatedCreator>& get_steady_creators() { return steady_creators_; }

@@ -13,7 +13,10 @@
 namespace privacy_relay {
 namespace {
 
-// Well below the relay's retention, so that the first frames of an awaited stream are still available.
+// A controller answers a watch as soon as the next stream starts. One that hangs is left after this time.
+constexpr Duration kWatchDuration = 1s;
+// The least time between two subscriptions. It is well below the relay's retention, so that the first frames
+// of an awaited stream are still available.
 constexpr Duration kWaitPollPeriod = 100ms;
 // A shorter stall of the publisher only freezes the picture. A media server drops a source after 10 s of
 // silence.
@@ -72,9 +75,11 @@ class SubscribeJob : private SubscriptionHandler {
       throw std::runtime_error(failure_.empty() ? loss_ : failure_);
     }
     if (skipped_stream_ != StreamId{}) {
-      throw std::runtime_error(fmt::format(
-          "the output lacks stream {}, which was replaced or lost its publisher before it was located",
-          to_integer(skipped_stream_)));
+      throw std::runtime_error(
+          fmt::format("the output lacks stream {}, which was replaced, lost its publisher or was lost in a "
+                      "restore before "
+                      "it was located",
+                      to_integer(skipped_stream_)));
     }
   }
 
@@ -86,6 +91,12 @@ class SubscribeJob : private SubscriptionHandler {
     } else if (subscription_) {
       options_.wait_start_stream = subscription_->get_wait_start_stream();
     }
+    // The first request is answered at once, so that the later ones have a wait_start_stream.
+    const TimePoint deadline = is_subscribed_ && flags_.grace_seconds > 0 ? grace_deadline_ : wait_deadline_;
+    options_.watch_duration =
+        subscription_
+            ? std::clamp<Duration>(deadline - client_.loop.now() - kWaitPollPeriod, {}, kWatchDuration)
+            : Duration{};
     subscription_time_ = client_.loop.now();
     subscription_ = subscriber_.subscribe(options_, *this);
   }
@@ -172,7 +183,7 @@ class SubscribeJob : private SubscriptionHandler {
       } else {
         on_locate_retry(*error);
       }
-      timer_->arm_at(client_.loop.now() + kWaitPollPeriod);
+      timer_->arm_at(subscription_time_ + kWaitPollPeriod);
       return;
     }
     if (is_subscribed_ && flags_.grace_seconds > 0) {
@@ -215,7 +226,7 @@ class SubscribeJob : private SubscriptionHandler {
     answer_time_ = subscription_time_;
     select_next_subscription(is_stream_over);
     const Duration delay = std::chrono::milliseconds(error ? error->retry_after_ms() : 0);
-    timer_->arm_at(client_.loop.now() + std::max(delay, kWaitPollPeriod));
+    timer_->arm_at(std::max(client_.loop.now() + delay, subscription_time_ + kWaitPollPeriod));
   }
 
   void select_next_subscription(bool is_stream_over) {

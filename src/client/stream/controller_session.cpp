@@ -71,13 +71,14 @@ class ControllerSession::Link : private ConnectionHandler {
 class ControllerSession::PendingRequest : public PlacementRequest {
  public:
   PendingRequest(ControllerSession& session, MessageType type, std::uint64_t request_id,
-                 RequestProvider get_request, Duration timeout, ResponseCallback on_response,
-                 ResponseCallback on_unavailable)
+                 RequestProvider get_request, Duration timeout, Duration answer_delay,
+                 ResponseCallback on_response, ResponseCallback on_unavailable)
       : session_(session),
         type_(type),
         request_id_(request_id),
         get_request_(std::move(get_request)),
         deadline_(session.runtime_.now() + timeout),
+        attempt_timeout_(kAttemptTimeout + answer_delay),
         on_response_(std::move(on_response)),
         on_unavailable_(std::move(on_unavailable)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
@@ -125,7 +126,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   void send_attempt() {
     is_waiting_ = true;
     session_.links_[controller_index_]->send(type_, serialize_proto(get_request_()));
-    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + kAttemptTimeout));
+    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + attempt_timeout_));
   }
 
   void on_timer() {
@@ -154,6 +155,7 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   std::uint64_t request_id_;
   RequestProvider get_request_;
   TimePoint deadline_;
+  Duration attempt_timeout_;
   ResponseCallback on_response_;
   ResponseCallback on_unavailable_;
   std::unique_ptr<Timer> timer_;
@@ -201,11 +203,11 @@ ControllerSession::~ControllerSession() = default;
 
 std::unique_ptr<PlacementRequest> ControllerSession::start_request(MessageType type, std::uint64_t request_id,
                                                                    RequestProvider get_request,
-                                                                   Duration timeout,
+                                                                   Duration timeout, Duration answer_delay,
                                                                    ResponseCallback on_response,
                                                                    ResponseCallback on_unavailable) {
   return std::make_unique<PendingRequest>(*this, type, request_id, std::move(get_request), timeout,
-                                          std::move(on_response), std::move(on_unavailable));
+                                          answer_delay, std::move(on_response), std::move(on_unavailable));
 }
 
 }  // namespace privacy_relay

@@ -45,13 +45,17 @@ class ControllerSession {
       ResponseCallback on_unavailable = [](const wire::PlacementResponse&) {}) {
     const std::uint64_t request_id = runtime_.generate_random();
     request.set_request_id(request_id);
+    Duration answer_delay{};
+    if constexpr (std::is_same_v<Request, wire::LocateRequest>) {
+      answer_delay = std::chrono::milliseconds(request.watch_ms());
+    }
     return start_request(
         type, request_id,
         [request, update = std::move(update_request)]() mutable -> const Request& {
           update(request);
           return request;
         },
-        timeout, std::move(on_response), std::move(on_unavailable));
+        timeout, answer_delay, std::move(on_response), std::move(on_unavailable));
   }
 
   // Makes the next request start at another controller. Call it after an answer that did not help: a deposed
@@ -63,9 +67,10 @@ class ControllerSession {
   class PendingRequest;
   using RequestProvider = std::function<const google::protobuf::MessageLite&()>;
 
+  // `answer_delay` is how long a working controller may hold the request.
   std::unique_ptr<PlacementRequest> start_request(MessageType type, std::uint64_t request_id,
                                                   RequestProvider get_request, Duration timeout,
-                                                  ResponseCallback on_response,
+                                                  Duration answer_delay, ResponseCallback on_response,
                                                   ResponseCallback on_unavailable);
 
   Runtime& runtime_;

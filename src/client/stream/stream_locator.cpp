@@ -17,6 +17,7 @@ constexpr Duration kIdleLocatePeriod = 2s;
 constexpr Duration kMinLocatePeriod = 30ms;
 constexpr Duration kMaxLocatePeriod = 1s;
 constexpr Duration kLocateTimeout = 10s;
+constexpr Duration kMaxWatchDuration = kLocateTimeout / 2;
 // A new leader learns of a stream that lost both relays only when its publisher resumes.
 constexpr Duration kUnknownStreamTimeout = 5s;
 constexpr Duration kFirstLocateTimeout = 60s;
@@ -98,6 +99,9 @@ void StreamLocator::request_location() {
   request.set_creator_id(to_integer(options_.creator));
   request.set_stream_id(stream_.placement.stream_id());
   request.set_previous_stream_id(to_integer(options_.previous_stream));
+  if (phase_ == Phase::kSearching) {
+    request.set_watch_ms(std::clamp<Duration>(options_.watch_duration, {}, kMaxWatchDuration) / 1ms);
+  }
   request_ = controllers_.send_request(
       MessageType::kLocateRequest, request, kLocateTimeout,
       [this](const auto& response) { handle_location(response); },

@@ -43,6 +43,9 @@ struct SubscriptionOptions {
   // With `wait_start_time`: Subscription::get_wait_start_stream() of the previous subscription of this wait.
   // A later leader needs it to locate a stream that ended before its term.
   StreamId wait_start_stream{};
+  // If the creator has no such stream, a controller waits this long for one before the subscription fails
+  // with UNKNOWN_STREAM. At most 5 s. If that controller hangs, the stream is found this much later.
+  Duration watch_duration{};
 };
 
 // Callbacks never run from inside a Subscriber method. Only on_finished() may destroy a Subscription.

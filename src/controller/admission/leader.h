@@ -62,6 +62,8 @@ class Leader {
   // See StreamRecords::Observer.
   void handle_record_change(CreatorId creator) { lifetimes_.reconcile_creator(creator); }
   void check_confirmations() { lifetimes_.check_confirmations(); }
+  // True once it has the relays' inventories.
+  [[nodiscard]] bool is_rebuilt() const { return is_rebuilt_; }
   // False while streams that an earlier release has admitted may be missing from the records.
   [[nodiscard]] bool has_stream_records() const { return has_stream_records_; }
 

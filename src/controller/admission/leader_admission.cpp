@@ -237,12 +237,19 @@ void Leader::create_stream(wire::Assignment assignment, RelayPair pair, bool is_
 }
 
 void Leader::reply_when_installed(AdmittedStream& stream, const Reply& reply) {
-  installer_.await_installation(stream, [reply](const AdmittedStream* installed) {
+  installer_.await_installation(stream, [this, id = stream.get_id(), reply](const AdmittedStream* installed) {
     if (installed != nullptr) {
       reply(&installed->assignment, nullptr);
-    } else {
-      send_refusal(reply, make_retry_error(wire::UNAVAILABLE, "no relay has confirmed the stream"));
+      return;
     }
+    const AdmittedStream* waiting = table_.find_stream(id);
+    const bool is_unconfirmed = waiting != nullptr && waiting->is_withheld && waiting->is_recorded;
+    send_refusal(reply,
+                 make_retry_error(
+                     wire::UNAVAILABLE,
+                     is_unconfirmed
+                         ? "a silent relay may still show the creator's previous stream, until its lease ends"
+                         : "the store or the relays have not confirmed the stream"));
   });
 }
 

@@ -41,6 +41,7 @@ class RequestForwarder : private ConnectionHandler {
 
   // True if the leader has answered within the last second. It is pinged four times as often.
   [[nodiscard]] bool is_leader_responsive() const { return runtime_.now() - 1s < answer_time_; }
+  [[nodiscard]] bool can_forward() const { return clock_offset_ && is_leader_responsive(); }
 
  private:
   struct PendingRequest {

@@ -62,14 +62,19 @@ void StreamLifetimes::reconcile_stream(AdmittedStream& stream, const wire::Strea
     if (!stream.assignment.awaits_record()) {
       return;
     }
-    if (record.needs_confirmation() && !context_.records.is_confirmed(creator)) {
+    if (!record.needs_confirmation() || context_.records.is_confirmed(creator)) {
+      stream.assignment.set_awaits_record(false);
+      stream.on_primary.sent_generation = 0;
+      stream.on_standby.sent_generation = 0;
+      context_.installer.repeat_candidate_assignment(stream);
+    } else {
       unconfirmed_creators_.insert(creator);
-      return;
+      // A new publisher waits for its grant. One that resumes would give up meanwhile, so it gets black
+      // frames.
+      if (!stream.assignment.may_be_opened()) {
+        return;
+      }
     }
-    stream.assignment.set_awaits_record(false);
-    stream.on_primary.sent_generation = 0;
-    stream.on_standby.sent_generation = 0;
-    context_.installer.repeat_candidate_assignment(stream);
   } else if (stream.epoch > 0 || (is_import_complete_ && get_open_stream(record) == StreamId{} &&
                                   context_.table.get_creator_streams(creator).current == &stream)) {
     // A grant that replaces nothing is recorded before its installation, so its first frame waits for no

@@ -18,11 +18,16 @@ TimePoint get_watch_deadline(const StreamLocator::Lookup& lookup) {
 }  // namespace
 
 StreamLocator::StreamLocator(Runtime& runtime, const Election& election,
-                             const std::unique_ptr<Leader>& leader, StreamRecords& records)
+                             const std::unique_ptr<Leader>& leader, StreamRecords& records,
+                             const EndWriter& ends, const HealthMonitor& health,
+                             const RequestForwarder& forwarder)
     : runtime_(runtime),
       election_(election),
       leader_(leader),
       records_(records),
+      ends_(ends),
+      health_(health),
+      forwarder_(forwarder),
       watch_timer_(runtime, kWatchTickPeriod, [this] { expire_watches(); }) {}
 
 void StreamLocator::locate_stream(Lookup lookup) {
@@ -69,6 +74,12 @@ void StreamLocator::answer_next_stream(const LookupPointer& lookup, const wire::
   wire::PlacementResponse response;
   if (selection.stream != StreamId{} && is_stream_closed(record, selection.stream)) {
     response = describe_stream(*lookup, record, selection.stream);
+  } else if (const std::optional<wire::Placement> inferred = infer_placement(creator, selection.stream)) {
+    if (!is_fresh) {
+      read_record(lookup);
+      return;
+    }
+    *response.mutable_placement() = *inferred;
   } else if (selection.stream != StreamId{} ||
              (leader_ && request.previous_stream_id() == 0 && leader_->has_stream(creator))) {
     // A new subscriber cannot recognize an outdated answer, and would follow the creator's previous stream.
@@ -131,6 +142,24 @@ wire::PlacementResponse StreamLocator::describe_stream(const Lookup& lookup, con
     placement.set_end_sequence(stream->frame_count());
   }
   return placement.stream_id() != 0 ? response : make_refusal(make_unknown_stream_error(creator, id));
+}
+
+std::optional<wire::Placement> StreamLocator::infer_placement(CreatorId creator, StreamId id) const {
+  if (id == StreamId{} || ends_.is_pending(id) || !election_.get_store_error().empty() ||
+      (leader_ ? leader_->is_rebuilt() : forwarder_.can_forward())) {
+    return std::nullopt;
+  }
+  wire::Placement placement;
+  placement.set_stream_id(to_integer(id));
+  placement.set_creator_id(to_integer(creator));
+  for (const std::string& address : records_.list_relays(creator)) {
+    const RelayMember* relay = health_.get_membership().find_relay(address);
+    if (relay != nullptr && relay->is_live && !placement.has_standby()) {
+      *(placement.has_primary() ? placement.mutable_standby() : placement.mutable_primary()) =
+          relay->hello.endpoint();
+    }
+  }
+  return placement.has_primary() ? std::optional(placement) : std::nullopt;
 }
 
 bool StreamLocator::add_watch(const LookupPointer& lookup) {

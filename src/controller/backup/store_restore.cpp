@@ -302,6 +302,7 @@ class Restore {
     // Records cannot reproduce a merge of two histories, so no later restore may skip to its revision.
     restore.set_branch_revision(changes_.has_diverged ? summary_.new_revision : get_known_revision());
     restore.set_new_revision(summary_.new_revision);
+    restore.set_time_ms(options_.time.time_since_epoch() / 1ms);
     restore.set_first_stream_id(summary_.new_term << kTermShift);
     puts.push_back({registry::get_restores_key(), restores.SerializeAsString()});
     wire::LeaderRecord leader;

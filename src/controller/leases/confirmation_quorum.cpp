@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/lease_rules.h"
+
 namespace privacy_relay::registry {
 
 void ConfirmationQuorum::set_confirmation(std::size_t controller_index, wire::Confirmation confirmation) {
@@ -31,12 +33,16 @@ void ConfirmationQuorum::advance_revision(const ChangeLog& log) {
       continue;
     }
     controller.confirmed_revision = controller.deferred_confirmation->confirmed_revision();
+    controller.unblocked_revision = controller.deferred_confirmation->unblocked_revision();
     controller.applied_versions.clear();
     for (const auto& blocked : controller.deferred_confirmation->blocked_creators()) {
       controller.applied_versions[CreatorId{blocked.creator_id()}] = blocked.applied_version();
     }
     controller.deferred_confirmation.reset();
   }
+  std::vector<std::uint64_t> revisions(controllers_.size());
+  std::ranges::transform(controllers_, revisions.begin(), &ControllerState::unblocked_revision);
+  raise_settled_revision(select_quorum_value(std::move(revisions), controllers_.size() / 2 + 1));
 }
 
 bool ConfirmationQuorum::is_confirmed_by_majority(CreatorId creator, FaceVersion version) const {

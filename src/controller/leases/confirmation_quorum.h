@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -27,6 +28,11 @@ class ConfirmationQuorum {
   [[nodiscard]] bool has_majority_positions() const;
   [[nodiscard]] bool is_confirming(std::size_t index) const { return controllers_[index].is_confirming; }
   [[nodiscard]] bool is_confirmed_by_majority(CreatorId creator, FaceVersion version) const;
+  // A majority has confirmed every write up to this revision. That stays true after any restart.
+  [[nodiscard]] std::uint64_t get_settled_revision() const { return settled_revision_; }
+  void raise_settled_revision(std::uint64_t revision) {
+    settled_revision_ = std::max(settled_revision_, revision);
+  }
 
  private:
   struct ControllerState {
@@ -35,10 +41,12 @@ class ConfirmationQuorum {
     bool has_reported = false;
     bool has_sent_positions = false;
     std::uint64_t confirmed_revision = 0;
+    std::uint64_t unblocked_revision = 0;
     absl::flat_hash_map<CreatorId, std::uint64_t> applied_versions;  // Of blocked creators.
   };
 
   std::vector<ControllerState> controllers_;
+  std::uint64_t settled_revision_ = 0;
 };
 
 }  // namespace privacy_relay::registry

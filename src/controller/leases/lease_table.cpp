@@ -135,7 +135,7 @@ void LeaseTable::add_subscription(Connection& connection, const wire::FaceSubscr
   }
   Subscription& subscription = position->second[*session_id] = {.id = request.subscription_id()};
   if (const wire::FaceRecord* record = cache_.request_record(creator)) {
-    send_record(*session_id, subscription, *record);
+    send_record(*session_id, subscription, *record, record->version());
   }
 }
 
@@ -169,14 +169,14 @@ void LeaseTable::publish_record(const wire::FaceRecord& record) {
   if (position == subscribers_.end()) {
     return;
   }
-  reloading_creators_.erase(creator);
+  const bool follows_gap = reloading_creators_.erase(creator) > 0;
   for (auto& [session_id, subscription] : position->second) {
-    send_record(session_id, subscription, record);
+    send_record(session_id, subscription, record, follows_gap ? revision_before_gap_ + 1 : record.version());
   }
 }
 
-void LeaseTable::send_record(SessionId session_id, Subscription& subscription,
-                             const wire::FaceRecord& record) {
+void LeaseTable::send_record(SessionId session_id, Subscription& subscription, const wire::FaceRecord& record,
+                             std::uint64_t first_revision) {
   if (subscription.sent_version == record.version()) {
     return;
   }
@@ -192,6 +192,7 @@ void LeaseTable::send_record(SessionId session_id, Subscription& subscription,
     pending_pushes_[last_push_id_] = {.session_id = session_id,
                                       .creator = CreatorId{record.creator_id()},
                                       .previous_version = *subscription.sent_version,
+                                      .first_blocked_revision = first_revision,
                                       .last_grant = session.last_grant};
     push_counter_.Increment();
   }
@@ -240,9 +241,12 @@ std::uint64_t LeaseTable::fill_confirmation(wire::Confirmation& confirmation,
                                             std::uint64_t max_revision) const {
   confirmation.set_confirmed_revision(
       std::min(max_revision, reloading_creators_.empty() ? cache_.get_revision() : revision_before_gap_));
+  confirmation.set_unblocked_revision(confirmation.confirmed_revision());
   std::set<std::pair<CreatorId, std::uint64_t>> blocked_writes;  // By the version that each one replaces.
   for (const auto& [push_id, push] : pending_pushes_) {
     blocked_writes.emplace(push.creator, push.previous_version);
+    confirmation.set_unblocked_revision(
+        std::min(confirmation.unblocked_revision(), push.first_blocked_revision - 1));
   }
   std::optional<CreatorId> previous_creator;
   for (const auto& [creator, version] : blocked_writes) {
@@ -270,6 +274,19 @@ std::set<std::string> LeaseTable::list_blocking_relays() const {
     // A relay that answers renews its lease after a quarter of it.
     if (session.connection == nullptr || push.last_grant.expiry < runtime_.now() + lease_ / 2) {
       addresses.insert(get_relay_address(session.identity));
+    }
+  }
+  return addresses;
+}
+
+std::vector<std::string> LeaseTable::list_subscribers(CreatorId record_id) const {
+  std::vector<std::string> addresses;
+  if (const auto subscribers = subscribers_.find(record_id); subscribers != subscribers_.end()) {
+    for (const auto& [session_id, subscription] : subscribers->second) {
+      if (const Session& session = sessions_.at(session_id);
+          session.connection != nullptr && !session.is_replaced) {
+        addresses.push_back(get_relay_address(session.identity));
+      }
     }
   }
   return addresses;

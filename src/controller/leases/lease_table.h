@@ -40,11 +40,13 @@ class LeaseTable {
   // The cache has skipped the changes after `previous_revision`: reloads every subscribed face.
   void reload_faces(std::uint64_t previous_revision);
 
-  // Sets confirmed_revision, to at most `max_revision`, and blocked_creators. Returns the number of writes
-  // that this confirms.
+  // Sets confirmed_revision, to at most `max_revision`, blocked_creators and unblocked_revision. Returns the
+  // number of writes that this confirms.
   std::uint64_t fill_confirmation(wire::Confirmation& confirmation, std::uint64_t max_revision) const;
   [[nodiscard]] bool has_lease(Connection& connection) const;
   [[nodiscard]] std::size_t count_leases() const;
+  // The addresses of the connected relays that subscribe to the record.
+  [[nodiscard]] std::vector<std::string> list_subscribers(CreatorId record_id) const;
   // The addresses of the relays that delay a write because they do not answer.
   [[nodiscard]] std::set<std::string> list_blocking_relays() const;
 
@@ -70,6 +72,7 @@ class LeaseTable {
     SessionId session_id = 0;
     CreatorId creator{};
     std::uint64_t previous_version = 0;
+    std::uint64_t first_blocked_revision = 0;
     // The last grant before the push. A later grant reaches the relay after the push, so a relay that renews
     // its lease but never answers cannot block a write for longer.
     LastGrant last_grant;
@@ -78,7 +81,9 @@ class LeaseTable {
   // Returns nullopt if the connection's session has been reset.
   [[nodiscard]] std::optional<SessionId> open_session(Connection& connection);
   [[nodiscard]] bool has_ended(const LastGrant& grant, TimePoint now) const;
-  void send_record(SessionId session_id, Subscription& subscription, const wire::FaceRecord& record);
+  // `first_revision` is at most that of the first write which the relay lacks.
+  void send_record(SessionId session_id, Subscription& subscription, const wire::FaceRecord& record,
+                   std::uint64_t first_revision);
   void send_message(Session& session, MessageType type, const google::protobuf::MessageLite& proto);
   void reset_session(Session& session);
   void erase_subscriber(CreatorId creator, SessionId session_id);

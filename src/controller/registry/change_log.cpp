@@ -234,7 +234,9 @@ std::string ChangeLog::apply_snapshot(const Read& read, const store::StoreResult
     return error;
   }
   for (const wire::RestoreList::Restore& restore : history.restores.restores()) {
-    first_stream_id_ = std::max(first_stream_id_, restore.first_stream_id());
+    if (restore.first_stream_id() > last_restore_.first_stream_id()) {
+      last_restore_ = restore;
+    }
   }
   const wire::LogPosition& head = history.head;
   if (!is_ready_) {

@@ -69,8 +69,8 @@ class ChangeLog {
   [[nodiscard]] const wire::LogPosition& get_position() const { return position_; }
   // True if this controller's recent history covers `revision` and no batch `batch_id` ended there.
   [[nodiscard]] bool is_diverged(std::uint64_t revision, std::uint64_t batch_id) const;
-  // The highest of the store's restores.
-  [[nodiscard]] std::uint64_t get_first_stream_id() const { return first_stream_id_; }
+  // Empty if the store was never restored.
+  [[nodiscard]] const wire::RestoreList::Restore& get_last_restore() const { return last_restore_; }
   [[nodiscard]] const std::string& get_alarm() const { return alarm_; }
   // Those whose stored record could not be decrypted at its last read.
   [[nodiscard]] const std::set<CreatorId>& get_unreadable_creators() const { return unreadable_creators_; }
@@ -123,7 +123,7 @@ class ChangeLog {
   wire::LogPosition position_;
   absl::btree_map<std::uint64_t, std::uint64_t> recent_batch_ids_;  // By end revision, without gaps.
   std::int64_t head_store_revision_ = 0;  // The head key's modification revision at position_.
-  std::uint64_t first_stream_id_ = 0;
+  wire::RestoreList::Restore last_restore_;
   bool is_ready_ = false;
   std::string alarm_;
   std::set<CreatorId> unreadable_creators_;

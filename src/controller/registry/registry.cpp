@@ -566,11 +566,24 @@ const wire::FaceRecord* Registry::find_record(CreatorId record_id) const {
 }
 
 bool Registry::is_confirmed(CreatorId record_id, FaceVersion version) const {
-  return implementation_->quorum_.is_confirmed_by_majority(record_id, version);
+  return to_integer(version) <= get_settled_revision() ||
+         implementation_->quorum_.is_confirmed_by_majority(record_id, version);
 }
 
-std::uint64_t Registry::get_first_stream_id() const {
-  return implementation_->log_.get_first_stream_id();
+std::uint64_t Registry::get_settled_revision() const {
+  return implementation_->quorum_.get_settled_revision();
+}
+
+void Registry::raise_settled_revision(std::uint64_t revision) {
+  implementation_->quorum_.raise_settled_revision(revision);
+}
+
+std::vector<std::string> Registry::list_subscribers(CreatorId record_id) const {
+  return implementation_->leases_.list_subscribers(record_id);
+}
+
+const wire::RestoreList::Restore& Registry::get_last_restore() const {
+  return implementation_->log_.get_last_restore();
 }
 
 void Registry::set_stream_observer(std::function<void(const std::vector<CreatorId>&)> on_step) {

@@ -79,8 +79,14 @@ class Registry {
   [[nodiscard]] const wire::FaceRecord* find_record(CreatorId record_id) const;
   // True if every relay that uses the record has `version` or a later one, or has lost its lease.
   [[nodiscard]] bool is_confirmed(CreatorId record_id, FaceVersion version) const;
-  // A restore has ended every stream with a lower ID.
-  [[nodiscard]] std::uint64_t get_first_stream_id() const;
+  // The addresses of the connected relays that subscribe to the record.
+  [[nodiscard]] std::vector<std::string> list_subscribers(CreatorId record_id) const;
+  // is_confirmed() holds for every write up to this revision. A restarted controller confirms nothing for a
+  // while, so the leader passes the value on through the store.
+  [[nodiscard]] std::uint64_t get_settled_revision() const;
+  void raise_settled_revision(std::uint64_t revision);
+  // Empty if the store was never restored.
+  [[nodiscard]] const wire::RestoreList::Restore& get_last_restore() const;
   // `on_step` gets the stream records that have changed or been loaded, whenever is_confirmed() may have
   // changed.
   void set_stream_observer(std::function<void(const std::vector<CreatorId>& record_ids)> on_step);

@@ -29,8 +29,10 @@ StreamRecords::StreamRecords(const Runtime& runtime, registry::Registry& registr
 std::optional<wire::StreamRecord> StreamRecords::decode_record(CreatorId creator,
                                                                const std::string& content) const {
   std::optional<wire::StreamRecord> record = decode_stream_record(creator, content);
-  if (record && record->first_stream_id() < registry_.get_first_stream_id()) {
-    record->set_first_stream_id(registry_.get_first_stream_id());
+  const wire::RestoreList::Restore& restore = registry_.get_last_restore();
+  if (record && record->first_stream_id() < restore.first_stream_id()) {
+    record->set_first_stream_id(restore.first_stream_id());
+    record->set_restore_time_ms(restore.time_ms());
     if (record->current_stream_id() < record->first_stream_id()) {
       expire_stream(*record, StreamId{record->current_stream_id()}, 0);
     }

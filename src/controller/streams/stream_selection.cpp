@@ -8,6 +8,9 @@ namespace privacy_relay::controller {
 namespace {
 
 std::uint64_t find_wait_start_stream(const wire::StreamRecord& record, std::uint64_t wait_start_time_ms) {
+  if (wait_start_time_ms < record.restore_time_ms()) {
+    return 1;
+  }
   const auto first = std::ranges::find_if(record.streams(), [&](const wire::RecordedStream& stream) {
     return stream.start_time_ms() > wait_start_time_ms;
   });
@@ -33,6 +36,10 @@ StreamSelection select_stream(const wire::StreamRecord& record, const wire::Loca
   StreamSelection selection{.wait_start_stream = StreamId{wait_start_id}};
   if (record.forgotten_stream_id() > known_id) {
     selection.next_stream = StreamId{record.forgotten_stream_id()};
+  }
+  // A restore may have lost any stream. No stream has this ID, because no term has 2^40 of them.
+  if (selection.next_stream == StreamId{} && known_id < record.first_stream_id()) {
+    selection.next_stream = StreamId{record.first_stream_id() - 1};
   }
   for (const wire::RecordedStream& stream : record.streams()) {
     const std::uint64_t id = stream.stream_id();

@@ -32,6 +32,19 @@ void PendingEnds::add_end(const wire::StreamEnd& end) {
   links_.broadcast(MessageType::kStreamEnds, message);
 }
 
+// Until it has them, the controller would send new subscribers to those streams.
+void PendingEnds::on_link_up(std::size_t controller_index) {
+  wire::StreamEnds message;
+  for (const auto* ends : {&overdue_ends_, &new_ends_}) {
+    for (const auto& [id, end] : *ends) {
+      *message.add_ends() = end;
+    }
+  }
+  if (!message.ends().empty()) {
+    links_.send(controller_index, MessageType::kStreamEnds, message);
+  }
+}
+
 void PendingEnds::on_link_message(std::size_t /*controller_index*/, const Message& message) {
   const auto end =
       message.type == MessageType::kStreamEnd ? parse_proto<wire::StreamEnd>(message) : std::nullopt;

@@ -20,6 +20,7 @@ class PendingEnds : private ControllerLinks::Observer {
   void add_end(const wire::StreamEnd& end);
 
  private:
+  void on_link_up(std::size_t controller_index) override;
   void on_link_message(std::size_t controller_index, const Message& message) override;
   void resend_ends();
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/client_messages.h"
+#include "protocol/codec.h"
 #include "simulation/randomized_run.h"
 
 namespace privacy_relay::simulation {
@@ -39,6 +40,26 @@ TEST_F(CheckerSensitivityTest, DetectsModifiedOutput) {
     return true;
   });
   expect_violation(Property::kNoLeak);
+}
+
+TEST_F(CheckerSensitivityTest, DetectsAStreamThatIsShownAfterItsSuccessorsPermit) {
+  wire::AssignStream request;
+  request.mutable_assignment()->mutable_placement()->set_stream_id(kCanaryIdBit - 1);
+  request.mutable_assignment()->mutable_placement()->set_creator_id(
+      to_integer(run.get_steady_creators().front().get_environment().creator));
+  run.get_succession_checker().observe_message({MessageType::kAssignStream, serialize_proto(request)});
+  expect_violation(Property::kSuccession);
+}
+
+TEST_F(CheckerSensitivityTest, DetectsADeniedStream) {
+  intercept_messages(MessageType::kPlacementResponse, [](Message& message) {
+    auto response = parse_proto<wire::PlacementResponse>(message).value();
+    response.clear_placement();
+    response.mutable_error()->set_code(wire::UNKNOWN_STREAM);
+    message.body = serialize_proto(response);
+    return true;
+  });
+  expect_violation(Property::kSuccession);
 }
 
 TEST_F(CheckerSensitivityTest, DetectsDroppedOutput) {

@@ -302,6 +302,17 @@ TEST_P(LeaderlessSubscriptionTest, StartsWhenALeaderIsElected) {
   EXPECT_EQ(subscriber_events.verified_count, 10);
 }
 
+TEST_P(ControllerFaultTest, SubscriptionStartsDuringAnElection) {
+  open_stream();
+  publish_frames(30);
+  cluster.kill_node(find_leader());
+  subscription = subscriber.subscribe({.creator = CreatorId{1}}, subscriber_events);
+  publish_frames(20);
+  ASSERT_EQ(cluster.find_leader(), nullptr);
+  EXPECT_GE(subscriber_events.verified_count, 17);
+  EXPECT_EQ(subscriber_events.verified_count, subscriber_events.frame_count);
+}
+
 TEST_P(LeaderlessSubscriptionTest, FailsAfterAMinute) {
   prevent_leadership();
   start_subscription();

@@ -101,6 +101,25 @@ TEST_F(ReplacedStreamTest, SuccessorLosesNoFrameToItsWrite) {
   EXPECT_EQ(subscriber_events.verified_count, 1);
 }
 
+TEST_F(ReplacedStreamTest, WatchingSubscriberGetsTheNextStreamFromItsFirstFrame) {
+  std::size_t request_count = 0;
+  network.set_message_observer([&](const auto& /*sender*/, const auto& /*receiver*/, const Message& message) {
+    request_count += message.type == MessageType::kLocateRequest ? 1 : 0;
+  });
+  network.run_for(1s);
+  subscription = subscriber.subscribe(
+      {.creator = CreatorId{1}, .wait_start_time = subscriber_host.now(), .watch_duration = 5s},
+      subscriber_events);
+  network.run_for(4s);
+  EXPECT_EQ(request_count, 1);
+  network.set_message_observer([](const auto&, const auto&, const Message&) {});
+  start_publisher();
+  publish_frames(30);
+  finish_stream();
+  expect_every_frame();
+  EXPECT_EQ(subscriber_events.verified_count, 30);
+}
+
 TEST_F(ReplacedStreamTest, IsNotReportedForAStreamThatItsPublisherHasEnded) {
   start_publisher();
   network.run_for(1s);

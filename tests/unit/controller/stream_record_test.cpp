@@ -268,6 +268,22 @@ TEST_F(StreamRecordTest, FaultyStoreLosesNoConfirmedEnd) {
   }
 }
 
+TEST_F(StreamRecordTest, ConfirmationOutlastsARestartOfEveryController) {
+  const wire::PlacementResponse successor = plane.send_admit_request(plane.create_admit_request(creator_id));
+  plane.open_stream(successor.placement());
+  plane.network.run_for(1s);
+  kill_relays(successor.placement());
+  for (std::size_t index = 0; index < ControlPlane::kControllerCount; ++index) {
+    plane.kill_controller(index);
+    plane.start_controller(index);
+  }
+  plane.network.run_for(3s);
+  ASSERT_FALSE(plane.controllers[0]->get_registry().get_status().earlier_leases_end_time);
+  ASSERT_TRUE(plane.send_resume_request(successor).has_placement());
+  EXPECT_FALSE(plane.list_streams().at(0).assignment.awaits_record());
+  EXPECT_FALSE(plane.controllers[0]->get_registry().get_status().earlier_leases_end_time);
+}
+
 TEST_F(StreamRecordTest, LastTwoCreatorsHaveTheirOwnStreams) {
   std::vector<wire::AdmitRequest> requests;
   for (const std::uint64_t id : {std::uint64_t{0}, kCanaryIdBit - 2, kCanaryIdBit - 1}) {
@@ -421,6 +437,7 @@ TEST_F(NextStreamTest, EndsAndOpeningsOfEarlierReleasesAreImported) {
 TEST_F(StreamRecordTest, RestoreEndsEveryStream) {
   wire::RestoreList restores;
   restores.add_restores()->set_first_stream_id(std::uint64_t{1000} << kTermShift);
+  restores.mutable_restores(0)->set_time_ms(primary.runtime.get_wall_time() / 1ms);
   wire::LeaderRecord leader;
   leader.set_term(1000);
   leader.set_has_resigned(true);
@@ -431,7 +448,21 @@ TEST_F(StreamRecordTest, RestoreEndsEveryStream) {
   EXPECT_EQ(primary.releases.at(placement.stream_id()), wire::RELEASE_ENDED);
   EXPECT_EQ(plane.send_resume_request(grant).error().code(), wire::UNKNOWN_STREAM);
   EXPECT_EQ(locate_stream(creator_id).error().code(), wire::UNKNOWN_STREAM);
-  EXPECT_GT(open_newer_stream().stream_id(), std::uint64_t{1000} << kTermShift);
+  EXPECT_EQ(locate_stream(creator_id).skipped_stream_id(), 0);
+  const std::uint64_t newer_id = open_newer_stream().stream_id();
+  EXPECT_GT(newer_id, std::uint64_t{1000} << kTermShift);
+
+  // A subscriber that has waited since before the restore may have missed a stream.
+  std::vector<wire::LocateRequest> requests(2);
+  requests[0].set_previous_stream_id(placement.stream_id());
+  requests[1].set_wait_ms(60'000);
+  for (wire::LocateRequest& request : requests) {
+    request.set_creator_id(creator_id);
+    const auto response =
+        plane.send_requests(plane.wait_for_leader(), MessageType::kLocateRequest, std::vector{request}).at(0);
+    EXPECT_EQ(response.placement().stream_id(), newer_id);
+    EXPECT_NE(response.skipped_stream_id(), 0);
+  }
 }
 
 }  // namespace
