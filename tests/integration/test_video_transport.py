@@ -182,11 +182,17 @@ def test_media_server_with_authentication(tmp_path, encoder, method):
 
 
 def write_transport_stream(path):
-    """Return the intact pictures, and the positions of 16 packets inside every second key frame."""
-    write_detailed_clip(path, "h264", frame_count=240, key_frame_interval=4)
+    """Return the intact pictures, and the positions of 16 packets inside one frame of each key interval.
+
+    With one slice, the decoder accepts about a tenth of these losses.
+    """
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v", 240,
+               *ENCODERS["h264"], "-slices", 1, "-preset", "veryfast", "-threads", 1, "-crf", 20, "-g", 4,
+               path)
     offsets = [int(packet["pos"]) for packet in probe_video(path)["packets"]]
-    starts = [start + (1 + index % 5) * TS_PACKET_BYTES for index, start in enumerate(offsets[4:-8:8])]
-    assert all(start + 20 * TS_PACKET_BYTES < end for start, end in zip(starts, offsets[5::8]))
+    ends = offsets[6:-8:4]
+    starts = [end - (20 + index % 7) * TS_PACKET_BYTES for index, end in enumerate(ends)]
+    assert all(start > frame_start for start, frame_start in zip(starts, offsets[5::4]))
     return decode_pictures(path), starts
 
 
@@ -218,7 +224,7 @@ def test_srt_shows_the_loss_of_16_packets(tmp_path):
                                          sender_address if address[1] == port else ("127.0.0.1", port))
     pictures = parse_pictures((tmp_path / "pictures").read_bytes())
     classes = classify_pictures(pictures, intact_pictures)
-    assert set(classes) == {"i", "o"} and classes.count("o") >= 4 * len(starts), classes
+    assert set(classes) == {"i", "o"} and classes.count("o") >= 3 * len(starts), classes
     assert not any(picture.is_creator_only for picture in pictures)
 
 
