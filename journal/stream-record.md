@@ -100,6 +100,15 @@ That leaves out the relays' subscriptions to the record: each of a stream's rela
 
 Eighteen simulated scenarios with controller, store and relay faults, surges or short streams pass with 02fe6bb and with the record.
 
+A sweep of 437 random seeds, from seed 13 on, had six failures:
+
+| Seed | Cause |
+| --- | --- |
+| 104, 436 | They fail in the same way with 02fe6bb. |
+| 338 | A stream expired while its publisher waited for a ready relay. A refused resume now restarts the 60 s. |
+| 144, 291 | A successor waited for its confirmation 0.2 and 1.7 s beyond the limit of 5 s: in one for restarted controllers with a lease of over 5 s, in the other for the end of a wait for lost relays. The design permits both waits. The limit is unchanged, so the seeds fail. |
+| 397 | The pool stayed full, with 3,000 frames/s admitted and 1,300 live. Not traced; it resembles the reservation for a lost relay. |
+
 ## Left to do
 
 - Let followers answer with the relays of a running stream while there is a leader too. That takes the subscribers' lookups off the leader in a storm, and would

@@ -149,6 +149,9 @@ std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketCo
   if (!is_rebuilt_) {
     return make_rebuilding_error();
   }
+  if (get_open_stream(record) == id && !lifetimes_.accept_resume_request(creator, id)) {
+    return make_retry_error(wire::UNAVAILABLE, "the leader cannot tell yet whether the stream has expired");
+  }
   if (may_be_outdated(id)) {
     return make_outdated_error();
   }
@@ -157,9 +160,6 @@ std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketCo
     return make_unrecorded_opening_error();
   }
   if (get_open_stream(record) == id) {
-    if (!lifetimes_.may_resume(creator, id)) {
-      return make_retry_error(wire::UNAVAILABLE, "the leader cannot tell yet whether the stream has expired");
-    }
     if (!pool_.has_room_to_resume(creator, ticket.frames_per_second())) {
       return make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream");
     }

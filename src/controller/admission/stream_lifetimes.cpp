@@ -181,6 +181,14 @@ bool StreamLifetimes::may_resume(CreatorId creator, StreamId id) {
   return !stream.is_unopened && get_absence(stream) < kResumeDuration;
 }
 
+bool StreamLifetimes::accept_resume_request(CreatorId creator, StreamId id) {
+  if (!may_resume(creator, id)) {
+    return false;
+  }
+  track_stream(creator, id).release_time = context_.runtime.now();
+  return true;
+}
+
 Duration StreamLifetimes::get_absence(const AbsentStream& stream) const {
   return rebuilt_at_ ? context_.runtime.now() - std::max(stream.release_time, *rebuilt_at_) : Duration{};
 }

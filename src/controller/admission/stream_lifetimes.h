@@ -48,6 +48,9 @@ class StreamLifetimes {
   // For a stream that is open and not admitted. If it returns false, the stream is about to expire, or may be
   // on a relay that this leader cannot reach.
   [[nodiscard]] bool may_resume(CreatorId creator, StreamId id);
+  // Like may_resume(), and restarts kResumeDuration, because the request may have to wait for a relay or for
+  // room.
+  [[nodiscard]] bool accept_resume_request(CreatorId creator, StreamId id);
 
   [[nodiscard]] ReleasedPlacements& get_released_placements() { return released_placements_; }
   // True if a relay that this leader cannot reach may be serving streams.
@@ -57,7 +60,8 @@ class StreamLifetimes {
   // A stream that may be open in its record, and is not admitted.
   struct AbsentStream {
     CreatorId creator{};
-    TimePoint release_time = TimePoint::min();  // The minimum if an earlier leader had it last.
+    TimePoint release_time =
+        TimePoint::min();  // Or of the last resume request. The minimum if there was none in this term.
     bool is_unopened = false;
     std::vector<std::string> unreachable_relays;  // Those of its placement, at the release.
     bool is_expiring = false;                     // The write is in flight.

@@ -284,6 +284,23 @@ TEST_F(StreamRecordTest, ConfirmationOutlastsARestartOfEveryController) {
   EXPECT_FALSE(plane.controllers[0]->get_registry().get_status().earlier_leases_end_time);
 }
 
+TEST_F(StreamRecordTest, StreamDoesNotExpireWhileItsPublisherWaitsForARelay) {
+  abandon_stream(placement);
+  const auto set_ready = [&](bool is_ready) {
+    for (const auto& relay : plane.relays) {
+      relay->is_ready = is_ready;
+    }
+    plane.network.run_for(1s);
+  };
+  set_ready(false);
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_EQ(plane.send_resume_request(grant).error().code(), wire::UNAVAILABLE);
+    plane.network.run_for(10s);
+  }
+  set_ready(true);
+  EXPECT_EQ(plane.send_resume_request(grant).placement().stream_id(), placement.stream_id());
+}
+
 TEST_F(StreamRecordTest, LastTwoCreatorsHaveTheirOwnStreams) {
   std::vector<wire::AdmitRequest> requests;
   for (const std::uint64_t id : {std::uint64_t{0}, kCanaryIdBit - 2, kCanaryIdBit - 1}) {
