@@ -7,7 +7,7 @@ PYTEST := /usr/bin/python3 -m pytest --numprocesses $(CLUSTER_COUNT)
 REGRESSION_TESTS := /usr/bin/python3 -m pytest -rfEsxX tests/regressions
 PREFIX ?= /usr/local
 # Debian has neither the face recognition model nor MediaMTX. Without micromamba, the tests that need them are
-# skipped and the demo hides the creator too.
+# skipped, and `make demo-video` fails.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
 # The upgrade tests run earlier releases, which are built from the Git history. Without it they are skipped.
 RELEASE_COMMITS := $(foreach commit,c7dc7ce 02fe6bb,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(commit)))

@@ -8,7 +8,7 @@ A stranger counts as exposed with one such quarter, and the creator as visible o
 import argparse
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
@@ -83,12 +83,13 @@ def find_exposed_quarters(source: Image.Image, output: Image.Image, actor: Actor
     return results
 
 
-def measure_exposure(clip_path: Path, recording_path: Path, scene: str, frame_rate: int = 30) -> Exposure:
-    """The recording must have one frame for each frame of the clip."""
+def count_exposures(frames: Iterable[tuple[int, Image.Image, Image.Image]], scene: str,
+                    frame_rate: int) -> Exposure:
+    """Each element of `frames` has the index of a frame of the clip, that frame, and its output."""
     actors = SCENES[scene]
     exposure = Exposure(faces={actor.name: FaceCount() for actor in actors})
-    for source, output in zip(read_luma_frames(clip_path), read_luma_frames(recording_path), strict=True):
-        seconds = exposure.frame_count / frame_rate
+    for frame_index, source, output in frames:
+        seconds = frame_index / frame_rate
         exposure.frame_count += 1
         exposure.black_count += output.getextrema()[1] <= MAX_BLACK_LUMA
         for index, actor in enumerate(actors):
@@ -97,6 +98,23 @@ def measure_exposure(clip_path: Path, recording_path: Path, scene: str, frame_ra
                 exposure.faces[actor.name].exposed_count += all(quarters) if actor.is_creator else any(
                     quarters)
     return exposure
+
+
+def measure_exposure(clip_path: Path, recording_path: Path, scene: str, frame_rate: int = 30) -> Exposure:
+    """The recording must have one frame for each frame of the clip."""
+    pairs = zip(read_luma_frames(clip_path), read_luma_frames(recording_path), strict=True)
+    return count_exposures(((index, *pair) for index, pair in enumerate(pairs)), scene, frame_rate)
+
+
+def measure_viewer_exposure(clip_path: Path, recording_path: Path, scene: str, frame_rate: int) -> Exposure:
+    """The recording may start anywhere, so each of its frames is judged against the most similar one."""
+    sources = list(read_luma_frames(clip_path))
+    reduced_sources = numpy.array([source.reduce(8) for source in sources], float)
+
+    def find_source(output: Image.Image) -> tuple[int, Image.Image, Image.Image]:
+        index = int(numpy.abs(reduced_sources - numpy.asarray(output.reduce(8))).sum(axis=(1, 2)).argmin())
+        return index, sources[index], output
+    return count_exposures(map(find_source, read_luma_frames(recording_path)), scene, frame_rate)
 
 
 def main() -> None:

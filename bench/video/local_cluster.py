@@ -6,6 +6,7 @@ import ssl
 import subprocess
 import tempfile
 import time
+import tomllib
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("PRIVACY_RELAY_BINARY", SOURCE_DIRECTORY / "build/release/bin/privacy-relay"))
 MODEL_DIRECTORY = Path(os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY")
                        or SOURCE_DIRECTORY / "build/video/face_recognition_models/models").resolve()
+MEDIAMTX = SOURCE_DIRECTORY / "build/video/bin/mediamtx"
 DETECTOR = "sface" if (MODEL_DIRECTORY / "face_recognition_sface_2021dec.onnx").exists() else "dlib"
 WORKER_COUNT = 3  # Each is in a failure domain of its own.
 
@@ -45,14 +47,43 @@ class LocalCluster:
     def register_creator(self, creator: int) -> None:
         self.run_command("face", "register", "--creator", creator, IMAGE_DIRECTORY / "collins.jpg")
 
+    def format_url(self, action: str, creator: int) -> str:
+        """Return where a phone (`action` is publish) or a viewer (subscribe) reaches the gateway."""
+        ports = tomllib.loads((self.directory / "privacy-relay.toml").read_text())["gateway"]
+        port = ports["phone_rtmps_port" if action == "publish" else "viewer_rtmps_port"]
+        token = self.run_command("token", "--action", action, "--creator", creator).strip()
+        return f"rtmps://127.0.0.1:{port}/live/{creator}?token={token}"
+
+    def start_ffmpeg(self, *arguments: object) -> "subprocess.Popen[bytes]":
+        """The process is terminated with the cluster."""
+        process = self.stack.enter_context(
+            subprocess.Popen(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *map(str, arguments)]))
+        self.stack.callback(process.terminate)
+        return process
+
+    def start_phone(self, creator: int, clip_path: Path) -> "subprocess.Popen[bytes]":
+        return self.start_ffmpeg("-re", "-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv",
+                                 self.format_url("publish", creator))
+
+    def read_gateway_metrics(self) -> dict[str, float]:
+        """The keys lack the prefix privacy_relay_gateway_."""
+        prefix = "privacy_relay_gateway_"
+        lines = self.send_request(self.list_nodes("gateway")[0], "/metrics").splitlines()
+        return {line.removeprefix(prefix).split()[0]: float(line.split()[1])
+                for line in lines if line.startswith(prefix)}
+
     def set_fault(self, worker_index: int, mode: str) -> None:
+        self.send_request(self.list_nodes("worker")[worker_index], "/debug/fault", {"mode": mode})
+
+    def send_request(self, node: dict[str, Any], path: str, body: object = None) -> str:
         keys = self.directory / "keys"
         context = ssl.create_default_context(cafile=keys / "ca.crt")
         context.load_cert_chain(keys / "admin.crt", keys / "admin.key")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                              urllib.request.HTTPSHandler(context=context))
-        address = self.list_nodes("worker")[worker_index]["http_address"]
-        opener.open(f"https://{address}/debug/fault", json.dumps({"mode": mode}).encode()).close()
+        data = None if body is None else json.dumps(body).encode()
+        with opener.open(f"https://{node['http_address']}{path}", data) as response:
+            return str(response.read().decode())
 
     def count_healthy_workers(self) -> int:
         workers = json.loads(self.run_command("admin", "workers", "--json"))
@@ -68,21 +99,29 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_cluster(policy: str = "creator_only", detection_height: int = 360,
-                  relay_count: int = 2) -> Iterator[LocalCluster]:
-    """It has the recognition model if `make build/video` has installed that."""
+def start_cluster(policy: str = "creator_only", detection_height: int = 360, relay_count: int = 2,
+                  gateway_settings: str | None = None, detector: str = DETECTOR,
+                  up_arguments: tuple[object, ...] = ()) -> Iterator[LocalCluster]:
+    """It has the recognition model if `make build/video` has installed that.
+
+    `gateway_settings` adds a gateway with these keys of [gateway].
+    """
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         model_directory = json.dumps(str(MODEL_DIRECTORY) if MODEL_DIRECTORY.exists() else "")
+        gateway_table = ""
+        if gateway_settings is not None:
+            gateway_table = f"[gateway]\nmediamtx_path = {json.dumps(str(MEDIAMTX))}\n{gateway_settings}\n"
+            up_arguments += ("--gateway",)
         (directory / "settings.toml").write_text(
-            f'transforms = ["{DETECTOR}"]\n'
+            f'transforms = ["{detector}"]\n'
             f'verifier = "regions"\n[video]\npolicy = "{policy}"\n'
-            f"model_directory = {model_directory}\ndetection_height = {detection_height}\n")
+            f"model_directory = {model_directory}\ndetection_height = {detection_height}\n{gateway_table}")
         cluster = LocalCluster(directory, stack)
         process = cluster.start_command(
             "up", "--directory", directory, "--settings", directory / "settings.toml",
             "--relays", relay_count, "--workers", WORKER_COUNT, "--failure-domains", WORKER_COUNT,
-            "--enable-fault-injection", stdout=subprocess.PIPE)
+            "--enable-fault-injection", *up_arguments, stdout=subprocess.PIPE)
         assert process.stdout
         if not process.stdout.readline() or not cluster.wait_for_healthy_workers(WORKER_COUNT):
             raise SystemExit("the cluster did not start, or its workers do not pass their canaries")

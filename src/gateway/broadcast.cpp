@@ -109,11 +109,12 @@ void Broadcast::handle_open() {
 
 void Broadcast::start_media() {
   try {
-    input_ = std::make_unique<InputStage>(
-        context_.config, InputOptions{options_.input_url, options_.policy, context_.loop.generate_random()},
-        context_.embedders,
-        InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
-                              bind_to_loop(&Broadcast::handle_input_end)});
+    input_ = std::make_unique<InputStage>(context_.config,
+                                          InputOptions{options_.input_url, options_.clock_url,
+                                                       options_.policy, context_.loop.generate_random()},
+                                          context_.embedders,
+                                          InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
+                                                                bind_to_loop(&Broadcast::handle_input_end)});
     enter_phase(Phase::kLive);
   } catch (const std::runtime_error& error) {
     end(error.what());

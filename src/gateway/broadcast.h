@@ -10,6 +10,7 @@ struct BroadcastOptions {
   CreatorId creator{};
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
   std::string input_url;
+  std::string clock_url;  // That of DecoderOptions.
   std::string output_url;
 };
 

@@ -71,10 +71,14 @@ void Gateway::admit_phone(const PhoneRequest& phone, const HttpReply& reply) {
   const auto format_url = [&](MediaSide side) {
     return format_codec_url(context_.config.gateway, side, phone.creator, authorizer_.get_secret(side));
   };
+  const std::string clock_url = phone.has_common_clock
+                                    ? format_clock_url(context_.config.gateway, phone.creator,
+                                                       authorizer_.get_secret(MediaSide::kPhones))
+                                    : "";
   Session& session = sessions_.emplace_back(Session{phone, context_.loop.now(), reply});
   session.broadcast = std::make_unique<Broadcast>(
       context_,
-      BroadcastOptions{phone.creator, phone.policy, format_url(MediaSide::kPhones),
+      BroadcastOptions{phone.creator, phone.policy, format_url(MediaSide::kPhones), clock_url,
                        format_url(MediaSide::kViewers)},
       [this, &session] { handle_phase_change(session); });
 }

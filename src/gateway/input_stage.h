@@ -12,6 +12,7 @@ namespace privacy_relay::gateway {
 
 struct InputOptions {
   std::string url;
+  std::string clock_url;  // That of DecoderOptions.
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
   std::uint64_t decoy_secret = 0;
 };

@@ -72,7 +72,7 @@ MediaAuthorizer::Decision MediaAuthorizer::authorize_request(MediaSide side, std
   if (!is_phone_side) {
     return Permission{};
   }
-  PhoneRequest phone{*creator, read_string(request, "id"), config_.video.policy};
+  PhoneRequest phone{*creator, read_string(request, "id"), config_.video.policy, protocol != "webrtc"};
   if (query["policy"] == "strangers" && phone.policy != MaskingPolicy::kStrangers) {
     return deny(R"(policy=strangers is not permitted, because video.policy is "creator_only")");
   }
@@ -83,7 +83,8 @@ MediaAuthorizer::Decision MediaAuthorizer::authorize_request(MediaSide side, std
   if (query["policy"] == "creator_only" || protocol == "srt") {
     phone.policy = MaskingPolicy::kCreatorOnly;
   }
-  return phone;
+  // WHIP asks about requests that publish nothing, before it has a session.
+  return phone.connection_id.empty() ? Decision(Permission{}) : phone;
 }
 
 }  // namespace privacy_relay::gateway

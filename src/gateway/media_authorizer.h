@@ -12,6 +12,7 @@ struct PhoneRequest {
   CreatorId creator{};
   std::string connection_id;  // The media server's.
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
+  bool has_common_clock = false;  // Its protocol stamps sound and pictures on one timeline.
 };
 
 struct Permission {};

@@ -19,6 +19,15 @@ std::string get_codec_address(const GatewayConfig& config, MediaSide side) {
   return fmt::format("127.0.0.1:{}", config.loopback_port + 1 + to_integer(side));
 }
 
+bool is_wildcard(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
+// Without a passphrase only the gateway uses SRT.
+std::string get_srt_host(const GatewayConfig& config) {
+  return config.srt_passphrase.empty() ? "127.0.0.1" : config.listen_host;
+}
+
 }  // namespace
 
 std::filesystem::path create_media_directory(const Config& config) {
@@ -55,6 +64,13 @@ std::string format_codec_url(const GatewayConfig& config, MediaSide side, Creato
                      secret);
 }
 
+std::string format_clock_url(const GatewayConfig& config, CreatorId creator, const std::string& secret) {
+  const std::string host = get_srt_host(config);
+  return fmt::format("srt://{}?streamid=read:{}:gateway:{}",
+                     format_address({is_wildcard(host) ? "127.0.0.1" : host, config.phone_srt_port}),
+                     get_media_path(creator), secret);
+}
+
 std::string format_media_server_config(const GatewayConfig& config, MediaSide side) {
   if (config.certificate_path.empty()) {
     throw std::runtime_error(
@@ -64,6 +80,13 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
   const auto get_public_address = [&](std::uint16_t port) {
     return format_address({config.listen_host, port});
   };
+  const bool is_phone_side = side == MediaSide::kPhones;
+  std::vector<std::string> webrtc_hosts = config.webrtc_hosts;
+  if (!is_wildcard(config.listen_host)) {
+    webrtc_hosts.push_back(config.listen_host);
+  }
+  const std::string webrtc_address =
+      get_public_address(is_phone_side ? config.phone_whip_port : config.viewer_webrtc_port);
   // YAML includes JSON.
   nlohmann::json settings = {
       {"authMethod", "http"},
@@ -75,23 +98,30 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       {"rtspAddress", get_codec_address(config, side)},
       {"rtspTransports", {"tcp"}},
       {"rtmpEncryption", "strict"},
-      {"srt", false},
-      {"hls", false},
-      {"webrtc", false}};
+      {"rtmpsAddress",
+       get_public_address(is_phone_side ? config.phone_rtmps_port : config.viewer_rtmps_port)},
+      {"srt", is_phone_side && (config.is_sound_enabled || !config.srt_passphrase.empty())},
+      {"srtAddress", format_address({get_srt_host(config), config.phone_srt_port})},
+      {"hls", !is_phone_side},
+      {"hlsEncryption", true},
+      {"hlsAddress", get_public_address(config.viewer_hls_port)},
+      // The other variants would also list the Opus track, which many players lack.
+      {"hlsVariant", "mpegts"},
+      {"webrtcEncryption", true},
+      {"webrtcAddress", webrtc_address},
+      {"webrtcLocalUDPAddress", webrtc_address},
+      {"webrtcIPsFromInterfaces", is_wildcard(config.listen_host)},
+      {"webrtcAdditionalHosts", webrtc_hosts},
+      {"webrtcICEServers2", nlohmann::json::array()},
+      // The server would packetize a phone's larger payloads again, which hides lost packets.
+      {"udpMaxPayloadSize", 1472}};
   for (const std::string protocol : {"rtmp", "hls", "webrtc"}) {
     settings[protocol + "ServerCert"] = config.certificate_path;
     settings[protocol + "ServerKey"] = get_key_path(config.certificate_path);
   }
-  if (side == MediaSide::kPhones) {
-    settings.update({{"rtmpsAddress", get_public_address(config.phone_rtmps_port)},
-                     // The server would packetize larger payloads again, which hides lost packets.
-                     {"udpMaxPayloadSize", 1472},
-                     {"paths", {{"all_others", nlohmann::json::object()}}}});
-  } else {
-    settings.update({{"rtmpsAddress", get_public_address(config.viewer_rtmps_port)},
-                     {"hls", true},
-                     {"hlsEncryption", true},
-                     {"hlsAddress", get_public_address(config.viewer_hls_port)}});
+  // The gateway adds the viewers' paths.
+  if (is_phone_side) {
+    settings["paths"]["all_others"]["srtPublishPassphrase"] = config.srt_passphrase;
   }
   return settings.dump(2);
 }
@@ -102,6 +132,7 @@ std::string format_viewer_path_config(const GatewayConfig& config) {
   if (config.is_sound_enabled) {
     tracks.push_back(
         {{"codec", "MPEG4Audio"}, {"sampleRate", kSoundSampleRate}, {"channelCount", kSoundChannelCount}});
+    tracks.push_back({{"codec", "Opus"}});
   }
   return nlohmann::json{{"alwaysAvailable", true}, {"alwaysAvailableTracks", tracks}}.dump();
 }

@@ -28,6 +28,9 @@ enum class MediaSide : std::uint8_t { kPhones, kViewers };
 // Where the gateway reads a phone, or writes for viewers.
 [[nodiscard]] std::string format_codec_url(const GatewayConfig& config, MediaSide side, CreatorId creator,
                                            const std::string& secret);
+// Where the gateway reads a phone's own timestamps, which RTSP replaces for each track.
+[[nodiscard]] std::string format_clock_url(const GatewayConfig& config, CreatorId creator,
+                                           const std::string& secret);
 
 // For a server whose working directory is that of create_media_directory(). Throws std::runtime_error if
 // gateway.certificate_path is not set.

@@ -16,6 +16,7 @@ import exposure
 requires_mediamtx = pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")
 FRAME_RATE = 5
 SAMPLE_RATE = 48_000
+SRT_PASSPHRASE = "a-long-passphrase"
 # The clip alternates between these two moments of its scene, so that a mask of another frame exposes a face.
 ACTORS, SCENE_SECONDS = clip.SCENES["close"], (0, 3)
 
@@ -44,6 +45,16 @@ class Gateway:
         scheme, suffix = ("https", "/index.m3u8") if protocol == "hls" else (protocol, "")
         port = self.config[f"viewer_{protocol}_port"]
         return f"{scheme}://127.0.0.1:{port}/live/{creator}{suffix}?token={token}"
+
+    def format_srt_url(self, passphrase=SRT_PASSPHRASE):
+        return (f"srt://127.0.0.1:{self.config['phone_srt_port']}?pkt_size=1316&passphrase={passphrase}"
+                f"&streamid=publish:live/42:phone:{self.cluster.issue_token('publish', 42)}")
+
+    def format_page_url(self, side, page=""):
+        """`side` is phone or viewer. These are MediaMTX's own pages for WHIP and WebRTC."""
+        port = self.config["phone_whip_port" if side == "phone" else "viewer_webrtc_port"]
+        token = self.cluster.issue_token("publish" if side == "phone" else "subscribe", 42)
+        return f"https://127.0.0.1:{port}/live/42/{page}?token={token}"
 
     def start_ffmpeg(self, *arguments):
         process = start_child(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *arguments])

@@ -7,8 +7,8 @@ import numpy
 import pytest
 
 from cluster import wait_until
-from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
-                             write_scene_clip)
+from gateway_support import (FRAME_RATE, SRT_PASSPHRASE, Gateway, read_loud_times, read_pictures,
+                             requires_mediamtx, write_scene_clip)
 from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, probe_video, requires_yunet,
                            run_ffmpeg)
 
@@ -76,15 +76,17 @@ def test_policy_is_chosen_for_each_stream(start_cluster, clip_path):
     assert all(picture.shows_creator and not picture.shows_scene for picture in pictures[-FRAME_RATE:])
 
 
-def test_sound_stops_with_the_masks(start_cluster, tmp_path):
+@pytest.mark.parametrize("protocol", ["rtmps", "srt"])
+def test_sound_is_in_sync_and_stops_with_the_masks(start_cluster, tmp_path, protocol):
     # Each second starts with one white picture and 100 ms of a tone.
     run_ffmpeg("-f", "lavfi", "-i", f"color=gray:320x180:rate={FRAME_RATE}:duration=120,"
                f"drawbox=color=white:thickness=fill:enable='not(mod(n,{FRAME_RATE}))'",
                "-f", "lavfi", "-i", "aevalsrc='0.5*sin(2*PI*880*t)*lt(mod(t,1),0.1)':duration=120",
                "-tune", "zerolatency", "-g", FRAME_RATE, tmp_path / "flashes.mp4")
-    gateway = Gateway(start_cluster, "sound = true")
-    phone = gateway.start_phone(tmp_path / "flashes.mp4")
-    gateway.wait_for_frames(1)
+    gateway = Gateway(start_cluster, f'sound = true\nsrt_passphrase = "{SRT_PASSPHRASE}"')
+    destination = (gateway.format_srt_url(), "mpegts") if protocol == "srt" else ()
+    phone = gateway.start_phone(tmp_path / "flashes.mp4", *destination)
+    gateway.wait_for_frames(3 * FRAME_RATE)
     viewer = gateway.start_viewer("viewer.ts")
     gateway.wait_for_frames(2 * FRAME_RATE)
     phone.send_signal(signal.SIGSTOP)
@@ -108,7 +110,7 @@ def test_sound_stops_with_the_masks(start_cluster, tmp_path):
                    if picture.mean_luma > 200 and not before.is_black and not after.is_black]
     offsets = [min(tone_times - seconds, key=abs) for seconds in flash_times]
     print("sound after picture:", offsets)
-    assert len(offsets) >= 5 and max(offsets) - min(offsets) <= 0.045
+    assert len(offsets) >= 5 and max(map(abs, offsets)) <= 0.045
     silent_spans = [(first.seconds, second.seconds)
                     for first, second, third in zip(pictures, pictures[1:], pictures[2:])
                     if first.is_black and second.is_black and third.is_black]

@@ -29,7 +29,7 @@ systemctl() {
     fi
     sed --quiet -e "s|%i|${unit#*@}|g; s|%H|host|; s|\([ =]-\?\)/|\1$ROOT/|g" \
       -e 's|^EnvironmentFile=-\?|. |p; s|^ExecStart=|exec |p' "$ROOT/lib/systemd/system/${unit%@*}@.service" >"$unit"
-    bash "$unit" 2>>"$unit.log" &
+    bash "$unit" &>>"$unit.log" &
     unit_pids[$unit]=$!
   done
 }
@@ -40,13 +40,13 @@ chown() { :; }
 ip link set lo up
 # A lower detection size and frame rate let two cores carry the stream.
 sed --in-place 's/^detection_height = .*/detection_height = 180/' "$ROOT/etc/privacy-relay/privacy-relay.toml"
-sed --in-place 's/privacy-relay publish/& --fps 5/' "$ROOT/usr/share/privacy-relay/mediamtx/ingest.yml"
+sed --in-place 's/^max_frames_per_second = 30/max_frames_per_second = 5/' "$ROOT/etc/privacy-relay/privacy-relay.toml"
 # shellcheck source=/dev/null
 source manual.sh
 
 # Like a phone and a player, these reconnect until the servers listen and the stream is live.
 until ffmpeg -nostdin -v error -re -loop 1 -framerate 5 -i scene.png -pix_fmt yuv420p -c:v libx264 -preset ultrafast \
-  -tune zerolatency -g 5 -f flv -tls_verify 1 -ca_file "$STATE_DIRECTORY/ingest.crt" \
-  'rtmps://localhost:1937/in/42?user=creator-42&pass=PHONE_PASSWORD'; do sleep 1; done &
-until ffmpeg -nostdin -v error -y -analyzeduration 500000 -i rtmp://127.0.0.1:1936/live/42 -c copy -frames:v 10 \
-  viewer.flv; do sleep 1; done
+  -tune zerolatency -g 5 -f flv -tls_verify 1 -ca_file "$STATE_DIRECTORY/media.crt" "$PUSH_URL"; do sleep 1; done &
+# Until then a viewer gets the offline picture.
+until grep --quiet "is publishing" privacy-relay-media@viewers.log; do sleep 0.2; done
+ffmpeg -nostdin -v error -y -analyzeduration 500000 -i "$WATCH_URL" -c copy -frames:v 10 viewer.flv

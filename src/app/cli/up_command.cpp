@@ -125,7 +125,7 @@ void print_gateway_urls(const Config& config) {
   fmt::print("push: {}\nwatch: {}\nwatch in a browser: {}\n",
              format_url("rtmps", gateway.phone_rtmps_port, "", Action::kPublish),
              format_url("rtmps", gateway.viewer_rtmps_port, "", Action::kSubscribe),
-             format_url("https", gateway.viewer_hls_port, "/", Action::kSubscribe));
+             format_url("https", gateway.viewer_webrtc_port, "/", Action::kSubscribe));
 }
 
 void run_up(UpFlags flags) {

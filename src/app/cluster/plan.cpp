@@ -82,9 +82,11 @@ class PlanBuilder {
     };
     node.http_address = allocate_address(node);
     GatewayConfig& gateway = plan_.config.gateway;
-    gateway.phone_rtmps_port = allocate_port();
-    gateway.viewer_rtmps_port = allocate_port();
-    gateway.viewer_hls_port = allocate_port();
+    for (std::uint16_t* port :
+         {&gateway.phone_rtmps_port, &gateway.phone_whip_port, &gateway.phone_srt_port,
+          &gateway.viewer_rtmps_port, &gateway.viewer_hls_port, &gateway.viewer_webrtc_port}) {
+      *port = allocate_port();
+    }
     gateway.loopback_port = allocate_port(GatewayConfig::kLoopbackPortCount);
     plan_.issues_media_certificate = gateway.certificate_path.empty();
     if (plan_.issues_media_certificate) {

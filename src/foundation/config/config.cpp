@@ -76,8 +76,13 @@ void visit_config(auto& root, auto& config) {
     table.visit_path("certificate_path", gateway.certificate_path);
     table.visit_string("listen_host", gateway.listen_host);
     table.visit_number("phone_rtmps_port", gateway.phone_rtmps_port, 1, 65'535);
+    table.visit_number("phone_whip_port", gateway.phone_whip_port, 1, 65'535);
+    table.visit_number("phone_srt_port", gateway.phone_srt_port, 1, 65'535);
+    table.visit_string("srt_passphrase", gateway.srt_passphrase);
     table.visit_number("viewer_rtmps_port", gateway.viewer_rtmps_port, 1, 65'535);
     table.visit_number("viewer_hls_port", gateway.viewer_hls_port, 1, 65'535);
+    table.visit_number("viewer_webrtc_port", gateway.viewer_webrtc_port, 1, 65'535);
+    table.visit_strings("webrtc_hosts", gateway.webrtc_hosts);
     table.visit_number("loopback_port", gateway.loopback_port, 1, 65'536 - GatewayConfig::kLoopbackPortCount);
   });
 }
@@ -143,6 +148,9 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
       transform = directory / transform;
     }
+  }
+  if (const std::size_t size = config.gateway.srt_passphrase.size(); size != 0 && (size < 10 || size > 79)) {
+    root.fail("gateway.srt_passphrase", fmt::format("has {} bytes, and SRT requires 10 to 79", size));
   }
   if (config.worker.service_p99 < config.worker.service_median) {
     root.fail("worker.service_median_ms", "must not exceed worker.service_p99_ms");

@@ -103,8 +103,14 @@ struct GatewayConfig {
   std::filesystem::path certificate_path;
   std::string listen_host = "127.0.0.1";
   std::uint16_t phone_rtmps_port = 1937;
+  std::uint16_t phone_whip_port = 8887;  // TCP and UDP.
+  std::uint16_t phone_srt_port = 8890;
+  std::string srt_passphrase;  // Empty turns SRT off.
   std::uint16_t viewer_rtmps_port = 1936;
   std::uint16_t viewer_hls_port = 8888;
+  std::uint16_t viewer_webrtc_port = 8889;  // TCP and UDP.
+  // Names or addresses that WebRTC offers besides those of listen_host, as behind NAT.
+  std::vector<std::string> webrtc_hosts;
   // The first of kLoopbackPortCount ports between the gateway and its media servers.
   std::uint16_t loopback_port = 7190;
 };

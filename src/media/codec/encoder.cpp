@@ -11,7 +11,8 @@ constexpr auto kKeyFramePeriod = 1s;
 // The limit of a network output: 3.7 Mbit/s for 720p.
 constexpr int kMaxBitRatePerPixel = 4;
 constexpr int kMinBitRateLimit = 1'000'000;
-constexpr int kAudioBitRate = 128'000;
+constexpr int kAacBitRate = 128'000;
+constexpr int kOpusBitRate = 64'000;
 constexpr auto kInitialSilence = 110ms;
 
 // Null selects the container by the file name's extension.
@@ -42,16 +43,19 @@ Box fit_box(PictureSize inner, PictureSize outer) {
 }  // namespace
 
 Encoder::Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path,
-                 AudioTrack audio_track)
+                 AudioTracks audio_tracks)
     : endpoint_(url, ca_path) {
   AVFormatContext* output = nullptr;
   check_status(avformat_alloc_output_context2(&output, nullptr, get_container_name(url), url.c_str()),
                "select a container for the output; use a name that ends in .mp4, .mkv, .ts or .flv");
   output_.reset(output);
   add_video_track(header, is_network_url(url));
-  if (audio_track == AudioTrack::kAlways ||
-      (audio_track == AudioTrack::kOnlyForRtmp && url.starts_with("rtmp"))) {
-    add_audio_track(header.timestamp);
+  if (audio_tracks == AudioTracks::kAacAndOpus ||
+      (audio_tracks == AudioTracks::kAacForRtmp && url.starts_with("rtmp"))) {
+    add_audio_track(AV_CODEC_ID_AAC, header.timestamp);
+  }
+  if (audio_tracks == AudioTracks::kAacAndOpus) {
+    add_audio_track(AV_CODEC_ID_OPUS, header.timestamp);
   }
   endpoint_.configure_context(*output);
   if ((output->oformat->flags & AVFMT_NOFILE) == 0) {
@@ -86,22 +90,30 @@ void Encoder::add_video_track(const PictureHeader& header, bool is_bit_rate_limi
   open_track(video_, {{"preset", "superfast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}});
 }
 
-void Encoder::add_audio_track(std::chrono::microseconds start_time) {
-  audio_.encoder = create_encoder(AV_CODEC_ID_AAC);
-  AVCodecContext& encoder = *audio_.encoder;
+void Encoder::add_audio_track(AVCodecID codec, std::chrono::microseconds start_time) {
+  AudioTrack& track = audio_tracks_.emplace_back();
+  track.encoder = create_encoder(codec);
+  AVCodecContext& encoder = *track.encoder;
+  const bool is_aac = codec == AV_CODEC_ID_AAC;
   av_channel_layout_default(&encoder.ch_layout, kSoundChannelCount);
-  audio_.frame->ch_layout = encoder.ch_layout;
-  audio_.frame->format = encoder.sample_fmt = AV_SAMPLE_FMT_FLTP;
-  audio_.frame->nb_samples = 1024;  // The frame size of AAC.
+  track.frame->ch_layout = encoder.ch_layout;
+  track.frame->format = encoder.sample_fmt = is_aac ? AV_SAMPLE_FMT_FLTP : AV_SAMPLE_FMT_S16;
+  track.frame->nb_samples = is_aac ? 1024 : 960;  // Their frame sizes.
   encoder.sample_rate = kSoundSampleRate;
-  encoder.bit_rate = kAudioBitRate;
+  encoder.bit_rate = is_aac ? kAacBitRate : kOpusBitRate;
   encoder.time_base = {1, kSoundSampleRate};
-  open_track(audio_, {{"aac_coder", "fast"}});
+  open_track(track, {{"aac_coder", "fast"}, {"compression_level", is_aac ? nullptr : "5"}});
   // The first packet then has the timestamp of the first picture.
-  sound_.emplace(SoundBuffer::to_position(start_time) + encoder.initial_padding);
+  track.sound = SoundBuffer(SoundBuffer::to_position(start_time) + encoder.initial_padding);
   // An RTSP server aligns the tracks by the arrival of their first packets. The encoder and the muxer each
   // hold one back, so this silence sends the first one together with the first picture.
-  sound_->advance_to_picture(start_time + kInitialSilence);
+  track.sound.advance_to_picture(start_time + kInitialSilence);
+}
+
+void Encoder::add_sound(std::chrono::microseconds timestamp, std::span<const std::int16_t> samples) {
+  for (AudioTrack& track : audio_tracks_) {
+    track.sound.add_sound(timestamp, samples);
+  }
 }
 
 void Encoder::open_track(Track& track, LibavOptions options) {
@@ -139,22 +151,25 @@ void Encoder::encode_picture(ByteView picture) {
     next_key_frame_time_ = header.timestamp + kKeyFramePeriod;
   }
   encode_frame(video_, &frame);
-  if (sound_) {
-    sound_->advance_to_picture(header.timestamp);
-    encode_sound(*sound_);
+  for (AudioTrack& track : audio_tracks_) {
+    track.sound.advance_to_picture(header.timestamp);
+    encode_sound(track);
   }
 }
 
-void Encoder::encode_sound(SoundBuffer& sound) {
-  AVFrame& frame = *audio_.frame;
-  for (std::vector<std::int16_t> samples; !(samples = sound.take_samples(frame.nb_samples)).empty();) {
+void Encoder::encode_sound(AudioTrack& track) {
+  AVFrame& frame = *track.frame;
+  for (std::vector<std::int16_t> samples; !(samples = track.sound.take_samples(frame.nb_samples)).empty();) {
     check_status(av_frame_make_writable(&frame), "allocate a frame");
-    for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (frame.format == AV_SAMPLE_FMT_S16) {
+      std::ranges::copy(samples, reinterpret_cast<std::int16_t*>(frame.data[0]));
+    }
+    for (std::size_t index = 0; frame.format == AV_SAMPLE_FMT_FLTP && index < samples.size(); ++index) {
       reinterpret_cast<float*>(frame.data[index % kSoundChannelCount])[index / kSoundChannelCount] =
           static_cast<float>(samples[index]) / -INT16_MIN;
     }
-    frame.pts = sound.get_position() - frame.nb_samples;
-    encode_frame(audio_, &frame);
+    frame.pts = track.sound.get_position() - frame.nb_samples;
+    encode_frame(track, &frame);
   }
 }
 

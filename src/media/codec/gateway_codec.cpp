@@ -91,7 +91,7 @@ void encode_from_records(const std::string& url, bool has_sound) {
     }
     const PictureHeader header = parse_picture_header(record->bytes).value();
     if (!encoder) {
-      encoder.emplace(url, header, "", has_sound ? AudioTrack::kAlways : AudioTrack::kNone);
+      encoder.emplace(url, header, "", has_sound ? AudioTracks::kAacAndOpus : AudioTracks::kNone);
     }
     // This process may have been paused or slow, and a force-black may have been acknowledged meanwhile.
     if (TimePoint(read_clock(CLOCK_BOOTTIME)) > record->header.expiry) {

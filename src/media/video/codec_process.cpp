@@ -38,14 +38,17 @@ std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url
   return codec;
 }
 
-std::unique_ptr<CodecProcess> CodecProcess::start_gateway_decoder(const std::string& url, int max_height,
+std::unique_ptr<CodecProcess> CodecProcess::start_gateway_decoder(const std::string& url,
+                                                                  const std::string& clock_url,
+                                                                  int max_height,
                                                                   double max_frames_per_second,
                                                                   bool has_sound) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process(url,
-                       {"gateway-decode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : "",
-                        std::to_string(max_height), std::to_string(max_frames_per_second)},
-                       true);
+  codec->start_process(
+      url,
+      {"gateway-decode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : "", std::to_string(max_height),
+       std::to_string(max_frames_per_second), clock_url.empty() ? "" : "env:PRIVACY_RELAY_CLOCK_URL"},
+      true, clock_url);
   return codec;
 }
 
@@ -70,8 +73,8 @@ std::string CodecProcess::describe_failure(std::string_view name) {
                             : fmt::format("the {} has failed, and has logged the cause", name);
 }
 
-void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments,
-                                 bool is_decoder) {
+void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder,
+                                 const std::string& clock_url) {
   Pipe pipe;
   // A smaller pipe still works, so a failure is ignored.
   fcntl(pipe.reader.get(), F_SETPIPE_SZ, kPipeBytes);
@@ -82,7 +85,8 @@ void CodecProcess::start_process(const std::string& url, std::vector<std::string
       .is_error_output_inherited = true,
       .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
       // libavfilter links OpenBLAS, which would start a thread for each core.
-      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + url}});
+      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + url,
+                                 "PRIVACY_RELAY_CLOCK_URL=" + clock_url}});
   descriptor_ = std::move(is_decoder ? pipe.reader : pipe.writer);
 }
 

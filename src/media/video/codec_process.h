@@ -36,8 +36,9 @@ class CodecProcess {
                                                                    const std::string& ca_path,
                                                                    bool is_audio_omitted);
 
-  // The pipes of these two carry the records of codec_record.h.
+  // The pipes of these two carry the records of codec_record.h. `clock_url` is that of DecoderOptions.
   [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_decoder(const std::string& url,
+                                                                           const std::string& clock_url,
                                                                            int max_height,
                                                                            double max_frames_per_second,
                                                                            bool has_sound);
@@ -57,7 +58,8 @@ class CodecProcess {
 
  private:
   // `url` may hold a password, so it is passed in the environment.
-  void start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder);
+  void start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder,
+                     const std::string& clock_url = {});
 
   FileDescriptor descriptor_;
   std::optional<ChildProcess> process_;
