@@ -70,7 +70,8 @@ Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::fun
                        .get_token = context.create_token_provider(Action::kPublish),
                        .admission_timeout = kAdmissionTimeout,
                        .end_timeout = kEndTimeout,
-                       .format = FrameFormat::kPicture},
+                       .format = FrameFormat::kPicture,
+                       .is_hedging = true},
       *publisher_events_);
 }
 
