@@ -13,10 +13,6 @@ Box align_box(const Box& box) {
   return {box.left & ~1, box.top & ~1, box.width & ~1, box.height & ~1};
 }
 
-Box move_box(const Box& box, int left, int top) {
-  return {box.left + left, box.top + top, box.width, box.height};
-}
-
 }  // namespace
 
 FaceHint create_face_hint(const BoundMask& mask, PictureSize size) {
@@ -42,22 +38,40 @@ std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy po
                      select_search_mode(!header.is_creator_only),
                      [&](const MutablePictureView& canvas) { scale_picture(input, canvas.crop(scene_box)); });
   const PictureView scene = view_picture(payload.view()).crop(scene_box);
-  for (const Box& previous_face :
-       hint.size == size && embedder_.has_model(hint.model_id) ? hint.faces : std::vector<Box>()) {
-    std::optional<FaceDescription> candidate = describe_face_near(picture, previous_face, hint.model_id);
-    if (!candidate) {
-      continue;
-    }
-    candidate->face = scale_box(candidate->face, size, scene.get_size());
-    candidate->outline = scale_box(candidate->outline, size, scene.get_size());
+  update_trackers(picture, hint);
+  for (const FaceTracker& tracker : trackers_) {
+    FaceDescription candidate = tracker.get_description();
+    candidate.face = scale_box(candidate.face, size, scene.get_size());
+    candidate.outline = scale_box(candidate.outline, size, scene.get_size());
     // Two windows can find one face, and two matching candidates would hide the creator.
-    if (is_outline_on_face(*candidate) && is_face_identifiable(candidate->outline, scene) &&
-        std::ranges::none_of(header.candidates, std::bind_front(is_same_face, candidate->face),
+    if (is_outline_on_face(candidate) && is_face_identifiable(candidate.outline, scene) &&
+        std::ranges::none_of(header.candidates, std::bind_front(is_same_face, candidate.face),
                              &FaceDescription::face)) {
-      header.candidates.push_back(std::move(*candidate));
+      header.candidates.push_back(std::move(candidate));
     }
   }
   return encode_thumbnail(header, compress_payload(payload.view()).view());
+}
+
+void ThumbnailBuilder::update_trackers(ByteView input, const FaceHint& hint) {
+  const PictureView picture = view_picture(input);
+  std::vector<FaceTracker> previous = std::exchange(trackers_, {});
+  if (std::exchange(model_id_, hint.model_id) != hint.model_id) {
+    previous.clear();
+  }
+  if (hint.size != picture.get_size() || !embedder_.has_model(hint.model_id)) {
+    return;
+  }
+  for (const Box& face : hint.faces) {
+    const auto tracker = std::ranges::find_if(
+        previous, [&](const FaceTracker& other) { return is_same_face(face, other.get_description().face); });
+    if (tracker != previous.end() && tracker->follow_face(picture)) {
+      trackers_.push_back(std::move(*tracker));
+      previous.erase(tracker);
+    } else if (std::optional<FaceDescription> description = describe_face_near(input, face, hint.model_id)) {
+      trackers_.emplace_back(picture, std::move(*description));
+    }
+  }
 }
 
 std::optional<FaceDescription> ThumbnailBuilder::describe_face_near(ByteView input, const Box& previous_face,

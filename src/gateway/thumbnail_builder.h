@@ -3,6 +3,7 @@
 #include "content/detect/face_embedder.h"
 #include "content/thumbnail/thumbnail.h"
 #include "foundation/config/config.h"
+#include "gateway/face_tracker.h"
 
 namespace privacy_relay::gateway {
 
@@ -27,6 +28,8 @@ class ThumbnailBuilder {
   [[nodiscard]] std::string build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint);
 
  private:
+  // Afterwards trackers_ has the faces of `hint` that the picture `input` still shows.
+  void update_trackers(ByteView input, const FaceHint& hint);
   // Returns the face that is now nearest to `previous_face`, in the pixels of the picture `input`.
   [[nodiscard]] std::optional<FaceDescription> describe_face_near(ByteView input, const Box& previous_face,
                                                                   RecognitionModelId model_id);
@@ -35,6 +38,8 @@ class ThumbnailBuilder {
   int detection_height_;
   std::uint64_t decoy_secret_;
   std::uint64_t thumbnail_count_ = 0;
+  std::vector<FaceTracker> trackers_;
+  RecognitionModelId model_id_{};  // Of their embeddings.
 };
 
 }  // namespace privacy_relay::gateway

@@ -45,6 +45,10 @@ struct Box {
   return {box.left - horizontal, box.top - vertical, box.width + 2 * horizontal, box.height + 2 * vertical};
 }
 
+[[nodiscard]] inline Box move_box(const Box& box, int left, int top) {
+  return {box.left + left, box.top + top, box.width, box.height};
+}
+
 // Maps a box in a picture of size `from` to the same picture at size `to`.
 [[nodiscard]] inline Box scale_box(const Box& box, PictureSize from, PictureSize to) {
   const auto scale_x = [&](int x) { return static_cast<int>(std::int64_t{x} * to.width / from.width); };
