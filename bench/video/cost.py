@@ -77,6 +77,8 @@ def measure_pictures(cluster: LocalCluster, arguments: argparse.Namespace) -> No
                                        "--output", arguments.output_directory / "subscriber.ts")
     publisher = cluster.start_command("publish", "--creator", 0, "--input", arguments.clip)
     time.sleep(WARM_UP_SECONDS)
+    if publisher.poll() is not None:
+        raise SystemExit("the cluster has refused the stream")
     clients = {"publish": [publisher.pid], "subscribe": [subscriber.pid]}
     print_usage("streaming", cluster, list_processes(cluster, clients), arguments.seconds)
     publisher.terminate()

@@ -10,6 +10,10 @@ namespace {
 // A media server waits 10 s for the answer to an authorization request.
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kEndTimeout = 10s;
+// Longer than the decoder's own timeout for a silent phone, and than any phone's key frame interval.
+constexpr Duration kPictureTimeout = 15s;
+// For the encoder, after the last frame.
+constexpr Duration kFlushTimeout = 3s;
 // Two candidates' embeddings take about 1 KiB.
 constexpr std::size_t kThumbnailHeaderBytes = 4096;
 
@@ -56,6 +60,7 @@ Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::fun
       options_(std::move(options)),
       on_phase_change_(std::move(on_phase_change)),
       deadline_timer_(context.loop.create_timer([this] { advance_output(); })),
+      stall_timer_(context.loop.create_timer([this] { handle_stall(); })),
       publisher_events_(std::make_unique<PublisherEvents>(*this)),
       subscription_events_(std::make_unique<SubscriptionEvents>(*this)) {
   const double rate = context.config.gateway.max_frames_per_second;
@@ -116,6 +121,7 @@ void Broadcast::start_media() {
                                           context_.embedders,
                                           InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
                                                                 bind_to_loop(&Broadcast::handle_input_end)});
+    stall_timer_->arm_at(context_.loop.now() + kPictureTimeout);
     enter_phase(Phase::kLive);
   } catch (const std::runtime_error& error) {
     end(error.what());
@@ -128,6 +134,7 @@ void Broadcast::publish_frame(PreparedFrame frame) {
   }
   // The deadline starts before a relay can judge the frame, so that no mask outlives a force-black by more.
   const TimePoint now = context_.loop.now();
+  stall_timer_->arm_at(now + kPictureTimeout);
   const ByteView thumbnail = to_bytes(frame.thumbnail);
   context_.thumbnail_bytes.Increment(static_cast<double>(thumbnail.size()));
   gate_.value().add_frame(publisher_->publish_frame(Buffer::copy_from(thumbnail)), std::move(frame.source),
@@ -158,6 +165,14 @@ void Broadcast::handle_output_end(std::string failure) {  // NOLINT(performance-
   end(failure);
 }
 
+void Broadcast::handle_stall() {
+  if (phase_ == Phase::kLive) {
+    end(fmt::format("the decoder has written no picture for {} s", kPictureTimeout / 1s));
+  } else if (output_) {
+    output_->stop();
+  }
+}
+
 void Broadcast::end(const std::string& failure) {
   if (phase_ < Phase::kEnding) {
     failure_ = failure;
@@ -167,6 +182,7 @@ void Broadcast::end(const std::string& failure) {
     if (publisher_) {
       publisher_->finish();
     }
+    stall_timer_->arm_at(context_.loop.now() + kFlushTimeout);
     enter_phase(Phase::kEnding);
   }
   deadline_timer_->arm_at(context_.loop.now());

@@ -54,6 +54,7 @@ class Broadcast {
   void handle_answer(const OutputFrame& frame);
   void handle_input_end(std::string failure);
   void handle_output_end(std::string failure);
+  void handle_stall();
   // Passes the resolved and the expired frames to the encoder, and completes the end.
   void advance_output();
   void enter_phase(Phase phase);
@@ -67,6 +68,7 @@ class Broadcast {
   std::shared_ptr<Broadcast*> self_ = std::make_shared<Broadcast*>(this);
   std::optional<MaskGate> gate_;
   std::unique_ptr<Timer> deadline_timer_;
+  std::unique_ptr<Timer> stall_timer_;  // For a codec process that neither works nor exits.
   std::unique_ptr<PublisherEvents> publisher_events_;
   std::unique_ptr<SubscriptionEvents> subscription_events_;
   // Each of these is null once it has ended.

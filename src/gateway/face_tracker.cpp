@@ -7,7 +7,7 @@
 namespace privacy_relay::gateway {
 namespace {
 
-constexpr float kMinCorrelation = 0.9F;
+constexpr float kMinCorrelation = 0.95F;
 constexpr int kMeanRadius = 2;
 // In luma steps. Below it a patch is mostly noise.
 constexpr float kMinDeviation = 2;

@@ -81,7 +81,7 @@ class Gateway:
         wait_until(lambda: self.count_frames(outcome) >= expected_count, 30, f"{count} {outcome} frames")
 
     def wait_for_log(self, text):
-        wait_until(lambda: text in self.node.log_path.read_text(), description=f"{text!r} in the log")
+        wait_until(lambda: text in self.node.log_path.read_text(), 30, f"{text!r} in the log")
 
     def list_codec_pids(self, command):
         """`command` is gateway-decode or gateway-encode. The oldest process is first."""

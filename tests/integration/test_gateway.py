@@ -145,6 +145,14 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
     assert cluster.get_node("phones-0").log_path.read_text().count("is publishing") == 1
     gateway.wait_for_frames(1)
 
+    # Codecs that hang do not keep the gateway's only stream.
+    for command in ("gateway-decode", "gateway-encode"):
+        os.kill(gateway.list_codec_pids(command)[0], signal.SIGSTOP)
+    gateway.wait_for_log("the decoder has written no picture for 15 s")
+    wait_until(lambda: not gateway.list_codec_pids("gateway-"), description="the exit of both codecs")
+    gateway.start_phone(clip_path, gateway.format_push_url(43))
+    gateway.wait_for_frames(1)
+
 
 def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, clip_path):
     gateway = Gateway(start_cluster, model_directory=MODEL_DIRECTORY)
