@@ -293,6 +293,18 @@ def test_container_without_a_length_has_unknown_completeness(tmp_path, name, opt
         assert result.returncode == 1 and b"which is truncated" in result.stderr
 
 
+def test_mp4_with_its_index_at_the_end_needs_a_file(tmp_path):
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=duration=1,noise=alls=40:allf=t", "-crf", 10,
+               tmp_path / "in.mp4")
+    assert len(decode_pictures(tmp_path / "in.mp4")) == 25
+    assert "pass the file's path" in get_codec_error(*DECODE_PIPE, input=(tmp_path / "in.mp4").read_bytes())
+
+
+def test_truncated_photograph_is_an_error():
+    content = (IMAGE_DIRECTORY / "hopper.jpg").read_bytes()
+    assert "must be intact" in get_codec_error(*DECODE_PIPE, input=content[:len(content) // 2])
+
+
 def test_data_that_a_phone_appends_to_a_file_is_no_truncation(tmp_path):
     content, _ = write_clip_with_audio(tmp_path / "in.mp4", "-movflags faststart")
     for result in decode_as_file_and_pipe(tmp_path / "in.mp4", content + b"\0\x10\0\0Camera_Mode_Info" * 4):

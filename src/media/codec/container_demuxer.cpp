@@ -119,6 +119,10 @@ bool ContainerDemuxer::read_packet(AVPacket& packet) {
       return false;
     }
     const bool is_cut_off = status == AVERROR_EOF || (status < 0 && can_check_length() && is_truncated());
+    const bool needs_seek = !is_cut_off && status == AVERROR_INVALIDDATA && stream_index_ < 0 &&
+                            bytes_.seekable == 0 && get_format_name().starts_with("mov");
+    check_status(needs_seek ? status : 0,
+                 "read an MP4 or MOV stream whose index follows its video; pass the file's path instead");
     check_status(status, is_cut_off ? "read the input, which is truncated" : "read the input");
     const AVStream& stream = *input_->streams[packet.stream_index];
     if (stream_index_ < 0 && is_video(stream)) {

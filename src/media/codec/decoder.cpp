@@ -203,7 +203,7 @@ void decode_packets(const DecoderOptions& options, Demuxer& demuxer, double rate
     std::rethrow_exception(failure);
   }
   check_status(decoder.has_decoded_frame() ? 0 : AVERROR_INVALIDDATA,
-               "decode any picture of the input, which must be video or a photograph, and not a playlist");
+               "decode any picture; the input must be intact video or a photograph, and not a playlist");
 }
 
 }  // namespace
