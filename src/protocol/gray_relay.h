@@ -44,4 +44,18 @@ enum class RelayHealth : std::uint8_t {
                                                                           : RelayHealth::kHealthy;
 }
 
+// Confirms that a relay stays gray. A single stall makes it gray for about 1.5 s, and costs no later frame.
+class GrayTimer {
+ public:
+  void record_period(Duration period, bool is_gray) {
+    duration_ = std::clamp(duration_ + (is_gray ? period : -period), Duration{}, kConfirmation);
+  }
+  [[nodiscard]] bool is_confirmed() const { return duration_ == kConfirmation; }
+
+ private:
+  static constexpr Duration kConfirmation = 2s;
+
+  Duration duration_{};
+};
+
 }  // namespace privacy_relay

@@ -24,6 +24,8 @@ class RelayComparator:
         self._probe_time = -1e9
         self._late_frame_time = -math.inf
         self._excess = 0.0  # The current relay's late time, less twice the standby's and the tolerated share.
+        self._max_excess = 0.0
+        self._pong_time = -math.inf  # Of the current relay.
         self._required_excess = _MIN_EXCESS
 
     def record_late_frame(self, now: float) -> None:
@@ -43,19 +45,27 @@ class RelayComparator:
         self._probes[self._probe_count] = _Probe(now + round_trip + _MIN_LAG, min(elapsed, _MAX_PROBE_PERIOD))
         return self._probe_count
 
-    def record_pong(self, number: int, now: float, is_from_standby: bool, is_ready: bool) -> None:
+    def record_pong(self, number: int, now: float, is_from_standby: bool, is_healthy: bool) -> None:
         if not (probe := self._probes.get(number)):
             return
         if is_from_standby:
-            probe.is_standby_late = now >= probe.late_time or not is_ready
+            probe.is_standby_late = now >= probe.late_time or not is_healthy
         else:
-            probe.is_current_late = now >= probe.late_time
+            probe.is_current_late = now >= probe.late_time or not is_healthy
+            # Pongs that arrive together are of one stall, which alone must cause no move.
+            if now - _MIN_LAG > self._pong_time:
+                self._max_excess = self._excess + _MIN_EXCESS * 3 / 4
+            self._pong_time = now
         if probe.is_current_late is not None and probe.is_standby_late is not None:
             sign = probe.is_current_late - 2 * probe.is_standby_late
-            self._excess = max(self._excess + sign * self._probes.pop(number).weight, 0)
+            excess = max(self._excess + sign * self._probes.pop(number).weight, 0)
+            self._excess = min(excess, max(self._excess, self._max_excess))
 
     def is_current_relay_suspect(self) -> bool:
         return self._excess > 0
+
+    def has_recent_late_frame(self, now: float) -> bool:
+        return self._late_frame_time > now - 2
 
     def is_standby_better(self) -> bool:
         return self._excess >= self._required_excess
@@ -65,5 +75,5 @@ class RelayComparator:
         self._excess, self._required_excess = _MIN_EXCESS / 2, min(2 * self._required_excess, 8 * _MIN_EXCESS)
 
     def record_move(self) -> None:
-        self._excess = 0
+        self._excess, self._late_frame_time = 0, -math.inf
         self._probes.clear()

@@ -14,6 +14,7 @@ _BUDGET_SHARE = 1 / 8
 _BUDGET_BURST = 3
 _LOSSES_PER_SECOND = 0.5
 _MAX_LOSS_COUNT = 8
+_MAX_LOSS_COST = 8
 
 
 @dataclass
@@ -49,6 +50,8 @@ class Hedger:
         self._frame_budget, self._byte_budget = (_TokenBucket(rate * _BUDGET_SHARE, rate * _BUDGET_BURST)
                                                  for rate in (frames_per_second, bytes_per_second))
         self._loss_budget = _TokenBucket(_LOSSES_PER_SECOND, _MAX_LOSS_COUNT)
+        self._loss_cost = 1  # Each loss that leaves the budget empty doubles it.
+        self.is_last_won = False
         self._next_sequence = 0  # The first frame that may still be hedged.
         self._provisional_end = 0  # Of the last acknowledgment with a provisional black frame.
         self._won_end = 0  # Follows the last frame that the standby verified first.
@@ -59,6 +62,7 @@ class Hedger:
     def reset(self, epoch: int) -> None:
         """Nothing is hedged until the relay of `epoch` has sent a VerifiedAcknowledgment."""
         self._epoch = epoch
+        self._unconfirmed_wins: collections.deque[tuple[int, float]] = collections.deque()
         self._is_active = self._is_move_needed = False
         self.is_behind = False  # Two frames were overdue at once, so every frame is hedged without a delay.
 
@@ -74,10 +78,17 @@ class Hedger:
             self._next_sequence = max(self._next_sequence, first.sequence, message.provisional_sequence)
             while self._next_sequence < end and self._advance_hedges(now):
                 pass
-        elif was_active and first.sequence >= self._won_end:
+        elif was_active and (first.sequence >= self._won_end
+                             or now - first.publish_time < FRAME_DEADLINE - 2 * _MIN_MARGIN):
             sample = min(now - first.publish_time, self._get_hedge_delay() + _MIN_MARGIN)
             self._latency_deviation += (abs(sample - self._latency) - self._latency_deviation) / 4
             self._latency += (sample - self._latency) / 8
+        # The current relay holds its acknowledgments, and the standby does not.
+        while self._unconfirmed_wins and self._unconfirmed_wins[0][0] < end:
+            result_time = self._unconfirmed_wins.popleft()[1]
+            if message.provisional_sequence >= end and now - result_time < _MAX_ACKNOWLEDGMENT_DELAY:
+                self.is_last_won = self.is_behind = False
+                self._record_losses(1 + self._loss_cost, now)
         pending = self._find_frame(end)
         self.is_behind &= pending is not None and now >= pending.publish_time + self._get_hedge_delay()
 
@@ -85,9 +96,11 @@ class Hedger:
         frame = self._find_frame(result.sequence)
         is_first = (now <= frame.publish_time + FRAME_DEADLINE if frame
                     else result.sequence < self._provisional_end)
-        is_won = result.outcome == HEDGE_VERIFIED and is_first
+        is_won = self.is_last_won = result.outcome == HEDGE_VERIFIED and is_first
         self._won_end = result.sequence + 1 if is_won else self._won_end
-        self._loss_budget.token_count += 1 if is_won else -1
+        self._record_losses(-1 if is_won else self._loss_cost, now)
+        if is_won and frame:
+            self._unconfirmed_wins.append((result.sequence, now))
         self._is_move_needed = result.outcome == HEDGE_REFUSED or result.plain_watch_count > 0
 
     def send_due_hedges(self, now: float) -> None:
@@ -96,7 +109,8 @@ class Hedger:
         self._next_sequence = max(self._next_sequence, self._frames[0].sequence)
         while frame := self._find_frame(self._next_sequence):
             # While acknowledgments keep arriving, the relay is working through a burst.
-            due_time = max(frame.publish_time + self._get_hedge_delay(), self._progress_time + _MIN_MARGIN)
+            due_time = max(frame.publish_time + self._get_hedge_delay(),
+                           self._progress_time + 3 * _MIN_MARGIN)
             if not self.is_behind and now < due_time:
                 return
             self.is_behind |= frame is not self._frames[0]
@@ -107,6 +121,10 @@ class Hedger:
         """Return whether every subscriber should get the frames that the current relay does not deliver."""
         return (self._is_permitted(now) and not self._is_move_needed
                 and self._standby.get_hedge_silence(now) < 2 * FRAME_DEADLINE)
+
+    def _record_losses(self, count: int, now: float) -> None:
+        self._loss_budget.token_count -= count
+        self._loss_cost = 1 if self._loss_budget.has_tokens(now) else min(2 * self._loss_cost, _MAX_LOSS_COST)
 
     def _find_frame(self, sequence: int) -> RetainedFrame | None:
         index = sequence - self._frames[0].sequence if self._frames else -1

@@ -275,7 +275,9 @@ class Publisher:
                 if self._uplink.latency > self._standby.round_trip + FRAME_DEADLINE:
                     self._comparator.record_late_frame(time.monotonic())
         elif isinstance(message, messages.Pong):
-            self._comparator.record_pong(message.probe_number, time.monotonic(), False, message.is_ready)
+            # The publisher may share a gray relay's host or link, so hedges must show that a move pays.
+            is_gray = message.is_gray and self._hedger.is_behind and self._hedger.is_last_won
+            self._comparator.record_pong(message.probe_number, time.monotonic(), False, not is_gray)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
@@ -286,7 +288,8 @@ class Publisher:
         if isinstance(message, messages.HedgeResult):
             self._hedger.record_result(message, time.monotonic())
         elif isinstance(message, messages.Pong):
-            self._comparator.record_pong(message.probe_number, time.monotonic(), True, message.is_ready)
+            is_healthy = message.is_ready and not message.is_gray
+            self._comparator.record_pong(message.probe_number, time.monotonic(), True, is_healthy)
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
         if not placement or placement.generation <= self._placement.generation:
@@ -320,7 +323,8 @@ class Publisher:
             and self._hedger.is_covering(time.monotonic()))
         if is_served and not is_redirected and now >= self._leave_deadline:
             self._stop_probing()
-            self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
+            self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now,
+                                              self._comparator.has_recent_late_frame(time.monotonic()))
             if self._comparator.is_standby_better() and not self._is_ending:
                 self._comparator.record_report()
                 if not self._slow_relay_task or self._slow_relay_task.done():

@@ -31,11 +31,12 @@ class StandbyConnection:
         self.unanswered_hedge_count = 0
         self._hedge_progress_time = 0.0
 
-    def maintain_connection(self, address: str | None, stream_id: int, now: float) -> None:
+    def maintain_connection(self, address: str | None, stream_id: int, now: float,
+                            needs_hedges: bool = False) -> None:
         if address != self._address:
             self.close()
             self._address, self._due_time = address, now + random.uniform(0.25, 2.25)
-            if address and self._connects_at_once:
+            if address and (self._connects_at_once or (needs_hedges and self._is_hedging)):
                 self._due_time, self._connects_at_once = now, False
         if self._connection and (self._connection.error or (self._awaits_pong and now >= self._due_time)):
             self._connection.close()

@@ -269,7 +269,7 @@ class Subscriber:
         deadline = now + FRAME_DEADLINE - output.relay_delay
         if link is not self._current and not frame.is_black:
             if self._merger and self._is_accepted:
-                self._merger.add_hedged_frame(frame, deadline)
+                self._merger.add_hedged_frame(frame, deadline - FRAME_DEADLINE / 4)
         elif link is not self._current or not self._merger or frame.sequence != self._expected_sequence:
             raise RelayError(ErrorCode.MALFORMED, f"relay {link.address} sent sequence number "
                              f"{frame.sequence}, expected {self._expected_sequence}")

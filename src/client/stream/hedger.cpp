@@ -11,6 +11,8 @@ constexpr Duration kMinMargin = 15ms;
 // A hedge is lost unless the standby verifies it in time and first. Each win makes up for one loss.
 constexpr double kLossesPerSecond = 0.5;
 constexpr Duration kLossBurst = 16s;
+// Each loss that leaves the budget empty doubles the cost of the next.
+constexpr double kMaxLossCost = 8;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void Hedger::reset(Epoch epoch) {
   epoch_ = epoch;
   phase_ = Phase::kInactive;
   is_move_needed_ = false;
+  unconfirmed_wins_ = {};
   timer_->cancel();
 }
 
@@ -47,12 +50,21 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
     next_sequence_ = std::max({next_sequence_, first_sequence, header.provisional_sequence});
     while (next_sequence_ < end && advance_hedges(runtime_.now())) {
     }
-  } else if (was_active && first_sequence >= won_end_) {
-    // A frame that the standby has won says nothing about the usual latency, and one stall says little.
-    const Duration sample = std::min(arrival_time - frames_.get_record(first_sequence).publish_time,
-                                     get_hedge_delay() + kMinMargin);
+  } else if (const Duration latency = arrival_time - frames_.get_record(first_sequence).publish_time;
+             was_active && (first_sequence >= won_end_ || latency < kFrameDeadline - 2 * kMinMargin)) {
+    // A frame that needed its hedge says nothing about the usual latency, and one stall says little.
+    const Duration sample = std::min(latency, get_hedge_delay() + kMinMargin);
     latency_deviation_ += (std::chrono::abs(sample - latency_) - latency_deviation_) / 4;
     latency_ += (sample - latency_) / 8;
+  }
+  // The current relay holds its acknowledgments, and the standby does not. Behind one queue they are equal.
+  for (; !unconfirmed_wins_.empty() && unconfirmed_wins_[0].first < end; unconfirmed_wins_.pop_front()) {
+    if (header.provisional_sequence >= end &&
+        arrival_time - unconfirmed_wins_[0].second < kMaxAcknowledgmentDelay) {
+      is_last_won_ = false;
+      phase_ = Phase::kOnTime;
+      record_losses(1 + loss_cost_);
+    }
   }
   if (end == frames_.get_next_sequence() ||
       arrival_time < frames_.get_record(end).publish_time + get_hedge_delay()) {
@@ -67,13 +79,18 @@ void Hedger::record_result(const HedgeResultHeader& result, TimePoint arrival_ti
       is_pending ? result.sequence < frames_.get_next_sequence() &&
                        arrival_time <= frames_.get_record(result.sequence).publish_time + kFrameDeadline
                  : result.sequence < provisional_end_;
-  if (result.outcome == HedgeOutcome::kVerified && is_first) {
-    won_end_ = result.sequence + 1;
-    loss_budget_.consume_tokens(-1, 0);
-  } else {
-    loss_budget_.consume_tokens(1, 0);
+  is_last_won_ = result.outcome == HedgeOutcome::kVerified && is_first;
+  won_end_ = is_last_won_ ? result.sequence + 1 : won_end_;
+  record_losses(is_last_won_ ? -1 : loss_cost_);
+  if (is_last_won_ && is_pending) {
+    unconfirmed_wins_.push_back({result.sequence, arrival_time});
   }
   is_move_needed_ = result.outcome == HedgeOutcome::kRefused || result.plain_watch_count > 0;
+}
+
+void Hedger::record_losses(double count) {
+  loss_budget_.consume_tokens(count, 0);
+  loss_cost_ = loss_budget_.has_tokens(runtime_.now()) ? 1 : std::min(2 * loss_cost_, kMaxLossCost);
 }
 
 void Hedger::send_due_hedges() {
@@ -85,9 +102,9 @@ void Hedger::send_due_hedges() {
   next_sequence_ = std::max(next_sequence_, first_sequence);
   while (next_sequence_ < frames_.get_next_sequence()) {
     if (phase_ == Phase::kOnTime) {
-      // While acknowledgments keep arriving, the relay is working through a burst.
+      // While acknowledgments keep arriving, the relay is working through a burst, or the uplink is.
       const TimePoint due_time = std::max(frames_.get_record(next_sequence_).publish_time + get_hedge_delay(),
-                                          progress_time_ + kMinMargin);
+                                          progress_time_ + 3 * kMinMargin);
       if (now < due_time) {
         timer_->arm_at(due_time);
         return;

@@ -26,6 +26,8 @@ class Hedger {
 
   // True if every subscriber can be expected to get the frames that the current relay does not deliver.
   [[nodiscard]] bool is_covering(TimePoint now);
+  // True if the current relay is behind, and the last hedge was verified first and in time.
+  [[nodiscard]] bool is_winning() const { return phase_ == Phase::kBehind && is_last_won_; }
 
  private:
   // kInactive ──▶ kOnTime ◀──▶ kBehind
@@ -37,6 +39,7 @@ class Hedger {
 
   [[nodiscard]] Duration get_hedge_delay() const;
   [[nodiscard]] bool is_permitted(TimePoint now);
+  void record_losses(double count);
   // Hedges or skips frame next_sequence_. Returns false if that has to wait.
   [[nodiscard]] bool advance_hedges(TimePoint now);
 
@@ -58,7 +61,11 @@ class Hedger {
   // From a frame's publication to its acknowledgment, smoothed as in RFC 6298.
   Duration latency_ = kMaxAcknowledgmentDelay;
   Duration latency_deviation_{};
-  bool is_move_needed_ = false;  // By the last result.
+  RingQueue<std::pair<SequenceNumber, TimePoint>> unconfirmed_wins_;  // With the time of each result.
+  double loss_cost_ = 1;
+  // By the last result.
+  bool is_last_won_ = false;
+  bool is_move_needed_ = false;
 };
 
 }  // namespace privacy_relay

@@ -165,7 +165,9 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
   }
 
   void on_pong(const wire::Pong& pong, TimePoint arrival_time) override {
-    mover_.get_comparator().record_current_pong(pong.probe_number(), arrival_time);
+    // The publisher may share a gray relay's host or link, so hedges must show that the standby does better.
+    mover_.get_comparator().record_current_pong(pong.probe_number(), arrival_time,
+                                                !pong.is_gray() || !hedger_.is_winning());
   }
 
   void on_answer() override {
@@ -187,7 +189,8 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
   }
 
   void on_standby_pong(const wire::Pong& pong, TimePoint arrival_time) override {
-    mover_.get_comparator().record_standby_pong(pong.probe_number(), arrival_time, pong.is_ready());
+    mover_.get_comparator().record_standby_pong(pong.probe_number(), arrival_time,
+                                                pong.is_ready() && !pong.is_gray());
   }
 
   void on_hedge_result(const HedgeResultHeader& result, TimePoint arrival_time) override {

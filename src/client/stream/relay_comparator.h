@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "foundation/base/types.h"
 
@@ -34,15 +35,20 @@ class RelayComparator {
     return probe_count_;
   }
 
-  void record_current_pong(std::uint32_t probe_number, TimePoint arrival_time) {
-    record_pong(probe_number, &Probe::current_time, arrival_time);
+  // A relay that is not healthy counts as late.
+  void record_current_pong(std::uint32_t probe_number, TimePoint arrival_time, bool is_healthy = true) {
+    // Pongs that arrive together are of one stall, which alone must cause no move.
+    if (arrival_time - kMinLag > std::exchange(pong_time_, arrival_time)) {
+      max_excess_ = excess_ + kMinExcess * 3 / 4;
+    }
+    record_pong(probe_number, &Probe::current_time, is_healthy ? arrival_time : TimePoint::max());
   }
-  // A standby that is not ready counts as late.
-  void record_standby_pong(std::uint32_t probe_number, TimePoint arrival_time, bool is_ready) {
-    record_pong(probe_number, &Probe::standby_time, is_ready ? arrival_time : TimePoint::max());
+  void record_standby_pong(std::uint32_t probe_number, TimePoint arrival_time, bool is_healthy) {
+    record_pong(probe_number, &Probe::standby_time, is_healthy ? arrival_time : TimePoint::max());
   }
 
   [[nodiscard]] bool is_current_relay_suspect() const { return excess_ > Duration{}; }
+  [[nodiscard]] bool has_recent_late_frame(TimePoint now) const { return late_frame_time_ > now - 2s; }
   [[nodiscard]] bool is_standby_better() const { return excess_ >= required_excess_; }
   // Each report doubles the evidence that the next one needs.
   void record_report() {
@@ -52,6 +58,7 @@ class RelayComparator {
   void record_move() {
     excess_ = {};
     probes_ = {};
+    late_frame_time_ = TimePoint::min();
   }
 
  private:
@@ -81,7 +88,7 @@ class RelayComparator {
     if (probe.current_time && probe.standby_time) {
       const int sign =
           (*probe.current_time >= probe.late_time ? 1 : 0) - (*probe.standby_time >= probe.late_time ? 2 : 0);
-      excess_ = std::max(excess_ + sign * probe.weight, Duration{});
+      excess_ = std::clamp(excess_ + sign * probe.weight, Duration{}, std::max(excess_, max_excess_));
       probe = {};
     }
   }
@@ -92,6 +99,8 @@ class RelayComparator {
   TimePoint probe_time_{-std::chrono::hours(24)};
   TimePoint late_frame_time_ = TimePoint::min();
   Duration excess_{};  // The current relay's late time, less twice the standby's and the tolerated share.
+  Duration max_excess_{};
+  TimePoint pong_time_ = TimePoint::min();  // Of the current relay.
   Duration required_excess_ = kMinExcess;
 };
 

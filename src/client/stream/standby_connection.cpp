@@ -23,12 +23,11 @@ StandbyConnection::StandbyConnection(Runtime& runtime, const StreamGrant& grant,
       delegate_(delegate),
       timer_(runtime.create_timer([this] { on_timer(); })) {}
 
-void StandbyConnection::set_address(const std::string& address) {
+void StandbyConnection::set_address(const std::string& address, bool needs_hedges) {
   if (address != address_) {
     address_ = address;
     schedule_connection(kMinConnectDelay);
-    // Admission has spread the first connections, and hedging needs one from the start.
-    if (!address.empty() && std::exchange(is_first_address_, false) && grant_.is_hedging) {
+    if (!address.empty() && (std::exchange(is_first_address_, false) || needs_hedges) && grant_.is_hedging) {
       timer_->arm_at(runtime_.now());
     }
   }

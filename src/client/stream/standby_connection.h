@@ -23,8 +23,9 @@ class StandbyConnection : private ConnectionHandler {
   // `grant` must outlive it.
   StandbyConnection(Runtime& runtime, const StreamGrant& grant, Delegate& delegate);
 
-  // Keeps a connection to `address`, or none if it is empty. It connects after a random delay.
-  void set_address(const std::string& address);
+  // Keeps a connection to `address`, or none if it is empty. It connects after a random delay, unless hedges
+  // are needed now, or this is a hedging publisher's first standby: admission has spread those.
+  void set_address(const std::string& address, bool needs_hedges = false);
   // Returns the connection if it leads to `address` and its handshake is complete; otherwise nullptr. The
   // caller must set its handler. A Pong may still arrive on it, and it may be half open. No new connection
   // to `address` is made until the next set_address().

@@ -121,7 +121,8 @@ bool StreamCursor::on_output(const OutputFrameHeader& header, const Message& mes
     const bool may_get_copy = is_black && !is_missing && sources_.has_usable_watch();
     merger_.add_ordered_frames(std::move(frame), header.frame_count, may_get_copy ? deadline : now);
   } else if (phase_ == Phase::kDelivering) {
-    merger_.add_hedged_frame(std::move(frame), deadline);
+    // Earlier frames are due sooner, and this one must still be in time after the wait for them.
+    merger_.add_hedged_frame(std::move(frame), deadline - kFrameDeadline / 4);
   }
   deliver_frames(now);
   return true;

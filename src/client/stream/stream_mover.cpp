@@ -47,7 +47,7 @@ std::optional<wire::Error> StreamMover::continue_move(TimePoint now) {
 
 void StreamMover::stay(bool may_leave_slow_relay) {
   search_.reset();
-  standby_.set_address(get_standby_address());
+  standby_.set_address(get_standby_address(), comparator_.has_recent_late_frame(runtime_.now()));
   if (may_leave_slow_relay && comparator_.is_standby_better() && !slow_relay_request_) {
     report_slow_relay();
   }

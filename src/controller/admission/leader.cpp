@@ -110,9 +110,6 @@ void Leader::on_tick() {
     }
   }
   installer_.expire_waiters(runtime_.now());
-  if (pool_.is_capacity_known()) {
-    movement_.run_round();
-  }
   if (pool_.update_median_share()) {
     announce_to_all();
   }

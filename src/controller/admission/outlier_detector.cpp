@@ -11,8 +11,6 @@ namespace {
 
 // After an outage of all workers, the relays reconnect within this time of each other.
 constexpr Duration kReconnectionDuration = 2s;
-// With this delay on most canaries, frames have no time for a retry or a slow result.
-constexpr Duration kMaxZoneDelay = kFrameDeadline * 3 / 4;
 
 const wire::CanaryDelay& get_delay(const RelayAllocation* relay) {
   return relay->node->load.canary_delay();
@@ -39,51 +37,19 @@ OutlierDetector::OutlierDetector(RelayAllocations& allocations,
       ejection_counter_(
           metrics.add_counter("relay_ejections_total", "Times that the leader ejected a gray relay.")) {}
 
-void OutlierDetector::run_round(TimePoint now) {
+void OutlierDetector::run_round(TimePoint now, Duration period) {
   std::vector<RelayAllocation*> relays;
   for (auto& [address, relay] : allocations_.get_all()) {
     if (relay.node != nullptr && relay.node->is_live &&
         relay.node->load.canary_delay().p95_microseconds() > 0) {
       relays.push_back(&relay);
     } else if (relay.node != nullptr && relay.node->is_live && relay.node->load.has_pool()) {
-      set_ejected(now, relay, false);  // It is a new process that has no measurement.
+      record_judgment(relay, period, false, false);  // It is a new process that has no measurement.
     }
   }
   if (relays.empty()) {
     return;
   }
-  judge_relays(now, relays);
-  std::erase_if(relays, [&](RelayAllocation* relay) {
-    if (relay->ejection.should_be_ejected(now)) {
-      return false;
-    }
-    set_ejected(now, *relay, false);
-    return true;
-  });
-  // If not all can be replaced, the ejected ones keep their turn, so that streams do not move among gray
-  // relays.
-  std::ranges::sort(relays, std::greater(), [&](auto* relay) {
-    return std::tuple(relay->ejection.was_gray_recently(now), relay->ejection.is_ejected(),
-                      get_lower_delay(get_delay(relay)), relay->index);
-  });
-  absl::btree_set<std::uint32_t> ejected_indexes;
-  bool has_new_ejection = false;
-  for (RelayAllocation* relay : relays) {
-    ejected_indexes.insert(relay->index);
-    // Streams that get no frame lose nothing by using up the reserve.
-    const bool has_no_output = relay->ejection.is_gray() && !get_delay(relay).has_usable_worker();
-    // One new ejection in each round bounds the rate of moves.
-    const bool is_ejected = (relay->ejection.is_ejected() || !has_new_ejection) &&
-                            (has_no_output || allocations_.can_replace(ejected_indexes));
-    has_new_ejection = has_new_ejection || (is_ejected && !relay->ejection.is_ejected());
-    set_ejected(now, *relay, is_ejected);
-    if (!is_ejected) {
-      ejected_indexes.erase(relay->index);
-    }
-  }
-}
-
-void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>& relays) {
   for (RelayAllocation* relay : relays) {
     relay->ejection.record_workers(now, get_delay(relay).has_usable_worker());
   }
@@ -111,23 +77,22 @@ void OutlierDetector::judge_relays(TimePoint now, std::vector<RelayAllocation*>&
   }
   for (RelayAllocation* relay : relays) {
     // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
-    // twice. So its streams leave the zone only if it has no worker, or exceeds kMaxZoneDelay.
-    const wire::CanaryDelay& delay = get_delay(relay);
-    const bool is_always_late =
-        delay.p25_microseconds() * 1us > std::max(kMaxZoneDelay, get_gray_threshold(peer_delay_));
+    // twice. Only a publisher can tell whether another zone would serve it better.
     const bool is_slow =
-        is_gray(delay, peer_delay_) && (is_always_late || healthy_zones.contains(relay->endpoint.zone()));
-    relay->ejection.record_judgment(
-        now, (is_slow || is_cut_off(relay)) && (!is_reconnecting || relay->ejection.is_ejected()));
+        is_gray(get_delay(relay), peer_delay_) && healthy_zones.contains(relay->endpoint.zone());
+    record_judgment(*relay, period, is_slow && (!is_reconnecting || relay->ejection.is_ejected()),
+                    is_cut_off(relay));
   }
 }
 
-void OutlierDetector::set_ejected(TimePoint now, RelayAllocation& relay, bool is_ejected) {
-  if (is_ejected == relay.ejection.is_ejected()) {
+void OutlierDetector::record_judgment(RelayAllocation& relay, Duration period, bool is_gray,
+                                      bool is_cut_off) {
+  const bool was_ejected = relay.ejection.is_ejected();
+  relay.ejection.record_judgment(period, is_gray, is_cut_off);
+  if (relay.ejection.is_ejected() == was_ejected) {
     return;
   }
-  relay.ejection.set_ejected(now, is_ejected);
-  if (is_ejected) {
+  if (!was_ejected) {
     ejection_counter_.Increment();
     spdlog::warn("ejecting relay {} at {}: {}", relay.endpoint.node_name(), relay.endpoint.address(),
                  describe_ejection(relay));

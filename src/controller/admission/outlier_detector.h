@@ -7,26 +7,23 @@
 
 namespace privacy_relay::controller {
 
-// Ejects the relays whose canaries are clearly slower than their peers', as far as the others can replace
-// them. An ejected relay redirects its publishers, and PlacementReconciler replaces it as a standby.
+// Ejects the relays whose canaries stay clearly slower than their peers'. An ejected relay gets no new
+// stream, PlacementReconciler replaces it as a standby, and Rebalancer moves its streams.
 class OutlierDetector {
  public:
-  static constexpr Duration kRoundPeriod = 50ms;
-
   // `on_change` is invoked for a relay that has been ejected or has returned.
   OutlierDetector(RelayAllocations& allocations, std::function<void(const RelayMember&)> on_change,
                   const Metrics& metrics);
 
-  void run_round(TimePoint now);
+  // Call it every `period`.
+  void run_round(TimePoint now, Duration period);
   // The median of get_higher_delay() over the relays, or 0 if none has reported.
   [[nodiscard]] Duration get_peer_delay() const { return peer_delay_; }
   // Why the relay is ejected. Empty if it is not.
   [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) const;
 
  private:
-  // Updates the peer delay and each relay's judgment. It reorders `relays`, which must not be empty.
-  void judge_relays(TimePoint now, std::vector<RelayAllocation*>& relays);
-  void set_ejected(TimePoint now, RelayAllocation& relay, bool is_ejected);
+  void record_judgment(RelayAllocation& relay, Duration period, bool is_gray, bool is_cut_off);
 
   RelayAllocations& allocations_;
   std::function<void(const RelayMember&)> on_change_;

@@ -57,7 +57,9 @@ StandbyQuality get_standby_quality(const AdmittedStream& stream, const RelayAllo
   if (!is_available(standby)) {
     return {};
   }
-  return {true, stream.can_use_relay(*standby), !is_face_overdue(stream, standby),
+  // Hedges cover one gray relay until it is ejected, but not two.
+  const bool are_both_gray = standby->ejection.is_gray() && stream.relays.primary->ejection.is_gray();
+  return {true, stream.can_use_relay(*standby) && !are_both_gray, !is_face_overdue(stream, standby),
           has_viewer_room(stream, *standby), standby->domain_index != stream.relays.primary->domain_index};
 }
 
@@ -427,7 +429,9 @@ void PlacementReconciler::detect_availability_changes() {
     has_new_relay = has_new_relay || (relay.was_stable && !was_stable);
     const bool was_available = std::exchange(relay.was_available, relay.is_available());
     has_new_relay = has_new_relay || (relay.was_available && !was_available);
-    if (relay.was_available != was_available || (was_stable && !relay.was_stable)) {
+    const bool was_gray = std::exchange(relay.was_gray, relay.ejection.is_gray());
+    if (relay.was_available != was_available || (relay.was_gray && !was_gray) ||
+        (was_stable && !relay.was_stable)) {
       repair_queue_.insert(relay.streams.begin(), relay.streams.end());
       repair_queue_.insert(relay.candidate_streams.begin(), relay.candidate_streams.end());
     }

@@ -5,14 +5,11 @@
 namespace privacy_relay::controller {
 namespace {
 
-constexpr Duration kRoundPeriod = 250ms;
 // The time for the new standby to load the face on its workers, and for the clients to connect to it. It also
 // keeps streams from a relay that fails again just after it has returned.
 constexpr Duration kWarmUpDuration = 1s;
 // From the request of a hand-over until the target's report includes the stream's viewers.
 constexpr Duration kViewerArrivalDuration = 1s;
-// A relay that is not ejected after being gray for this long cannot be replaced as a whole.
-constexpr Duration kMinGrayDuration = 1s;
 // Every move is a small risk to its stream, so moderate differences are left to new admissions.
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
@@ -26,6 +23,10 @@ constexpr std::size_t kMaxScanCount = 4000;
 
 bool has_index(const RelayAllocation* relay, std::uint32_t index) {
   return relay != nullptr && relay->index == index;
+}
+
+bool is_in_zone(const AdmittedStream& stream, const RelayAllocation& relay) {
+  return !stream.assignment.zone().empty() && stream.assignment.zone() == relay.endpoint.zone();
 }
 
 }  // namespace
@@ -49,10 +50,6 @@ Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocation
           metrics.add_counter("rebalanced_streams_total", "Streams asked to move to an idle relay.")) {}
 
 void Rebalancer::run_round() {
-  if (runtime_.now() < next_round_time_) {
-    return;
-  }
-  next_round_time_ = runtime_.now() + kRoundPeriod;
   absl::erase_if(recent_hand_overs_, [this](const auto& entry) {
     return runtime_.now() - entry.second.time > kViewerArrivalDuration;
   });
@@ -70,8 +67,11 @@ void Rebalancer::start_moves() {
     }
   }
   for (const auto& [address, relay] : allocations_.get_all()) {
-    if (relay.is_available() && relay.node->load.frames_per_second_limit() > 0) {
-      move_shed_streams(relay, planned_changes);
+    if (relay.is_synchronized() && relay.node->is_live &&
+        (relay.ejection.is_ejected()
+             ? relay.ejection.is_gray()
+             : relay.is_available() && relay.node->load.frames_per_second_limit() > 0)) {
+      evacuate_relay(relay, planned_changes);
     }
   }
   ZoneCandidates zones;
@@ -84,13 +84,7 @@ void Rebalancer::start_moves() {
     }
   }
   const std::size_t max_move_count = moves_.size() + kMaxMoveCount;
-  for (auto& [address, relay] : allocations_.get_all()) {
-    if (relay.is_available() && relay.ejection.has_been_gray_since(runtime_.now() - kMinGrayDuration) &&
-        zones.contains(relay.endpoint.zone())) {
-      drain_gray_relay(relay, zones[relay.endpoint.zone()], max_move_count);
-    }
-  }
-  if (zones.size() > 1) {
+  if (zones.size() > zones.count("")) {
     return_streams_to_zones(zones, max_move_count);
   }
   for (auto& [zone, candidates] : zones) {
@@ -98,12 +92,16 @@ void Rebalancer::start_moves() {
   }
 }
 
-// A standby has the face and the worker connections, so these moves need no warm-up.
-void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& changes) {
+// A standby has the face and the worker connections, so these moves need no warm-up. Streams that lose frames
+// now take precedence over the failover reserve.
+void Rebalancer::evacuate_relay(const RelayAllocation& relay, LoadChanges& changes) {
   const auto get_utilization = [&changes](const RelayAllocation& target, const StreamLoad& added_load) {
     return target.get_utilization(target.primary_load + changes[target.index] + added_load);
   };
-  for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && get_utilization(relay, {}) > 1; ++id) {
+  std::size_t move_count = 0;
+  for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && move_count < kMaxMoveCount &&
+                                         (relay.ejection.is_ejected() || get_utilization(relay, {}) > 1);
+       ++id) {
     AdmittedStream& stream = *table_.find_stream(*id);
     const RelayAllocation* standby = stream.relays.standby;
     if (stream.relays.primary != &relay || stream.epoch == 0) {
@@ -111,26 +109,14 @@ void Rebalancer::move_shed_streams(const RelayAllocation& relay, LoadChanges& ch
     }
     if (stream.epoch > stream.rebalanced_epoch) {
       if (standby == nullptr || !standby->is_available() || !standby->has_idle_time() ||
-          changes[standby->index].stream_count >= std::int64_t{kMaxMoveCountPerRelay} ||
+          (is_in_zone(stream, relay) && !is_in_zone(stream, *standby)) ||
           get_utilization(*standby, stream.get_load()) > 1 || !try_hand_over(stream)) {
         continue;  // Moving an older stream instead frees as much.
       }
       changes[standby->index] += stream.get_load();
+      ++move_count;
     }
     changes[relay.index] += -stream.get_load();
-  }
-}
-
-void Rebalancer::drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets,
-                                  std::size_t max_move_count) {
-  for (Candidate& target : targets) {
-    while (moves_.size() < max_move_count && target.can_accept_move()) {
-      AdmittedStream* stream = select_stream(source, *target.relay);
-      if (stream == nullptr || !target.has_capacity(*stream)) {
-        break;
-      }
-      start_move(*stream, target);
-    }
   }
 }
 
@@ -143,8 +129,11 @@ void Rebalancer::return_streams_to_zones(ZoneCandidates& zones, std::size_t max_
     last_scanned_stream_ = id;
     const std::string& zone = stream.assignment.zone();
     const RelayAllocation& source = *stream.relays.primary;
-    if (zone.empty() || zone == source.endpoint.zone() || stream.epoch <= stream.rebalanced_epoch ||
-        stream.candidate != nullptr || !source.is_available() || !zones.contains(zone)) {
+    const bool is_misplaced = is_in_zone(stream, source)
+                                  ? source.ejection.is_ejected() && source.ejection.is_gray()
+                                  : source.is_available();
+    if (zone.empty() || !is_misplaced || stream.epoch <= stream.rebalanced_epoch ||
+        stream.candidate != nullptr || !zones.contains(zone)) {
       continue;
     }
     Candidate* best = nullptr;
@@ -205,7 +194,7 @@ void Rebalancer::finish_moves() {
       continue;
     }
     stream->rebalanced_epoch = 0;
-    if (!stream->relays.primary->is_available()) {
+    if (!stream->relays.primary->is_available() && !stream->relays.primary->ejection.is_ejected()) {
       continue;
     }
     if (has_index(stream->relays.standby, move.target_index)) {
@@ -234,7 +223,8 @@ bool Rebalancer::can_serve(const RelayAllocation& target, const AdmittedStream& 
 
 bool Rebalancer::try_hand_over(AdmittedStream& stream) {
   if (stream.on_standby.confirmed_generation != stream.get_generation() || !stream.on_standby.has_face ||
-      !can_serve(*stream.relays.standby, stream)) {
+      !can_serve(*stream.relays.standby, stream) ||
+      stream.relays.standby->get_utilization(stream.relays.standby->primary_load + stream.get_load()) > 1) {
     return false;
   }
   if (const ViewerLoad viewers = stream.get_viewer_load(); viewers.bytes_per_second > 0) {

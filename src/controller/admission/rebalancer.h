@@ -7,17 +7,16 @@
 
 namespace privacy_relay::controller {
 
-// Moves the streams that a relay sheds to their standbys. It also moves streams to a relay that carries far
-// less than the others of its zone, typically after a restart or an ejection, back into their publishers'
-// zones, and off a gray relay that cannot be ejected. Such a move has three steps: the relay becomes the
-// candidate, then the standby once it has the face, and after it has warmed up the primary hands the stream
-// over.
+// Moves the streams of an ejected relay, and those that a relay sheds, to their standbys. It also moves
+// streams to a healthy relay of their publishers' zone, and to one that carries far less than the others of
+// its zone, typically after a restart. Such a move has three steps: the relay becomes the candidate, then the
+// standby once it has the face, and after it has warmed up the primary hands the stream over.
 class Rebalancer {
  public:
   Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocations& allocations,
              StreamInstaller& installer, const Metrics& metrics);
 
-  // Call it on every tick of the leader. Each round finishes the moves that are due and starts new ones.
+  // Each round finishes the moves that are due and starts new ones.
   void run_round();
   // Returns false, and does nothing, unless the standby can serve the stream and has its face.
   [[nodiscard]] bool try_hand_over(AdmittedStream& stream);
@@ -49,9 +48,7 @@ class Rebalancer {
   using LoadChanges = absl::btree_map<std::uint32_t, StreamLoad>;  // By relay index.
 
   void start_moves();
-  void move_shed_streams(const RelayAllocation& relay, LoadChanges& changes);
-  // Moves streams of `source` as far as each of `targets` keeps its failover reserve.
-  void drain_gray_relay(RelayAllocation& source, std::vector<Candidate>& targets, std::size_t max_move_count);
+  void evacuate_relay(const RelayAllocation& relay, LoadChanges& changes);
   void return_streams_to_zones(ZoneCandidates& zones, std::size_t max_move_count);
   void balance_zone(std::vector<Candidate>& candidates, std::size_t max_move_count);
   void start_move(AdmittedStream& stream, Candidate& target);
@@ -70,7 +67,6 @@ class Rebalancer {
   std::deque<Move> moves_;  // Whose hand-over has not been requested yet.
   // By the index of the target, whose report may not include these viewers yet.
   absl::btree_multimap<std::uint32_t, HandOver> recent_hand_overs_;
-  TimePoint next_round_time_;
   StreamId last_scanned_stream_{};
   prometheus::Counter& move_counter_;
 };

@@ -10,8 +10,7 @@ namespace privacy_relay::controller {
 namespace {
 
 // Absorbs rounding in the sums of rates.
-constexpr double kMinUtilization = 1e-9;
-constexpr double kMaxUtilization = 1 + kMinUtilization;
+constexpr double kMaxUtilization = 1 + 1e-9;
 
 // Identifies the largest failure that takes `primary` and leaves `standby`.
 std::uint32_t get_failure_index(const RelayAllocation& primary, const RelayAllocation& standby) {
@@ -77,8 +76,7 @@ double RelayAllocation::get_utilization(const StreamLoad& load) const {
   const double configured = node->hello.max_frames_per_second();
   const double measured = node->load.frames_per_second_limit();
   return std::max(load.frames_per_second / (measured > 0 ? std::min(configured, measured) : configured),
-                  load.bytes_per_second / node->hello.max_bytes_per_second()) /
-         ejection.get_load_fraction();
+                  load.bytes_per_second / node->hello.max_bytes_per_second());
 }
 
 // Each connects to both relays. Further viewers count as they are reported, so a margin covers the clients
@@ -214,42 +212,6 @@ std::optional<std::string> RelayAllocations::find_connection_shortage(RelayPair 
     }
   }
   return std::nullopt;
-}
-
-bool RelayAllocations::can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const {
-  StreamLoad total_load;
-  for (const auto& [address, relay] : allocations_) {
-    total_load += relay.primary_load;
-  }
-  // Capacities are multiples of the total load.
-  double capacity = 0;
-  absl::btree_map<std::uint32_t, double> domain_capacities;
-  absl::btree_map<std::uint32_t, double> node_capacities;
-  for (const auto& [address, relay] : allocations_) {
-    if (!relay_indexes.contains(relay.index) && relay.is_synchronized() && relay.node->is_live &&
-        (relay.node->can_take_streams() || relay.node->load.is_ejected())) {
-      const double relay_capacity =
-          1 /
-          std::max(relay.get_utilization(total_load) * relay.ejection.get_load_fraction(), kMinUtilization);
-      if (relay.ejection.is_gray()) {
-        // It keeps its streams, but takes no others.
-        capacity += relay.primary_load.frames_per_second / std::max(total_load.frames_per_second, 1.0);
-        continue;
-      }
-      capacity += relay_capacity;
-      domain_capacities[relay.domain_index] += relay_capacity;
-      node_capacities[relay.node_index] += relay_capacity;
-    }
-  }
-  // If one process remains, an ejected relay stays the standby.
-  const auto& failure_capacities = domain_capacities.size() > 1 ? domain_capacities : node_capacities;
-  const double reserve =
-      failure_capacities.size() > 1
-          ? std::max_element(failure_capacities.begin(), failure_capacities.end(),
-                             [](const auto& left, const auto& right) { return left.second < right.second; })
-                ->second
-          : 0;
-  return (capacity - reserve) * kMaxUtilization >= 1;
 }
 
 StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {

@@ -51,6 +51,7 @@ struct RelayAllocation {
   bool has_inventory = false;
   bool was_available = false;
   bool was_stable = false;
+  bool was_gray = false;
   EjectionState ejection;
 
   absl::btree_set<StreamId> streams;            // As primary or standby.
@@ -127,8 +128,6 @@ class RelayAllocations {
   [[nodiscard]] static bool has_capacity(RelayPair pair, const StreamLoad& load);
   // Returns an error that names the limit if a relay of `pair` has no connections left for a new stream.
   [[nodiscard]] static std::optional<std::string> find_connection_shortage(RelayPair pair);
-  // True if the other relays can carry all streams, and still survive the loss of a failure domain.
-  [[nodiscard]] bool can_replace(const absl::btree_set<std::uint32_t>& relay_indexes) const;
   // Estimates how many further streams of `load` has_capacity() would accept.
   [[nodiscard]] StreamRoom estimate_room(const StreamLoad& load) const;
 

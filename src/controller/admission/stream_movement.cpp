@@ -3,6 +3,7 @@
 namespace privacy_relay::controller {
 namespace {
 
+constexpr Duration kRoundPeriod = 250ms;
 constexpr std::size_t kMaxUnusableRelayCount = 32;
 constexpr Duration kMaxUnusableListDuration = 1h;
 // Relays learn the peers' delay again once it has changed by this much.
@@ -18,15 +19,16 @@ StreamMovement::StreamMovement(Runtime& runtime, AdmittedStreams& table, RelayAl
       announce_(std::move(announce)),
       rebalancer_(runtime_, table_, allocations_, installer, metrics),
       outliers_(allocations_, announce_, metrics),
-      outlier_timer_(runtime_, OutlierDetector::kRoundPeriod, [this] {
+      round_timer_(runtime_, kRoundPeriod, [this] {
         if (is_rebuilt_) {
-          outliers_.run_round(runtime_.now());
+          outliers_.run_round(runtime_.now(), kRoundPeriod);
+          rebalancer_.run_round();
         }
       }) {}
 
 void StreamMovement::add_relay(const RelayMember& node) {
   if (node.load.is_ejected()) {
-    allocations_.get_allocation(node.hello.endpoint()).ejection.set_ejected(runtime_.now(), true);
+    allocations_.get_allocation(node.hello.endpoint()).ejection.eject();
   }
 }
 
@@ -73,9 +75,7 @@ void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeReque
     unusable_list_expiries_.emplace(runtime_.now() + stream->unusable_list_duration, id);
   }
   stream->unusable_relay_indexes = std::move(indexes);
-  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_available() &&
-      stream->relays.standby != nullptr && stream->relays.standby->is_available() &&
-      RelayAllocations::has_capacity({stream->relays.standby}, stream->get_load())) {
+  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_synchronized()) {
     std::ignore = rebalancer_.try_hand_over(*stream);  // Otherwise the publisher repeats its request.
   }
 }

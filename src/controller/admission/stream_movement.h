@@ -9,7 +9,7 @@
 
 namespace privacy_relay::controller {
 
-// Moves running streams between relays for one term: ejection, rebalancing, and the publishers' complaints.
+// Moves running streams between relays for one term, in one slow loop and at the request of publishers.
 class StreamMovement {
  public:
   // Sends a LeaderAnnouncement to one relay.
@@ -22,8 +22,6 @@ class StreamMovement {
   void handle_load(const RelayMember& node);
   // Call it once the table holds the relays' inventories.
   void finish_rebuild() { is_rebuilt_ = true; }
-  // Call it on each of the leader's ticks while the pool's capacity is known.
-  void run_round() { rebalancer_.run_round(); }
   // Call it every second.
   void expire_unusable_lists();
   // The next repair replaces a listed standby. A listed primary hands over. `quota` is the creator's.
@@ -47,7 +45,7 @@ class StreamMovement {
   std::set<std::pair<TimePoint, StreamId>> unusable_list_expiries_;
   Rebalancer rebalancer_;
   OutlierDetector outliers_;
-  PeriodicTimer outlier_timer_;
+  PeriodicTimer round_timer_;
 };
 
 }  // namespace privacy_relay::controller

@@ -65,8 +65,6 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
   wire::CanaryDelay result;
   result.set_widespread_microseconds(to_wire_microseconds(std::min(high_sample.delay, kWindow)));
   result.set_p95_microseconds(to_wire_microseconds(std::min(tail_delay, kWindow)));
-  result.set_p25_microseconds(to_wire_microseconds(
-      samples.empty() ? kWindow : std::min(select_sample(samples, samples.size() * 3 / 4).delay, kWindow)));
   result.set_is_spent_in_relay(high_sample.delay > 2 * high_sample.round_trip);
   result.set_has_usable_worker(has_usable_worker);
   return result;

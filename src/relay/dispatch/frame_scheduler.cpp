@@ -101,7 +101,7 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
 
 bool FrameScheduler::has_idle_capacity() const {
   // Without frames the estimate is stale. A shorter wait makes no frame late.
-  return frames_.empty() || context_.pool_wait.get_wait() <= kFrameDeadline / 7;
+  return frames_.empty() || context_.pool_wait.get_wait() <= kFrameDeadline / 4;
 }
 
 void FrameScheduler::schedule_tick(TimePoint now) {

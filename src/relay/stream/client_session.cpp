@@ -197,6 +197,7 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   wire::Pong pong;
   pong.set_is_ready(context_.accepts_moves && (stream == nullptr || stream->has_face()));
   pong.set_has_stream(stream != nullptr && stream->can_open());
+  pong.set_is_gray(context_.stays_gray);
   pong.set_accepts_hedges(accepts_hedges_ && pong.has_stream());
   // A publisher above its rates must not take the delay for a slow relay.
   pong.set_probe_number(has_been_throttled_ ? 0 : ping.probe_number());

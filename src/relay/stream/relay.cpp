@@ -94,7 +94,9 @@ class Relay::Server : private ControllerLinks::Observer {
     });
   }
 
-  [[nodiscard]] bool is_ready() const { return context_.redirect == wire::REDIRECT_NONE; }
+  [[nodiscard]] bool is_ready() const {
+    return context_.redirect == wire::REDIRECT_NONE && !context_.is_ejected;
+  }
   [[nodiscard]] bool has_drain_override() const {
     return faces_->get_overrides().is_relay_drained(options_.endpoint.node_name());
   }
@@ -124,11 +126,7 @@ class Relay::Server : private ControllerLinks::Observer {
   void on_link_message(std::size_t /*controller_index*/, const Message& /*message*/) override {}
 
   void apply_announcement(const wire::LeaderAnnouncement& announcement) {
-    const bool was_ejected = ejection_.is_ejected();
     ejection_.record_announcement(announcement);
-    if (ejection_.is_ejected() && !was_ejected) {
-      update_readiness();  // A throttled relay may not reach its timer in this time slice.
-    }
     overload_guard_.apply_announcement(announcement);
   }
 
@@ -136,7 +134,7 @@ class Relay::Server : private ControllerLinks::Observer {
     const wire::CanaryDelay& delay = *load_.mutable_canary_delay() = dispatcher_->measure_canary_delay();
     ejection_.record_delay(context_.runtime.now(), delay);
     dispatcher_->set_relay_health(ejection_.get_health());
-    const bool is_ejected = ejection_.should_redirect();
+    const bool is_ejected = ejection_.is_ejected() || ejection_.should_redirect();
     // A relay that is proving its health keeps the cause of its ejection.
     if (ejection_.is_gray() || !is_ejected) {
       ejection_gauges_[0]->Set(is_ejected && !delay.is_spent_in_relay() ? 1 : 0);
@@ -170,7 +168,9 @@ class Relay::Server : private ControllerLinks::Observer {
     context_.accepts_moves = drain_redirect == wire::REDIRECT_NONE && !is_readiness_unstable_ &&
                              load_.canary_delay().has_usable_worker() &&
                              !(ejection_.is_ejected() && ejection_.is_gray());
-    if (std::exchange(context_.redirect, redirect) == redirect) {
+    context_.stays_gray = ejection_.stays_gray();
+    const bool was_ejected = std::exchange(context_.is_ejected, ejection_.is_ejected());
+    if (std::exchange(context_.redirect, redirect) == redirect && context_.is_ejected == was_ejected) {
       if (load_.is_readiness_unstable() != is_readiness_unstable_ ||
           ejection_.get_health() > reported_health_ ||
           dispatcher_->get_pool_size().slot_count < (1 - kUrgentSlotLoss) * load_.pool().slot_count()) {
@@ -179,10 +179,10 @@ class Relay::Server : private ControllerLinks::Observer {
       return;
     }
     spdlog::info("relay {} is {}", options_.endpoint.address(),
-                 is_ready()                            ? "ready"
-                 : redirect == wire::REDIRECT_GRACEFUL ? "draining"
-                 : ejection_.should_redirect()         ? "ejected"
-                                                       : "isolated from the cluster");
+                 is_ready()                                           ? "ready"
+                 : redirect == wire::REDIRECT_GRACEFUL                ? "draining"
+                 : context_.is_ejected || ejection_.should_redirect() ? "ejected"
+                                                                      : "isolated from the cluster");
     context_.metrics.readiness.Set(is_ready() ? 1 : 0);
     report_load();
     streams_.update_publishers();

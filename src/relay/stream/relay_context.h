@@ -31,9 +31,11 @@ struct RelayContext {
   RelayMetrics metrics;
   RequestQuotas subscribe_quotas = create_subscribe_quotas(options.config);
 
-  // REDIRECT_NONE if and only if the relay is ready.
+  // For every publisher. The relay is ready if it is REDIRECT_NONE and the relay is not ejected.
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
   bool accepts_moves = false;  // Pong::is_ready.
+  bool is_ejected = false;
+  bool stays_gray = false;
   double reserved_egress_bytes_per_second = 0;
   double reserved_messages_per_second = 0;
   std::uint32_t receiver_count = 0;

@@ -312,7 +312,10 @@ void Stream::update_publisher() {
   wire::PublishUpdate update;
   *update.mutable_placement() = assignment_.placement();
   const bool should_move = is_released_ || is_handing_over_ || faceless_duration_ >= kFaceTimeout;
-  update.set_redirect(should_move && context_.redirect == wire::REDIRECT_NONE ? wire::REDIRECT_GRACEFUL
+  // A gray relay would finish its frames late, and subscribers would delay the following ones for them.
+  const wire::Redirect own_redirect =
+      context_.is_ejected ? wire::REDIRECT_IMMEDIATE : wire::REDIRECT_GRACEFUL;
+  update.set_redirect(should_move && context_.redirect == wire::REDIRECT_NONE ? own_redirect
                                                                               : context_.redirect);
   update.set_is_ended(phase_ == Phase::kEnded);
   update.set_is_end_recorded(phase_ == Phase::kEnded);

@@ -63,6 +63,7 @@ TEST_F(RelayComparatorTest, TimelyFramesCostNoPing) {
 
 TEST_F(RelayComparatorTest, RareStallsAndAnEquallyBadStandbyCauseNoMove) {
   EXPECT_EQ(run_until_move(create_stalls(255ms, 2700ms), create_path(1ms)), 60s);
+  EXPECT_EQ(run_until_move(create_stalls(650ms, 10s), create_path(1ms)), 60s);
   EXPECT_EQ(run_until_move(create_stalls(160ms, 400ms), create_stalls(160ms, 400ms, 200ms)), 60s);
   EXPECT_EQ(run_until_move(create_stalls(160ms, 400ms), create_stalls(160ms, 400ms, 350ms)), 60s);
   EXPECT_EQ(run_until_move(create_path(400ms), create_path(400ms)), 60s);

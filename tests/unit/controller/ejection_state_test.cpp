@@ -5,44 +5,46 @@
 namespace privacy_relay::controller {
 namespace {
 
+constexpr Duration kPeriod = 250ms;
+
 class EjectionStateTest : public testing::Test {
  protected:
-  // Returns the time until the relay is ejected if `is_gray`, or else until it returns.
-  Duration run_until_change(bool is_gray) {
-    const TimePoint start_time = now;
-    for (state.record_judgment(now, is_gray); state.should_be_ejected(now) != is_gray; now += 50ms) {
-      state.record_judgment(now, is_gray);
+  // Returns the time until the relay is ejected if `is_gray`, or else until it returns. At most `timeout`.
+  Duration run_until_change(bool is_gray, Duration timeout = 1h) {
+    Duration duration{};
+    for (; state.is_ejected() != is_gray && duration < timeout; duration += kPeriod) {
+      state.record_judgment(kPeriod, is_gray, false);
     }
-    state.set_ejected(now, is_gray);
-    return now - start_time;
+    return duration;
   }
 
-  void run_healthy_for(Duration duration) { state.record_judgment(now += duration, false); }
+  void run_healthy_for(Duration duration) { state.record_judgment(duration, false, false); }
 
   EjectionState state;
-  TimePoint now{1h};
 };
 
-TEST_F(EjectionStateTest, EachRelapseDoublesTheBackoffAndTheRamp) {
+TEST_F(EjectionStateTest, EachRelapseDoublesTheBackoff) {
   for (const Duration backoff : {2s, 4s, 8s, 16s, 32s, 64s, 64s}) {
-    EXPECT_EQ(run_until_change(true), 100ms);
+    EXPECT_EQ(run_until_change(true), 2s);
     EXPECT_EQ(run_until_change(false), backoff);
-    run_healthy_for(2 * backoff);
-    EXPECT_DOUBLE_EQ(state.get_load_fraction(), 0.5);
+    run_healthy_for(30s);
   }
   run_healthy_for(5min);
-  EXPECT_EQ(state.get_load_fraction(), 1);
   run_until_change(true);
   EXPECT_EQ(run_until_change(false), 2s);
 }
 
-TEST_F(EjectionStateTest, ReturnForLackOfRelaysIsNoRelapse) {
-  for (int count = 0; count < 5; ++count) {
-    run_until_change(true);
-    state.set_ejected(now += 1s, false);
+TEST_F(EjectionStateTest, SeparateStallsEjectNoRelay) {
+  for (int count = 0; count < 20; ++count) {
+    run_until_change(true, 1750ms);
+    ASSERT_FALSE(state.is_ejected());
+    run_healthy_for(2s);
   }
-  run_until_change(true);
-  EXPECT_EQ(run_until_change(false), 2s);
+}
+
+TEST_F(EjectionStateTest, RelayThatIsCutOffIsEjectedAtOnce) {
+  state.record_judgment(kPeriod, false, true);
+  EXPECT_TRUE(state.is_ejected());
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST_F(ZoneTest, GrayRelayIsEjectedOnlyWhileItsZoneHasAHealthyOne) {
     plane.network.run_for(10s);
     set_delay(0, first_delay, is_spent_in_relay);
     set_delay(1, second_delay, is_spent_in_relay);
-    plane.network.run_for(1s);
+    plane.network.run_for(2500ms);
     return std::ranges::count_if(plane.controllers[plane.wait_for_leader()]->list_relays(),
                                  [](const RelaySummary& relay) { return !relay.ejection_reason.empty(); });
   };
