@@ -40,16 +40,17 @@ std::pair<Buffer, Regions> search_scene(Detector& detector, const Buffer& pictur
 // Prints the embedding that enrollment computes, and that of the central face when the square photograph is
 // scaled at random in a scene. Each is null if the product would not use that face.
 void embed_photograph(Detector& detector, const std::string& path, std::mt19937& random) {
-  const Buffer photograph = read_photograph(path);
+  Buffer photograph;
   Json line = {{"enrolled", nullptr}, {"probe", nullptr}};
-  if (photograph.empty()) {  // The decoder drops a damaged file.
-    std::cout << line << '\n';
-    return;
-  }
   try {
+    photograph = read_photograph(path);
     line["enrolled"] = detector.enroll_face(photograph.view());
   } catch (const std::runtime_error& error) {
     line["refusal"] = error.what();
+  }
+  if (photograph.empty()) {  // The file is damaged.
+    std::cout << line << '\n';
+    return;
   }
   const int side = 2 * static_cast<int>(50 + random() % 101);
   const auto [payload, regions] = search_scene(detector, photograph, {100, 20, side, side});
