@@ -29,7 +29,7 @@ class EjectionState {
   void eject() {
     is_ejected_ = true;
     healthy_duration_ = {};
-    backoff_ = std::clamp(2 * backoff_, kMinBackoff, kMaxBackoff);
+    backoff_ = std::clamp(3 * backoff_, kMinBackoff, kMaxBackoff);
   }
 
   [[nodiscard]] bool has_had_no_worker_since(TimePoint time) const { return worker_loss_time_ <= time; }
@@ -44,7 +44,7 @@ class EjectionState {
   bool is_gray_ = false;
   bool is_ejected_ = false;
   Duration healthy_duration_{};
-  Duration backoff_{};  // For how long an ejected relay must be healthy. It doubles with each relapse.
+  Duration backoff_{};  // For how long an ejected relay must be healthy. It triples with each relapse.
   TimePoint worker_loss_time_ = TimePoint::max();
 };
 

@@ -23,8 +23,8 @@ class EjectionStateTest : public testing::Test {
   EjectionState state;
 };
 
-TEST_F(EjectionStateTest, EachRelapseDoublesTheBackoff) {
-  for (const Duration backoff : {2s, 4s, 8s, 16s, 32s, 64s, 64s}) {
+TEST_F(EjectionStateTest, EachRelapseTriplesTheBackoff) {
+  for (const Duration backoff : {2s, 6s, 18s, 54s, 64s, 64s}) {
     EXPECT_EQ(run_until_change(true), 2s);
     EXPECT_EQ(run_until_change(false), backoff);
     run_healthy_for(30s);
