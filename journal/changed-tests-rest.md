@@ -11,3 +11,4 @@
 | `PredecessorTest.WaitsForARelayThatMayHaveAMajority`, now `WaitsForRelaysThatMayExtendTheHorizon` | Two of three relays are silent instead of one, and it waits 600 s instead of 200 s | With one, the wait now [ends by itself](lease-horizon.md) | `NoWriteIsAcknowledgedWhileTwoPredecessorsServeARelay`, with running predecessors |
 | `PredecessorTest.TwoReplacedControllersBothWaitForASilentRelay` | Requires a wait of 180 s instead of 200 s | The same | The same |
 | `test_members_start_with_host_names` | Passes `--bind` with the same host name | [That name may resolve to loopback](own-name-on-loopback.md) | The same test, and `own_name_resolves_to_loopback` |
+| `forget_succeeds_without_leader` | Kills its worker instead of sending SIGTERM | [A drained node is not missing](scale-in-is-healthy.md), so the set-up timed out | The same case |

@@ -23,7 +23,7 @@ def main():
             return cluster.request_http(leader, "GET", "/v1/overview")[1]["missing_nodes"]
 
         time.sleep(2)
-        cluster.terminate_nodes(["worker-2"])
+        cluster.kill_node("worker-2")
         wait_until(list_missing_nodes, 20, "a missing worker")
         if not IS_CONTROL:
             cluster.set_blocked_pairs(create_pairs([leader], [follower]))
