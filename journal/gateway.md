@@ -41,12 +41,15 @@ compresses its canaries only after its first thumbnail. JPEG at quality 85 faile
 | The phone's own timestamps, from a second, short read over SRT | 0.6 to -4.6 ms for RTMPS and 11 to 14 ms for SRT, with a stall of 1 s |
 
 MediaMTX aligns RTSP tracks by their arrival, in both directions. RTMP to the viewers' server kept the timestamps, but that server analyzed the stream for 4 s first, and FFmpeg 5.1
-cannot put Opus in it. HLS uses MPEG-TS segments, because the other variants list the Opus track too.
+cannot put Opus in it. HLS uses fragmented MP4. MPEG-TS segments were meant to leave out the Opus track, but MediaMTX then refuses every HLS viewer of a stream with sound.
 
 ## Surprises
 
 - MediaMTX reads 2 s of an RTMP stream before it asks for authorization, and waits 2 s more after a refusal. So an RTMP phone cannot learn the cause,
   and the first picture comes at the first key frame after those 2 s.
+- A decoder reads whichever connection holds the path. A test made a stalled SRT phone take it while the decoder of a `strangers` connection started, and its scene was shown.
+  Pictures are now discarded until a poll after the first one shows the admitted connection.
+- Replacing a live stream at the authorization let a connection that the server then rejected end it. A successor is now admitted once it sends.
 - The fault `skip_face` parsed the payload as a raw picture, and would have crashed a worker on JPEG.
 - A static libturbojpeg fails Debian's policy check.
 

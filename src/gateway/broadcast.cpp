@@ -122,13 +122,16 @@ void Broadcast::start_media() {
                                           InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
                                                                 bind_to_loop(&Broadcast::handle_input_end)});
     stall_timer_->arm_at(context_.loop.now() + kPictureTimeout);
-    enter_phase(Phase::kLive);
+    enter_phase(Phase::kReading);
   } catch (const std::runtime_error& error) {
     end(error.what());
   }
 }
 
 void Broadcast::publish_frame(PreparedFrame frame) {
+  if (phase_ == Phase::kReading) {
+    enter_phase(Phase::kConfirming);
+  }
   if (phase_ != Phase::kLive) {
     return;
   }
@@ -166,7 +169,7 @@ void Broadcast::handle_output_end(std::string failure) {  // NOLINT(performance-
 }
 
 void Broadcast::handle_stall() {
-  if (phase_ == Phase::kLive) {
+  if (phase_ < Phase::kEnding) {
     end(fmt::format("the decoder has written no picture for {} s", kPictureTimeout / 1s));
   } else if (output_) {
     output_->stop();

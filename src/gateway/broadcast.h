@@ -20,7 +20,9 @@ class Broadcast {
  public:
   enum class Phase : std::uint8_t {
     kAdmitting,
-    kAdmitted,  // A relay has accepted the stream, which waits for start_media().
+    kAdmitted,    // A relay has accepted the stream, which waits for start_media().
+    kReading,     // The decoder has no picture yet.
+    kConfirming,  // Pictures are discarded until confirm_input().
     kLive,
     kEnding,  // The input has ended, or the broadcast has failed or was refused.
     kEnded,   // The destructor does not block.
@@ -34,6 +36,9 @@ class Broadcast {
 
   // Starts the decoder. Requires Phase::kAdmitted, and that the input's URL can be read.
   void start_media();
+  // Declares that the decoder reads the admitted connection, and not another phone with another policy.
+  // Requires Phase::kConfirming.
+  void confirm_input() { enter_phase(Phase::kLive); }
   // Completes the frames in flight, and ends the stream. `failure` is empty for a normal end.
   void end(const std::string& failure);
 

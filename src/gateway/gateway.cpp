@@ -68,6 +68,20 @@ void Gateway::admit_phone(const PhoneRequest& phone, const HttpReply& reply) {
     refuse_phone(phone.creator, *refusal, reply);
     return;
   }
+  const auto is_predecessor = [&](const Session& other) {
+    return other.phone.creator == phone.creator && other.is_active();
+  };
+  if (std::ranges::none_of(sessions_, is_predecessor)) {
+    start_session(phone, reply);
+    return;
+  }
+  // Its admission would end the live stream, although the server may still reject this connection.
+  successors_[phone.connection_id] = {phone, context_.loop.now() + kStartTimeout};
+  poll_timer_->arm_at(context_.loop.now());
+  reply({.body = "{}"});
+}
+
+void Gateway::start_session(const PhoneRequest& phone, const HttpReply& reply) {
   const auto format_url = [&](MediaSide side) {
     return format_codec_url(context_.config.gateway, side, phone.creator, authorizer_.get_secret(side));
   };
@@ -100,6 +114,9 @@ std::optional<std::string> Gateway::find_refusal(CreatorId creator) const {
       creators.insert(session.phone.creator);
     }
   }
+  for (const auto& [id, successor] : successors_) {
+    creators.insert(successor.phone.creator);
+  }
   if (creators.size() > max_stream_count_) {
     return fmt::format("the gateway carries gateway.max_stream_count = {} streams", max_stream_count_);
   }
@@ -120,6 +137,8 @@ void Gateway::handle_phase_change(Session& session) {
     for (const Session& other : sessions_) {
       if (&other != &session && other.phone.creator == session.phone.creator) {
         other.broadcast->end("");
+        // If it has not sent yet, it could still take the path from this one.
+        media_servers_.disconnect_phone({other.phone.connection_id, other.phone.connection_type});
       }
     }
     spdlog::info("admitted {}", name);
@@ -143,6 +162,9 @@ void Gateway::poll_media_servers() {
   if (std::exchange(is_polling_, true)) {
     return;
   }
+  for (Session& session : sessions_) {
+    session.had_picture_before_poll = session.broadcast->get_phase() == Phase::kConfirming;
+  }
   media_servers_.read_state([this](const std::optional<MediaServerState>& state, const std::string& error) {
     is_polling_ = false;
     if (std::exchange(media_error_, error).empty() && !error.empty()) {
@@ -159,12 +181,19 @@ void Gateway::poll_media_servers() {
     const auto is_live = [](const Session& session) {
       return session.broadcast->get_phase() == Phase::kLive;
     };
-    const bool is_steady = state && !on_drained_ && std::ranges::all_of(sessions_, is_live);
+    const bool is_steady =
+        state && !on_drained_ && successors_.empty() && std::ranges::all_of(sessions_, is_live);
     poll_timer_->arm_at(now + (is_steady ? kPollPeriod : kFastPollPeriod));
   });
 }
 
 void Gateway::reconcile_phones(const MediaServerState& state) {
+  for (const auto& [creator, phone] : state.phones) {
+    if (const auto successor = successors_.extract(phone.id); successor && !on_drained_) {
+      start_session(successor.mapped().phone, [](const HttpResponse& /*response*/) {});
+    }
+  }
+  std::erase_if(successors_, [&](const auto& entry) { return context_.loop.now() > entry.second.expiry; });
   std::map<CreatorId, PhoneConnection> orphans = state.phones;
   const TimePoint now = context_.loop.now();
   for (const Session& session : sessions_) {
@@ -173,6 +202,15 @@ void Gateway::reconcile_phones(const MediaServerState& state) {
     const bool is_sending = phone != state.phones.end() && phone->second.id == session.phone.connection_id;
     if (is_sending && session.is_active()) {
       orphans.erase(creator);
+    }
+    // A decoder reads whichever connection has the path. None gets it twice, so one that had it before the
+    // decoder started and after its first picture had it in between.
+    if (session.had_picture_before_poll && session.broadcast->get_phase() == Phase::kConfirming) {
+      if (is_sending) {
+        session.broadcast->confirm_input();
+      } else {
+        session.broadcast->end("the phone has disconnected, or another connection has replaced it");
+      }
     }
     if (session.broadcast->get_phase() != Phase::kAdmitted) {
       continue;

@@ -26,12 +26,20 @@ class Gateway {
     TimePoint start_time;
     HttpReply reply;  // Until the admission is decided.
     std::unique_ptr<Broadcast> broadcast;
+    bool had_picture_before_poll = false;
 
     [[nodiscard]] bool is_active() const { return broadcast->get_phase() < Broadcast::Phase::kEnding; }
   };
 
+  // A permitted connection of a creator who is live here. It is admitted once it sends.
+  struct Successor {
+    PhoneRequest phone;
+    TimePoint expiry;
+  };
+
   void handle_authorization(MediaSide side, const HttpRequest& request, const HttpReply& reply);
   void admit_phone(const PhoneRequest& phone, const HttpReply& reply);
+  void start_session(const PhoneRequest& phone, const HttpReply& reply);
   [[nodiscard]] std::optional<std::string> find_refusal(CreatorId creator) const;
   void refuse_phone(CreatorId creator, const std::string& cause, const HttpReply& reply);
   void handle_phase_change(Session& session);
@@ -50,6 +58,7 @@ class Gateway {
   std::map<CreatorId, TimePoint> viewer_path_expiries_;
   HttpServer authorization_server_;
   std::list<Session> sessions_;
+  std::map<std::string, Successor> successors_;  // By connection ID.
   std::unique_ptr<Timer> poll_timer_;
   bool is_polling_ = false;
   std::function<void()> on_drained_;

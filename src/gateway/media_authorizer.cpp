@@ -72,7 +72,10 @@ MediaAuthorizer::Decision MediaAuthorizer::authorize_request(MediaSide side, std
   if (!is_phone_side) {
     return Permission{};
   }
-  PhoneRequest phone{*creator, read_string(request, "id"), config_.video.policy, protocol != "webrtc"};
+  PhoneRequest phone{*creator, read_string(request, "id"), config_.video.policy, protocol != "webrtc",
+                     protocol == "webrtc" ? "webRTCSession"
+                     : protocol == "srt"  ? "srtConn"
+                                          : "rtmpsConn"};
   if (query["policy"] == "strangers" && phone.policy != MaskingPolicy::kStrangers) {
     return deny(R"(policy=strangers is not permitted, because video.policy is "creator_only")");
   }

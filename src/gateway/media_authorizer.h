@@ -13,6 +13,7 @@ struct PhoneRequest {
   std::string connection_id;  // The media server's.
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
   bool has_common_clock = false;  // Its protocol stamps sound and pictures on one timeline.
+  std::string connection_type;    // That of PhoneConnection.
 };
 
 struct Permission {};

@@ -105,8 +105,8 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       {"hls", !is_phone_side},
       {"hlsEncryption", true},
       {"hlsAddress", get_public_address(config.viewer_hls_port)},
-      // The other variants would also list the Opus track, which many players lack.
-      {"hlsVariant", "mpegts"},
+      // MPEG-TS segments cannot have both AAC and Opus.
+      {"hlsVariant", "fmp4"},
       {"webrtcEncryption", true},
       {"webrtcAddress", webrtc_address},
       {"webrtcLocalUDPAddress", webrtc_address},

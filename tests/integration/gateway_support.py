@@ -85,8 +85,8 @@ class Gateway:
 
     def list_codec_pids(self, command):
         """`command` is gateway-decode or gateway-encode. The oldest process is first."""
-        output = subprocess.check_output(["ps", "--ppid", str(self.node.pid), "-o", "pid=,args=", "--sort",
-                                          "start_time"], text=True)
+        output = subprocess.run(["ps", "--ppid", str(self.node.pid), "--sort=start_time", "-o", "pid=,args="],
+                                stdout=subprocess.PIPE, text=True).stdout  # Without a child it exits with 1.
         return [int(line.split()[0]) for line in output.splitlines() if command in line]
 
 

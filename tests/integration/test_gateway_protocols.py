@@ -1,4 +1,4 @@
-"""The gateway's protocols other than RTMPS and HLS: SRT with H.265 from ffmpeg, and WebRTC with Chromium."""
+"""The gateway's protocols other than RTMPS: SRT with H.265 and HLS with ffmpeg, and WebRTC with Chromium."""
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -28,9 +28,9 @@ def start_gateway(start_cluster, settings):
     return gateway
 
 
-def assert_viewer_gets_creator_and_sound(gateway):
+def assert_viewer_gets_creator_and_sound(gateway, protocol):
     gateway.wait_for_frames(FRAME_RATE)
-    viewer = gateway.start_viewer("viewer.ts")
+    viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(protocol=protocol))
     gateway.wait_for_frames(2 * FRAME_RATE)
     viewer.stop()
     pictures = read_pictures(viewer.path)
@@ -39,12 +39,14 @@ def assert_viewer_gets_creator_and_sound(gateway):
     assert len(read_loud_times(viewer.path)) > 1000
 
 
-def test_srt_carries_h265_only_with_the_passphrase(start_cluster, tmp_path):
+def test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase(start_cluster, tmp_path):
     write_scene_clip(tmp_path / "clip.mp4", "libx265")
     gateway = start_gateway(start_cluster, f'srt_passphrase = "{SRT_PASSPHRASE}"')
-    assert gateway.start_phone(tmp_path / "clip.mp4", gateway.format_srt_url(""), "mpegts").wait(20) != 0
     gateway.start_phone(tmp_path / "clip.mp4", gateway.format_srt_url(), "mpegts")
-    assert_viewer_gets_creator_and_sound(gateway)
+    gateway.wait_for_frames(1)
+    # The server rejects this connection after the gateway has permitted it.
+    assert gateway.start_phone(tmp_path / "clip.mp4", gateway.format_srt_url(""), "mpegts").wait(20) != 0
+    assert_viewer_gets_creator_and_sound(gateway, "hls")
 
 
 def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_path):
@@ -69,7 +71,7 @@ def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_
         Select(browser.find_element(By.ID, "video-codec")).select_by_value("h264/90000")
         browser.find_element(By.ID, "audio-voice").click()  # Noise suppression would remove the tone.
         browser.find_element(By.ID, "publish-button").click()
-        assert_viewer_gets_creator_and_sound(gateway)
+        assert_viewer_gets_creator_and_sound(gateway, "rtmps")
 
         browser.switch_to.new_window()
         browser.get(gateway.format_page_url("viewer"))
