@@ -69,6 +69,9 @@ A recording of 4K H.265 took 3 times its duration on one thread, so recordings u
 depend on when a thread finishes. H.264's error flags race with the output in libav 5.1, so H.264 now also has a sentinel in each block, with concealment off. A packet is checked just before the first
 frame that could refer to it. Without concealment libav flags every frame of several slices, which obscured them all until the flags were ignored.
 
+I had compared the two on one slice with CABAC, and three with CAVLC. An independent model test with four CABAC slices found 6 of 60 damaged files visible instead of 1: a slice that runs into
+the next one leaves no block unwritten. So H.264 keeps concealment and its flags on one thread, and has threads only if its first frame has one slice.
+
 | Seconds for a clip of 2 s, on 4 cores of a loaded machine, one run | One thread | Four |
 | --- | --- | --- |
 | 1080p60 H.264 | 2.4 | 1.6 |
@@ -80,7 +83,7 @@ frame that could refer to it. Without concealment libav flags every frame of sev
 | --- | --- | --- | --- |
 | 02fe6bb | 26 | 0 | 99 |
 | Error flags for H.264, sentinels for H.265 | 21 | 0 | 69 |
-| Sentinels for both (chosen) | 22 | 0 | 69 |
+| Sentinels for both | 22 | 0 | 69 |
 
 SRT's numbers do not say which PID lost data. A gap of one or two datagrams has at most 14 packets, so the video's counter is conclusive, and lost audio obscures nothing.
 A longer gap counts as a loss of video.

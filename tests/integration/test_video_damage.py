@@ -292,6 +292,21 @@ def test_input_that_can_hide_a_loss_is_creator_only(tmp_path, name, options, is_
     assert [picture.is_creator_only for picture in pictures] == [True] * 5
 
 
+def test_overwritten_slice_that_runs_into_the_next_one_is_obscured(tmp_path):
+    """The next slice writes the remaining blocks, so only the decoder's error flags show the damage."""
+    path, damaged_path = tmp_path / "clip.mp4", tmp_path / "damaged.mp4"
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v", 3,
+               *X264, "-bf", 0, "-slices", 4, "-threads", 1, "-x264-params", "cpu-independent=1", path)
+    content, intact_pictures, generator = path.read_bytes(), decode_pictures(path), random.Random(1)
+    start = int(probe_video(path)["packets"][1]["pos"])
+    slice_bytes, visible_count = int.from_bytes(content[start:start + 4], "big"), 0
+    for _ in range(40):
+        offset = start + generator.randrange(20, slice_bytes - 20)
+        damaged_path.write_bytes(content[:offset] + generator.randbytes(16) + content[offset + 16:])
+        visible_count += "!" in classify_pictures(decode_pictures(damaged_path), intact_pictures)
+    assert visible_count <= 2  # Random bytes can end a slice at its last block.
+
+
 def test_file_that_is_trimmed_after_a_key_frame_is_intact(tmp_path):
     write_detailed_clip(tmp_path / "clip.mp4", "h264_reordered")
     run_ffmpeg("-ss", 0.5, "-i", tmp_path / "clip.mp4", "-c", "copy", tmp_path / "trimmed.mp4")

@@ -35,7 +35,11 @@ void visit_sentinels(const AVFrame& frame, const auto& visit) {
 BitstreamChecker::BitstreamChecker(AVCodecContext& decoder) : codec_id_(decoder.codec_id) {
   decoder.opaque = this;
   decoder.get_buffer2 = allocate_frame;
-  decoder.error_concealment = 0;  // It would overwrite the sentinels.
+  // Concealment overwrites the sentinels, but its error flags also show a slice that runs into the next one.
+  // With threads they race with the output.
+  if (codec_id_ != AV_CODEC_ID_H264 || decoder.thread_count > 1) {
+    decoder.error_concealment = 0;
+  }
   // The synthesis of film grain would allocate a second frame.
   decoder.export_side_data |= AV_CODEC_EXPORT_DATA_FILM_GRAIN;
 }
@@ -59,6 +63,7 @@ int BitstreamChecker::allocate_frame(AVCodecContext* decoder, AVFrame* frame, in
   }
   visit_sentinels(*frame,
                   [](std::uint8_t* block) { std::memcpy(block, kSentinel.data(), kSentinel.size()); });
+  allocations.decoder_frame = decoder->error_concealment != 0 ? frame : nullptr;
   av_frame_unref(allocations.frame.get());
   return av_frame_ref(allocations.frame.get(), frame);
 }
@@ -87,6 +92,9 @@ BitstreamChecker::DecodingResult BitstreamChecker::check_decoding(std::int64_t p
   // The decoder allocates a substitute for each reference that the frame numbers of H.264 or the reference
   // picture set of H.265 name, and that it lacks.
   DecodingResult result{.follows_loss = allocations.mapped().count > 1};
+  // The output has the same flags, but only after the B-frames that refer to this frame.
+  const AVFrame* decoder_frame = allocations.mapped().decoder_frame;
+  result.is_incomplete = decoder_frame != nullptr && decoder_frame->decode_error_flags != 0;
   visit_sentinels(*allocations.mapped().frame, [&](const std::uint8_t* block) {
     result.is_incomplete |= std::memcmp(block, kSentinel.data(), kSentinel.size()) == 0;
   });

@@ -24,7 +24,7 @@ class BitstreamChecker {
     bool is_incomplete = false;
   };
 
-  // Replaces the frame allocator of `decoder`, which must not be open yet.
+  // Replaces the frame allocator of `decoder`, which must have its thread count, and not be open yet.
   explicit BitstreamChecker(AVCodecContext& decoder);
   BitstreamChecker(const BitstreamChecker&) = delete;
   BitstreamChecker& operator=(const BitstreamChecker&) = delete;
@@ -39,6 +39,8 @@ class BitstreamChecker {
   struct Allocations {
     int count = 0;
     LibavFrame frame{av_frame_alloc()};  // The packet's own.
+    // With concealment, the same in the decoder's picture buffer, which lives as long as the decoder.
+    const AVFrame* decoder_frame = nullptr;
   };
 
   static int allocate_frame(AVCodecContext* decoder, AVFrame* frame, int flags);

@@ -32,9 +32,16 @@ CodecContext create_decoder(const AVStream& stream) {
 VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool may_delay_frames)
     : decoder_(create_decoder(stream)), orientation_(stream, first_packet) {
   if (has_nal_units(decoder_->codec_id)) {
-    checker_.emplace(*decoder_);
+    const std::size_t prefix_bytes =
+        get_length_prefix_bytes(decoder_->codec_id, ByteView(decoder_->extradata, decoder_->extradata_size));
+    const auto units =
+        split_nal_units(decoder_->codec_id, ByteView(first_packet.data, first_packet.size), prefix_bytes);
+    // See the constructor of BitstreamChecker.
+    const bool needs_error_flags =
+        decoder_->codec_id == AV_CODEC_ID_H264 && std::ranges::count(units, true, &NalUnit::is_slice) > 1;
     decoder_->thread_type = FF_THREAD_FRAME;
-    decoder_->thread_count = may_delay_frames ? kThreadCount : 1;
+    decoder_->thread_count = may_delay_frames && !needs_error_flags ? kThreadCount : 1;
+    checker_.emplace(*decoder_);
   } else {
     // With H.264 and H.265 it would also refuse invalid metadata, which some cameras put into every frame.
     decoder_->err_recognition |= AV_EF_EXPLODE;

@@ -20,8 +20,8 @@ class VideoDecoder {
  public:
   using FrameHandler = std::function<void(const DecodedFrame&)>;
 
-  // With `may_delay_frames`, H.264 and H.265 use several threads, which delays each frame by a few packets.
-  // Throws std::runtime_error if libav cannot decode the codec.
+  // With `may_delay_frames`, H.265 and H.264 of one slice use several threads, which delays each frame by a
+  // few packets. Throws std::runtime_error if libav cannot decode the codec.
   VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool may_delay_frames);
 
   // `packet` has the flags of Demuxer::read_packet(). An empty one flushes the decoder.
