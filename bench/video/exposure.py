@@ -109,7 +109,7 @@ def measure_exposure(clip_path: Path, recording_path: Path, scene: str, frame_ra
 def measure_viewer_exposure(clip_path: Path, recording_path: Path, scene: str, frame_rate: int) -> Exposure:
     """The recording may start anywhere, so each of its frames is judged against the most similar one."""
     sources = list(read_luma_frames(clip_path))
-    reduced_sources = numpy.array([source.reduce(8) for source in sources], float)
+    reduced_sources = numpy.array([numpy.asarray(source.reduce(8)) for source in sources], float)
 
     def find_source(output: Image.Image) -> tuple[int, Image.Image, Image.Image]:
         index = int(numpy.abs(reduced_sources - numpy.asarray(output.reduce(8))).sum(axis=(1, 2)).argmin())
