@@ -18,7 +18,8 @@
 ## Method
 
 The SHA-256 of a name splits LFW's people into two halves. Everything in the next section is from the tuning half: 5,701 enrolled photographs, 6,912 probes, 39 million false pairs. Of the other half,
-only its 30 closest pairs of names were seen before the distances were fixed, to list the mislabelled ones. Its rates were then computed, and nothing was changed afterwards.
+only its 30 closest pairs of names were seen before the distances were fixed, to list the mislabelled ones. Its rates were then computed, and no threshold was changed afterwards.
+That run used bf16, and had 86.0% and 96.6% (people weighted equally; one and three photographs) at 1 false match in 740,000 and 660,000. The manual has a second run of the final code, in f32.
 
 ## What each change gained
 
