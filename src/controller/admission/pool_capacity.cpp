@@ -131,11 +131,16 @@ double PoolCapacity::get_total() const {
 // spare capacity must clear that much work within the time that the deadline leaves after a slow attempt.
 double PoolCapacity::get_usable_total() const {
   const auto [slot_seconds, network_seconds, variance] = means_;
+  if (!is_measured()) {
+    return 0;
+  }
   // A longer tail is that of stalled hosts or a few slow workers, which hedges avoid.
   const double slack_seconds = to_seconds(kFrameDeadline) - network_seconds - slot_seconds -
                                std::min(3 * std::sqrt(std::max(variance, 0.0)), slot_seconds);
   const double step_seconds = slot_seconds * worker_count_ / std::max(slot_count_, 1.0);
-  const double utilization = slack_seconds > 0 ? 1 - (step_seconds + network_seconds) / slack_seconds : 0;
+  // A relay's view of the queues is useless only once it is about two slot times old.
+  const double delay_seconds = network_seconds * std::min(network_seconds / (2 * slot_seconds), 1.0);
+  const double utilization = slack_seconds > 0 ? 1 - (step_seconds + delay_seconds) / slack_seconds : 0;
   return get_total() * std::clamp(utilization, kMinUtilization, kMaxUtilization);
 }
 

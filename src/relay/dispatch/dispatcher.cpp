@@ -51,9 +51,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 
   [[nodiscard]] double get_pool_capacity() const override { return pool_.compute_capacity(); }
 
-  [[nodiscard]] PoolLoad take_pool_load() override {
-    return pool_.get_meter().take_load(pool_.get_quorum_size() > 1);
-  }
+  [[nodiscard]] PoolLoad take_pool_load() override { return pool_.take_load(); }
 
   void fill_pool_report(wire::PoolReport& report) override { pool_.fill_report(report); }
 

@@ -21,6 +21,7 @@ struct PoolLoad {
   double wait_seconds = 0;  // For a slot or the worker's event loop.
   double slot_seconds = 0;
   double busy_slot_seconds = 0;
+  double usable_fraction = 1;  // No sum: the share of the healthy workers' slots that accepts frames now.
 
   [[nodiscard]] double get_utilization() const {
     return slot_seconds > 0 ? busy_slot_seconds / slot_seconds : 0;

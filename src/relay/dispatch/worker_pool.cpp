@@ -138,6 +138,20 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
 }
 
+PoolLoad WorkerPool::take_load() {
+  const TimePoint now = link_context_.runtime.now();
+  double healthy_slot_count = 0;
+  double usable_slot_count = 0;
+  for (const auto& [incarnation, member] : members_) {
+    const double slot_count = member.state == State::kHealthy ? member.link->get_slot_count() : 0;
+    healthy_slot_count += slot_count;
+    usable_slot_count += member.link->accepts_frames(now) ? slot_count : 0;
+  }
+  PoolLoad load = meter_.take_load(quorum_size_ > 1);
+  load.usable_fraction = usable_slot_count / std::max(healthy_slot_count, 1.0);
+  return load;
+}
+
 double WorkerPool::compute_capacity() const {
   if (is_in_outage(link_context_.runtime.now())) {
     return 0;

@@ -54,6 +54,7 @@ class WorkerPool {
   // The healthy members, plus the workers outside the subset at the members' rate of health.
   [[nodiscard]] PoolSize get_pool_size() const { return pool_size_; }
 
+  [[nodiscard]] PoolLoad take_load();
   // See Dispatcher::get_pool_capacity().
   [[nodiscard]] double compute_capacity() const;
 

@@ -36,7 +36,7 @@ void LoadShedder::record_sample(const Sample& sample) {
   // The offered work is served or queued. A queue also grows in a stall, so it counts only in a shortage.
   const double load = is_shedding_ ? std::min(sample.get_pressure() / target_pressure, 1.0) *
                                          (1 + std::clamp(queue_growth, -kMaxShortfall, kMaxShortfall))
-                                   : sample.utilization;
+                                   : sample.utilization * sample.usable_fraction;
   // A step of kept_share may have shed only other relays' streams, so a full resource continues from the
   // share.
   const double share = load >= 1 ? std::max(sample.kept_share, get_share()) : sample.kept_share;

@@ -25,6 +25,8 @@ class LoadShedder {
     Duration wait{};        // The mean wait for the resource.
     double kept_share = 1;  // It is below get_share() if the next stream did not fit.
     FrameCounts frames;
+    // The share of the capacity that `utilization` covers. Silent workers count as lost only later.
+    double usable_fraction = 1;
 
     // A wait shows that the resource is full, also if `utilization` misses the bottleneck.
     [[nodiscard]] double get_pressure() const;

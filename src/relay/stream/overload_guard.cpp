@@ -40,6 +40,7 @@ void OverloadGuard::sweep(TimePoint now) {
                            loop_cutoff_.kept_share, frames};
   LoadShedder::Sample pool{elapsed, pool_load.get_utilization(), pool_load.get_mean_wait(),
                            pool_cutoff_.kept_share, frames};
+  pool.usable_fraction = pool_load.usable_fraction;
   // Only the bottleneck is charged with the black frames.
   (loop.get_pressure() > pool.get_pressure() ? pool : loop).frames.missed = 0;
   loop_.record_sample(loop);

@@ -103,6 +103,15 @@ TEST_F(LoadShedderTest, CountedLossWithinTheErrorOfTheDemandIsShedOnlyOnceFrames
   EXPECT_TRUE(shedder.is_shedding());
 }
 
+TEST_F(LoadShedderTest, LoadThatSilentWorkersLeftToTheOthersIsNotCountedTwice) {
+  run_queue(1 / 0.54, 2s);
+  for (int index = 0; index < 5; ++index) {
+    shedder.record_sample({100ms, 0.9, 20ms, 1, {600, 0, 0}, /*usable_fraction=*/2.0 / 3});
+  }
+  shedder.record_capacity(2.0 / 3);
+  EXPECT_FALSE(shedder.is_shedding());
+}
+
 TEST_F(LoadShedderTest, StreamThatWouldNotFitIsNotRestored) {
   stream_count = 2;
   run_queue(0.8, 5s);
