@@ -19,7 +19,7 @@ constexpr double kMaxShortfall = 0.5;
 constexpr double kDemandError = 0.2;
 
 double get_wait_pressure(Duration wait) {
-  return to_seconds(wait) / to_seconds(kFrameDeadline / 2);
+  return to_seconds(wait) / to_seconds(kFrameDeadline);
 }
 
 }  // namespace
