@@ -13,6 +13,8 @@ namespace privacy_relay {
 // carries the middle of the load's percent i, counted from the oldest stream.
 class LoadPercentiles {
  public:
+  static constexpr std::size_t kCount = 100;
+
   struct Cutoff {
     StreamId first_shed_id{UINT64_MAX};
     double kept_share = 1;
@@ -26,7 +28,6 @@ class LoadPercentiles {
   // `streams` maps ascending StreamIds to the argument of `get_rate`, which returns frames per second.
   template <typename Streams, typename GetRate>
   [[nodiscard]] static LoadPercentiles compute(const Streams& streams, GetRate get_rate) {
-    constexpr double kCount = 100;
     double total_rate = 0;
     for (const auto& [id, stream] : streams) {
       total_rate += get_rate(stream);
@@ -67,6 +68,12 @@ class LoadPercentiles {
         stream_ids_[0] + 1);
     return {StreamId{id},
             static_cast<double>(std::ranges::lower_bound(stream_ids_, id) - stream_ids_.begin()) / count};
+  }
+
+  // The mean share of the streams that have a percentile.
+  [[nodiscard]] double compute_step() const {
+    std::vector<std::uint64_t> ids = stream_ids_;
+    return 1 / std::max(static_cast<double>(std::ranges::unique(ids).begin() - ids.begin()), 1.0);
   }
 
   [[nodiscard]] const std::vector<std::uint64_t>& get_stream_ids() const { return stream_ids_; }

@@ -110,7 +110,10 @@ void Leader::on_tick() {
     }
   }
   installer_.expire_waiters(runtime_.now());
-  if (pool_.update_median_share()) {
+  // In a small cluster one new stream changes the percentiles much, and computing them costs little.
+  const bool has_new_percentiles =
+      table_.get_streams().size() < LoadPercentiles::kCount && pool_.update_percentiles();
+  if (pool_.update_median_share() || has_new_percentiles) {
     announce_to_all();
   }
 }

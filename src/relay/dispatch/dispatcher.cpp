@@ -46,12 +46,19 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     pool_.set_excluded_workers(std::move(worker_names));
   }
 
-  [[nodiscard]] bool has_idle_capacity() const override { return scheduler_.has_idle_capacity(); }
+  [[nodiscard]] bool has_idle_capacity() const override {
+    // In a stall of the workers no result reports a wait, but their attempts become overdue.
+    return scheduler_.has_idle_capacity() && 2 * pool_.compute_usable_fraction() > 1;
+  }
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 
   [[nodiscard]] double get_pool_capacity() const override { return pool_.compute_capacity(); }
 
-  [[nodiscard]] PoolLoad take_pool_load() override { return pool_.take_load(); }
+  [[nodiscard]] PoolLoad take_pool_load() override {
+    PoolLoad load = pool_.get_meter().take_load(pool_.get_quorum_size() > 1);
+    load.usable_fraction = pool_.compute_usable_fraction();
+    return load;
+  }
 
   void fill_pool_report(wire::PoolReport& report) override { pool_.fill_report(report); }
 

@@ -138,7 +138,7 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
 }
 
-PoolLoad WorkerPool::take_load() {
+double WorkerPool::compute_usable_fraction() const {
   const TimePoint now = link_context_.runtime.now();
   double healthy_slot_count = 0;
   double usable_slot_count = 0;
@@ -147,9 +147,7 @@ PoolLoad WorkerPool::take_load() {
     healthy_slot_count += slot_count;
     usable_slot_count += member.link->accepts_frames(now) ? slot_count : 0;
   }
-  PoolLoad load = meter_.take_load(quorum_size_ > 1);
-  load.usable_fraction = usable_slot_count / std::max(healthy_slot_count, 1.0);
-  return load;
+  return usable_slot_count / std::max(healthy_slot_count, 1.0);
 }
 
 double WorkerPool::compute_capacity() const {

@@ -54,7 +54,8 @@ class WorkerPool {
   // The healthy members, plus the workers outside the subset at the members' rate of health.
   [[nodiscard]] PoolSize get_pool_size() const { return pool_size_; }
 
-  [[nodiscard]] PoolLoad take_load();
+  // See PoolLoad.
+  [[nodiscard]] double compute_usable_fraction() const;
   // See Dispatcher::get_pool_capacity().
   [[nodiscard]] double compute_capacity() const;
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
 #include <utility>
 
 #include "protocol/pool_parameters.h"
@@ -86,14 +85,16 @@ void OverloadGuard::shed_streams() {
   };
   const auto own_percentiles = LoadPercentiles::compute(streams_.get_streams(), get_rate);
   loop_cutoff_ = own_percentiles.find_cutoff(loop_.get_share(), loop_cutoff_);
-  // Relays that nearly agree use one cutoff. An outdated median does little harm, so it needs no expiry.
+  const LoadPercentiles& percentiles =
+      cluster_percentiles_.get_stream_ids().empty() ? own_percentiles : cluster_percentiles_;
+  // Relays that nearly agree use one cutoff. A relay that alone counted on the next stream would mistake the
+  // unchanged load for room for a further one. An outdated median does little harm, so it needs no expiry.
   double pool_share = pool_.get_share();
-  if (pool_share < 1 && median_pool_share_ > 0 &&
-      std::abs(pool_share - median_pool_share_) < kShareTolerance) {
+  if (pool_share < 1 && median_pool_share_ > 0 && pool_share > median_pool_share_ - kShareTolerance &&
+      pool_share < median_pool_share_ + kShareTolerance + percentiles.compute_step()) {
     pool_share = median_pool_share_;
   }
-  pool_cutoff_ = (cluster_percentiles_.get_stream_ids().empty() ? own_percentiles : cluster_percentiles_)
-                     .find_cutoff(pool_share, pool_cutoff_);
+  pool_cutoff_ = percentiles.find_cutoff(pool_share, pool_cutoff_);
   rates_ = {};
   for (auto& [id, stream] : streams_.get_streams()) {
     const bool is_shed = id >= std::min(loop_cutoff_.first_shed_id, pool_cutoff_.first_shed_id);
