@@ -13,6 +13,7 @@ namespace privacy_relay::dispatch {
 struct PoolSize {
   std::uint32_t worker_count = 0;
   std::uint32_t slot_count = 0;
+  bool is_exact = false;  // The subset is the whole pool.
 };
 
 // Sums over results.

@@ -39,7 +39,8 @@ class PoolSample {
       return static_cast<std::uint32_t>(std::llround(fraction * static_cast<double>(count)));
     };
     return {healthy_.worker_count + scale(directory.get_candidates().size() - offered_.worker_count),
-            healthy_.slot_count + scale(directory.get_slot_count() - offered_.slot_count)};
+            healthy_.slot_count + scale(directory.get_slot_count() - offered_.slot_count),
+            directory.get_candidates().size() == offered_.worker_count};
   }
 
  private:

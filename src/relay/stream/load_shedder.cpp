@@ -42,6 +42,7 @@ void LoadShedder::record_sample(const Sample& sample) {
   const double share = load >= 1 ? std::max(sample.kept_share, get_share()) : sample.kept_share;
   demand_ = std::lerp(demand_, load * capacity_ / share, kSampleWeight);
   mean_capacity_ = std::lerp(mean_capacity_, capacity_, 1.0 / kIntervalSampleCount);
+  evidence_sample_count_ = std::max(evidence_sample_count_ - 1, 0);
   if (const double shortfall = measure_shortfall(sample); shortfall > 0) {
     is_shedding_ = true;
     demand_ = std::max(demand_, capacity_ / (sample.kept_share * (1 - shortfall)));
@@ -62,6 +63,7 @@ double LoadShedder::measure_shortfall(const Sample& sample) {
   }
   ++backlog_.sample_count;
   backlog_.missed_sample_count += static_cast<double>(frames.missed) / static_cast<double>(frames.total);
+  evidence_sample_count_ = frames.missed > 0 ? kIntervalSampleCount : evidence_sample_count_;
   if (backlog_.sample_count < kIntervalSampleCount && backlog_.missed_sample_count < kMaxMissedSampleCount) {
     return 0;
   }
@@ -69,16 +71,27 @@ double LoadShedder::measure_shortfall(const Sample& sample) {
   return std::min(backlog.missed_sample_count / backlog.sample_count, kMaxShortfall);
 }
 
-void LoadShedder::record_capacity(double capacity) {
+void LoadShedder::record_capacity(double capacity, bool is_exact) {
   if (capacity <= 0) {
     return;  // Shedding saves no frame.
   }
   capacity_ = capacity;
   const double load = demand_ / capacity_;
   const bool has_loss = capacity_ < (1 - kDemandError / 2) * mean_capacity_;
-  if (!is_shedding_ && load > 1 && has_loss && load + get_wait_pressure(wait_) > 1 + kDemandError) {
+  if (is_shedding_ || load <= 1 || !has_loss) {
+    return;
+  }
+  evidence_sample_count_ = kIntervalSampleCount;
+  if (load + get_wait_pressure(wait_) > 1 + (is_exact ? kDemandError / 4 : kDemandError)) {
     is_shedding_ = true;
     demand_ *= 1 + kDemandError;
+  }
+}
+
+void LoadShedder::record_peer_share(double share) {
+  if (!is_shedding_ && evidence_sample_count_ > 0 && share > 0) {
+    is_shedding_ = true;
+    demand_ = capacity_ / share;
   }
 }
 

@@ -36,8 +36,12 @@ class LoadShedder {
   explicit LoadShedder(bool is_shared) : is_shared_(is_shared) {}
 
   void record_sample(const Sample& sample);
-  // `capacity` is in any unit that is proportional to frames per second.
-  void record_capacity(double capacity);
+  // `capacity` is in any unit that is proportional to frames per second. Unless it `is_exact`, it is
+  // extrapolated from a sample.
+  void record_capacity(double capacity, bool is_exact = false);
+  // Another shedder of the resource keeps `share`. That may have cleared the queue before this one began, so
+  // it follows if it has seen the shortage too.
+  void record_peer_share(double share);
 
   // 1 while nothing needs to be shed.
   [[nodiscard]] double get_share() const;
@@ -63,7 +67,8 @@ class LoadShedder {
   double demand_ = 0;  // The capacity that the whole offered load needs, as a moving average.
   Duration wait_{};
   bool is_shedding_ = false;
-  int unshed_sample_count_ = 0;  // For how long get_share() has been 1.
+  int unshed_sample_count_ = 0;    // For how long get_share() has been 1.
+  int evidence_sample_count_ = 0;  // Counts down from the last sign of a shortage.
   bool has_backlog_ = false;
   Backlog backlog_;
 };

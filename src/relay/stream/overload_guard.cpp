@@ -61,7 +61,8 @@ void OverloadGuard::sweep(TimePoint now) {
 
 void OverloadGuard::check_pool_capacity() {
   const double previous_share = pool_.get_share();
-  pool_.record_capacity(context_.dispatcher.get_pool_capacity());
+  pool_.record_capacity(context_.dispatcher.get_pool_capacity(),
+                        context_.dispatcher.get_pool_size().is_exact);
   if (pool_.get_share() != previous_share) {
     shed_streams();
   }
@@ -72,6 +73,7 @@ void OverloadGuard::apply_announcement(const wire::LeaderAnnouncement& announcem
     cluster_percentiles_ = LoadPercentiles({stream_ids.begin(), stream_ids.end()});
   }
   median_pool_share_ = announcement.median_pool_share();
+  pool_.record_peer_share(median_pool_share_);
   shed_streams();
 }
 

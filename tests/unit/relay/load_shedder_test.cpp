@@ -98,9 +98,25 @@ TEST_F(LoadShedderTest, CountedLossWithinTheErrorOfTheDemandIsShedOnlyOnceFrames
   run_queue(1 / 0.85, 2s);
   shedder.record_capacity(0.8);
   EXPECT_FALSE(shedder.is_shedding());
-  run_queue(0.8 / 0.85, 200ms);
+  wait_seconds = 0.03;
+  run_queue(0.8 / 0.85, 100ms);
   shedder.record_capacity(0.8);
   EXPECT_TRUE(shedder.is_shedding());
+}
+
+TEST_F(LoadShedderTest, SmallLossIsShedAtOnceIfItIsExact) {
+  run_queue(1 / 0.85, 2s);
+  shedder.record_capacity(0.8, /*is_exact=*/true);
+  EXPECT_TRUE(shedder.is_shedding());
+}
+
+TEST_F(LoadShedderTest, FollowsAPeerOnlyIntoAShortageThatItHasSeen) {
+  run_queue(1 / 0.85, 2s);
+  shedder.record_peer_share(0.9);
+  EXPECT_EQ(shedder.get_share(), 1);
+  shedder.record_capacity(0.8);
+  shedder.record_peer_share(0.9);
+  EXPECT_NEAR(shedder.get_share(), 0.9, 1e-6);
 }
 
 TEST_F(LoadShedderTest, LoadThatSilentWorkersLeftToTheOthersIsNotCountedTwice) {
