@@ -81,11 +81,6 @@ TEST(AdmissionScenario, RaisedQuorumRefusesNewStreams) {
   ScenarioOptions options;
   options.config.transforms = {kOpaqueV1Path};
   const nlohmann::json report = bench::create_report(scenario, ScenarioRun(scenario, options).run_scenario());
-  // An expected failure: it is skipped while the bug shows.
-  if (report.at("admitted_streams") > scenario.stream_groups.at(0).count &&
-      report.at("refused_streams") > 0) {
-    GTEST_SKIP() << "known issue: " << report.at("admitted_streams") << " streams are admitted";
-  }
   EXPECT_EQ(report.at("admitted_streams"), scenario.stream_groups.at(0).count)
       << bench::format_summary(report);
 }
