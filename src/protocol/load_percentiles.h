@@ -73,7 +73,7 @@ class LoadPercentiles {
   // The mean share of the streams that have a percentile.
   [[nodiscard]] double compute_step() const {
     std::vector<std::uint64_t> ids = stream_ids_;
-    return 1 / std::max(static_cast<double>(std::ranges::unique(ids).begin() - ids.begin()), 1.0);
+    return 1 / std::max(static_cast<double>(std::unique(ids.begin(), ids.end()) - ids.begin()), 1.0);
   }
 
   [[nodiscard]] const std::vector<std::uint64_t>& get_stream_ids() const { return stream_ids_; }
