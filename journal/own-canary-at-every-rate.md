@@ -24,6 +24,16 @@ quiet relays it had been one dispatch short.
 I had expected only that third. There is a second cost: a wrong canary quarantines its worker, while a wrong frame only suspends it. With
 faults in 0.1% of all results, `raised_quorum.toml` at its old load shed 45 of 76 streams. I did not separate the quarantines' share of that from the quorum's.
 
+`witness-leaks`, at 3,000 frames/s with 10 million frames for each rate, had no leak before or after:
+
+| Skip rate | Blanks per million, before and after | Calculated leaks per hour with an onset every 67 s, before and after |
+| --- | --- | --- |
+| 0.01% | 0 and 0 | 0.93 and 0.65 |
+| 0.1% | 3.4 and 1.3 | 2.4 and 1.4 |
+| 1% | 14,031 and 44,498 | 3.9 and 2.6 |
+
+So a fault rate of 1% now blanks three times as many frames. I did not trace why.
+
 | Option, not built | Why not |
 | --- | --- |
 | One canary serves every earlier frame on its worker | It saves only where a relay sends one worker several frames within a hold. A canary that comes later also misses a fault that ends in between. |
