@@ -9,13 +9,9 @@
 | `GrayRelayTest` | The publishers do not hedge | They assert what protects such clients |
 | `test_audit_log_matches_the_output_across_relay_threads_and_a_drain` | Counts only the records without `is_hedged`, and an output may match either record of its frame | A stall of the host can cause a hedge |
 | `audit_misses_failover_to_earlier_relay` | The publisher does not hedge | Its set-up needs black frames after a failover |
-| `EjectionStateTest` | Rewritten | The load ramp and the return for lack of relays are deleted, and the confirmation is 2 s instead of 100 ms. The growing backoff is still asserted; `BandwidthLimitTest` asserts the cost of relapses, unchanged. |
+| `EjectionStateTest` | Rewritten | The load ramp and the return for lack of relays are deleted, and the confirmation is up to 2 s instead of 100 ms. The growing backoff is still asserted; `BandwidthLimitTest` asserts the cost of relapses, unchanged. |
 | `ZoneTest.GrayRelayIsEjectedOnlyWhileItsZoneHasAHealthyOne` | Waits 2.5 s instead of 1 s | The confirmation |
-| `StreamsLeaveBothOfTheirRelaysIfThoseStall` | Asserts that streams leave within 3 s of the first stall, instead of 0.6 s of blanks | Clients that do not hedge now lose more: 0.645 s. `HedgingStreamsLoseAlmostNothingIfTwoRelaysStall` allows 0.2 s. |
-| `GrayLinkTest.RelayIsEjectedWithinTwoSeconds...` | Streams have left within 3 s, instead of an ejection within 2 s. The limit on blanks is unchanged. With 40% loss that takes 3.1 s, so that case is an expected failure. | The confirmation. `HedgingStreamsLoseLittle` is new. |
-| `PacketLossEjectsTheRelayWithinTwoSeconds`, an expected failure | 3 s | The confirmation |
 | `RecoveredRelayGetsItsShareBackInSteps` | No longer asserts that the return takes 4 s | The ramp is deleted |
 | `NoMoreRelaysAreEjectedThanTheRestCanReplace`, `StreamsLeaveARelayThatCannotBeEjectedAsFarAsTheReserveAllows` | Replaced by `StreamsLeaveGrayRelaysAsFarAsTheOthersHaveCapacity` | The limit on ejections is deleted, and streams that lose frames may use the reserve. No relay exceeds its capacity, and no stream is shed. |
 | `StreamsLeaveTheOnlyRelayOfTheirZoneIfItStallsWithoutItsClients`, an expected failure | Now a passing test, with hedging publishers | Publishers that do not hedge still stay |
-| `LossThatDelaysFewCanariesEjectsTheRelayLater` | Its limit of 5 s is an expected failure | The confirmation makes it 5.6 s with 20% loss. It is a regression for clients that do not hedge, and a known issue. |
 | `RaisedQuorumRefusesNewStreams` | An expected failure if some of the second group are admitted | An open bug of admission, which any change of timing can expose: 3 of the seeds 1 to 6 show it before the slow ejection, and 2 after it, as does the test's own seed now. |

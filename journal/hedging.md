@@ -29,6 +29,8 @@ The cost in CPU time was not measured by itself.
 
 **The leader confirms a gray relay for 2 s**, because one stall keeps a relay gray for 1.5 s. It then hands streams over from the loop that already moved shed streams.
 That deleted the limit on ejections, the drain of a gray relay that could not be ejected, the load ramp, the 50 ms loop, and the zone's exception for a relay that is always late.
+Two seconds alone were too slow for clients that do not hedge: 3.1 s with 40% loss and 5.6 s with 20%. So late canaries in both the oldest and the newest third of the window confirm at once.
+That is as specific, because two stalls within 1.5 s already kept a relay gray for 2 s, and it restored the earlier limits of those tests.
 Without the ramp, a relay that is gray only under load relapsed five times in a minute instead of at most four, so each relapse triples its backoff instead of doubling it.
 
 ## What each step gained

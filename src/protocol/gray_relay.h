@@ -44,11 +44,16 @@ enum class RelayHealth : std::uint8_t {
                                                                           : RelayHealth::kHealthy;
 }
 
+[[nodiscard]] inline bool is_recurring(const wire::CanaryDelay& delay, Duration peer_delay) {
+  return delay.recurring_microseconds() * 1us > get_gray_threshold(peer_delay);
+}
+
 // Confirms that a relay stays gray. A single stall makes it gray for about 1.5 s, and costs no later frame.
 class GrayTimer {
  public:
-  void record_period(Duration period, bool is_gray) {
-    duration_ = std::clamp(duration_ + (is_gray ? period : -period), Duration{}, kConfirmation);
+  void record_period(Duration period, bool is_gray, bool is_recurring) {
+    const Duration gain = is_recurring ? kConfirmation : period;
+    duration_ = std::clamp(duration_ + (is_gray ? gain : -period), Duration{}, kConfirmation);
   }
   [[nodiscard]] bool is_confirmed() const { return duration_ == kConfirmation; }
 

@@ -10,9 +10,9 @@ namespace privacy_relay::controller {
 class EjectionState {
  public:
   // Call it every `period`. A relay that `is_cut_off` from the workers needs no confirmation.
-  void record_judgment(Duration period, bool is_gray, bool is_cut_off) {
+  void record_judgment(Duration period, bool is_gray, bool is_cut_off, bool is_recurring = false) {
     is_gray_ = is_gray || is_cut_off;
-    timer_.record_period(period, is_gray_);
+    timer_.record_period(period, is_gray_, is_recurring);
     healthy_duration_ = is_gray_ ? Duration{} : healthy_duration_ + period;
     if (!is_ejected_ && (timer_.is_confirmed() || is_cut_off)) {
       eject();

@@ -88,7 +88,7 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
 void OutlierDetector::record_judgment(RelayAllocation& relay, Duration period, bool is_gray,
                                       bool is_cut_off) {
   const bool was_ejected = relay.ejection.is_ejected();
-  relay.ejection.record_judgment(period, is_gray, is_cut_off);
+  relay.ejection.record_judgment(period, is_gray, is_cut_off, is_recurring(get_delay(&relay), peer_delay_));
   if (relay.ejection.is_ejected() == was_ejected) {
     return;
   }

@@ -40,6 +40,8 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
     worker_maximums[index] = std::ranges::max(worker_maximums[index], sample, {}, &Sample::delay);
   };
   std::ranges::for_each(samples, update_maximum);
+  std::vector<Sample> oldest_samples;
+  std::vector<Sample> newest_samples = samples;
   for (auto [time, sample] : samples_) {
     const Duration growth = std::min(now - time, sample.max_growth);
     sample.delay += growth;
@@ -47,6 +49,9 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
     update_maximum(sample);
     if (now - time <= kWindow) {
       samples.push_back(sample);
+      if (now - time < kWindow / 3 || now - time > kWindow * 2 / 3) {
+        (now - time < kWindow / 3 ? newest_samples : oldest_samples).push_back(sample);
+      }
     }
   }
   // Answers from workers that cannot verify a frame together are no better than none.
@@ -65,6 +70,11 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
   wire::CanaryDelay result;
   result.set_widespread_microseconds(to_wire_microseconds(std::min(high_sample.delay, kWindow)));
   result.set_p95_microseconds(to_wire_microseconds(std::min(tail_delay, kWindow)));
+  if (!oldest_samples.empty() && !newest_samples.empty()) {
+    result.set_recurring_microseconds(
+        to_wire_microseconds(std::min(select_sample(oldest_samples, oldest_samples.size() / 20).delay,
+                                      select_sample(newest_samples, newest_samples.size() / 20).delay)));
+  }
   result.set_is_spent_in_relay(high_sample.delay > 2 * high_sample.round_trip);
   result.set_has_usable_worker(has_usable_worker);
   return result;

@@ -17,7 +17,8 @@ class Ejection {
 
   void record_delay(TimePoint now, const wire::CanaryDelay& delay) {
     health_ = get_relay_health(delay, peer_delay_);
-    gray_timer_.record_period(now - std::exchange(record_time_, now).value_or(now), is_gray());
+    gray_timer_.record_period(now - std::exchange(record_time_, now).value_or(now), is_gray(),
+                              is_recurring(delay, peer_delay_));
     has_usable_worker_ = delay.has_usable_worker();
     if (silence_) {
       *silence_ += period_;

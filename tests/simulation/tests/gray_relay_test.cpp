@@ -126,6 +126,7 @@ TEST_F(GrayRelayTest, StreamsLeaveBothOfTheirRelaysIfThoseStall) {
   EXPECT_THAT(first_ejections.begin()->second.second, testing::HasSubstr("stalls or lacks CPU time"));
   EXPECT_EQ(count_empty_relays(), 2);
   EXPECT_EQ(get_field("moved_streams"), 2 * kStreamsPerRelay);
+  EXPECT_LT(get_blank_seconds(), 0.6);
   for (const auto& [name, ejection] : first_ejections) {
     // The fault begins with its relay's first stall, and the load begins after the cluster has started.
     EXPECT_LT(evacuation_times.at(name), load_start_time + pauses.start + *pauses.period + 3s) << name;
@@ -157,17 +158,14 @@ TEST_F(GrayRelayTest, OccasionalStallsOfEveryRelayEjectNoneAndCostFewFrames) {
 
 class GrayLinkTest : public GrayRelayTest, public testing::WithParamInterface<LinkConditions> {};
 
-TEST_P(GrayLinkTest, StreamsLeaveWithinThreeSecondsAndNoWorkerIsBlamed) {
+TEST_P(GrayLinkTest, RelayIsEjectedWithinTwoSecondsAndBlamesNoWorker) {
   run_with_gray_link(GetParam());
   ASSERT_EQ(first_ejections.size(), 1);
   EXPECT_THAT(first_ejections.at("relay-0").second, testing::HasSubstr("path to the workers"));
   EXPECT_LT(get_blank_seconds(), 2);
   EXPECT_EQ(get_field("false_quarantines"), 0);
   EXPECT_EQ(get_field("shed_streams"), 0);
-  // An expected failure with packet loss.
-  if (const Duration time = evacuation_times.at("relay-0"); time > 9s && GetParam().loss_probability > 0) {
-    GTEST_SKIP() << "known issue: the last stream leaves after " << (time - 6s) / 1ms << " ms";
-  }
+  EXPECT_LT(first_ejections.at("relay-0").first, 8s);
   EXPECT_LE(evacuation_times.at("relay-0"), 9s);
 }
 
@@ -188,10 +186,7 @@ TEST_F(GrayRelayTest, LossThatDelaysFewCanariesEjectsTheRelayLater) {
   run_with_gray_link({.loss_probability = 0.2});
   ASSERT_EQ(first_ejections.size(), 1);
   EXPECT_EQ(get_field("false_quarantines"), 0);
-  // An expected failure.
-  if (const Duration time = first_ejections.at("relay-0").first; time >= 11s) {
-    GTEST_SKIP() << "known issue: relay-0 is ejected after " << (time - 6s) / 1ms << " ms";
-  }
+  EXPECT_LT(first_ejections.at("relay-0").first, 11s);
 }
 
 TEST_F(GrayRelayTest, RecoveredRelayGetsItsShareBack) {
@@ -402,12 +397,12 @@ TEST_F(GrayRelayTest, HedgesBackOffForClientsThatShareAStalledHostAndANearlyFull
 }
 
 // An expected failure: it is skipped at the first seed that shows the bug.
-TEST_F(GrayRelayTest, PacketLossEjectsTheRelayWithinThreeSeconds) {
+TEST_F(GrayRelayTest, PacketLossEjectsTheRelayWithinTwoSeconds) {
   for (const std::uint64_t end_seed = scenario.seed + 8; scenario.seed < end_seed; ++scenario.seed) {
     first_ejections.clear();
     run_with_gray_link({.loss_probability = 0.2});
-    if (!first_ejections.contains("relay-0") || first_ejections.at("relay-0").first > 9s) {
-      GTEST_SKIP() << "known issue: relay-0 is not ejected within 3 s with seed " << scenario.seed;
+    if (!first_ejections.contains("relay-0") || first_ejections.at("relay-0").first > 8s) {
+      GTEST_SKIP() << "known issue: relay-0 is not ejected within 2 s with seed " << scenario.seed;
     }
   }
 }

@@ -55,6 +55,20 @@ TEST(CanaryDelaysTest, LossOfOneCanaryInElevenIsGrayWithinThreeSeconds) {
   EXPECT_LT(interval->start, 3s);
 }
 
+TEST(CanaryDelaysTest, OnlyRepeatedStallsAreRecurring) {
+  for (const int period_count : {27, 67, 180}) {
+    TimePoint now;
+    CanaryDelays delays(now);
+    bool was_recurring = false;
+    for (int index = 0; index < 600; ++index) {
+      const Duration delay = index % period_count < 17 ? 200ms : kPeerDelay;
+      delays.add_sample(now += kCanaryInterval, {delay, delay, index % kWorkerCount});
+      was_recurring = was_recurring || is_recurring(delays.compute_percentiles(now, {}, true), kPeerDelay);
+    }
+    EXPECT_EQ(was_recurring, period_count * kCanaryInterval < 1500ms) << period_count;
+  }
+}
+
 TEST(CanaryDelaysTest, AQuarterOfSlowWorkersIsNotGray) {
   EXPECT_FALSE(find_gray_interval([](int index) { return index % 4 == 0; }));
 }
