@@ -64,6 +64,20 @@ Three changes followed from those runs. A fifth of the fleet's blanks were late 
 The standby refuses hedges from a pool wait of 35 ms instead of 20. And a stream whose two relays are both gray gets a new standby without the confirmation.
 With those and the corrected wins, the simulator has 899 for `stalling_fleet` and 324 for `stalling_relays`.
 
+The slow ejection alone, with `hedging = false`, has 22,192 in the simulator's `stalling_fleet`. In its `noisy_hosts`, hedges raise the dispatches per frame from 1.038 to 1.056, for 0 blanks instead of 1.
+
+## Sending every frame twice
+
+The variant `send_twice` of `bench/ablation/failover_variants.toml`, in the simulator's `stalling_fleet` with twice the workers, one run each:
+
+| | Blanks per million | p99 delay | Dispatches per frame |
+| --- | --- | --- | --- |
+| Hedging | 897 | 79 ms | 1.05 |
+| Every frame twice | 729 | 23 ms | 1.98 |
+
+Most remaining blanks find both relays stopped, which no copy helps. A fifth fewer blanks does not pay for twice the pool, so there is no such class of stream yet. Its real gain is the delay,
+and it should help publishers whose round trip is too long for hedges, which was not measured.
+
 ## Wrong guesses
 
 - "Idle capacity" was first a pool wait below the median latency. The estimate has no age, so a standby without frames of its own refused every hedge after one short queue.
@@ -78,7 +92,7 @@ With those and the corrected wins, the simulator has 899 for `stalling_fleet` an
 ## Left to do
 
 - Three runs of each scenario, and the runs on many hosts.
-- Sending every frame twice, as a class that admission counts twice.
+- A class of stream that is sent twice and that admission counts twice, if distant publishers gain from it.
 - A stream whose two relays stall loses frames until the leader has replaced one.
 - The backoff is for each stream. Streams of one process that share a saturated link should share it.
 - A hedged frame's age omits the time that it waited in a stalled standby's socket behind a newer one, at most one deadline.
