@@ -14,4 +14,3 @@
 | `RecoveredRelayGetsItsShareBackInSteps` | No longer asserts that the return takes 4 s | The ramp is deleted |
 | `NoMoreRelaysAreEjectedThanTheRestCanReplace`, `StreamsLeaveARelayThatCannotBeEjectedAsFarAsTheReserveAllows` | Replaced by `StreamsLeaveGrayRelaysAsFarAsTheOthersHaveCapacity` | The limit on ejections is deleted, and streams that lose frames may use the reserve. No relay exceeds its capacity, and no stream is shed. |
 | `StreamsLeaveTheOnlyRelayOfTheirZoneIfItStallsWithoutItsClients`, an expected failure | Now a passing test, with hedging publishers | Publishers that do not hedge still stay |
-| `RaisedQuorumRefusesNewStreams` | An expected failure if some of the second group are admitted | An open bug of admission, which any change of timing can expose: 3 of the seeds 1 to 6 show it before the slow ejection, and 2 after it, as does the test's own seed now. |
