@@ -63,7 +63,6 @@ double LoadShedder::measure_shortfall(const Sample& sample) {
   }
   ++backlog_.sample_count;
   backlog_.missed_sample_count += static_cast<double>(frames.missed) / static_cast<double>(frames.total);
-  evidence_sample_count_ = frames.missed > 0 ? kIntervalSampleCount : evidence_sample_count_;
   if (backlog_.sample_count < kIntervalSampleCount && backlog_.missed_sample_count < kMaxMissedSampleCount) {
     return 0;
   }

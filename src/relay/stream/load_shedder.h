@@ -40,7 +40,7 @@ class LoadShedder {
   // extrapolated from a sample.
   void record_capacity(double capacity, bool is_exact = false);
   // Another shedder of the resource keeps `share`. That may have cleared the queue before this one began, so
-  // it follows if it has seen the shortage too.
+  // it follows if it has counted a loss too.
   void record_peer_share(double share);
 
   // 1 while nothing needs to be shed.
@@ -68,7 +68,7 @@ class LoadShedder {
   Duration wait_{};
   bool is_shedding_ = false;
   int unshed_sample_count_ = 0;    // For how long get_share() has been 1.
-  int evidence_sample_count_ = 0;  // Counts down from the last sign of a shortage.
+  int evidence_sample_count_ = 0;  // Counts down from the last loss that exceeded the reserve.
   bool has_backlog_ = false;
   Backlog backlog_;
 };
