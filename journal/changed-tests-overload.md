@@ -19,7 +19,7 @@
 | `raised_quorum.toml`; `test_admission.py` | 66 streams instead of 60; 104 frames/s instead of 96 | Both must lie just below the limit. `RaisedQuorumRefusesNewStreams` is no expected failure any more. |
 | `AbandonedStreamResumesOnlyIfThatShedsNoOther` | Admits 209 streams, as the old limit did | A full pool that has lost a tenth now has no room to resume one more. |
 | `RaisedQuorumThatDoesNotFitThePool...` | Requires 1,000 shed frames instead of 2,000 | That bound only shows that shedding happened, and fewer frames are now shed. The upper limits are unchanged. |
-| `OverloadTest` | Iterations of 75 ms instead of 68, and one shed stream instead of two. It counts shed frames. | Shedding now needs missed deadlines, so old streams lose frames first. `BacklogThatMissesNoDeadlineShedsNothing` keeps the old load and allows no black frame. |
+| `OverloadTest` | Iterations of 75 ms instead of 68, and one shed stream instead of two. | Shedding now needs missed deadlines. Every black frame must still be `shed`, because the standby serves the missed ones. `BacklogThatMissesNoDeadlineShedsNothing` keeps the old load and allows no black frame. |
 | `WireTest.OmittedPayloadAfterAWholeFrameIsStillShed` | A service time of 100 ms instead of 60 | Its set-up needs missed deadlines. |
 | `WireTest.OnlyTheHighestTermSheds` | Announces the order instead of a threshold | The same assertions |
 | `returning_leader_sheds_healthy_streams` | Its set-up accepts `no_worker` for `shed` | Nothing is shed without workers. |

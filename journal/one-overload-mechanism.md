@@ -101,4 +101,5 @@ The other 25 measure single workers or choose among them.
 4. Workers of one slot get their streams back 1.7 s after the workers return, where others take 0.5 s.
 5. A relay that lacks CPU time was not measured again with `bench/measure_overload.py`.
 6. With `witness`, the reserve does not cover the double cost of a loss outside the largest domain.
-7. The simulator's random seed 104 ends with two streams and no room for a third, at a load of 118 of 221. It is not traced.
+7. The simulator's random seed 104 waits for `is_admitting` on a `witness` pool of one-slot workers whose limit, 75% of 221, has no room for a third stream of 59.
+   The earlier formula gives the same limit, so I believe that the run draws too much load. Seed 114 once kept a stream shed with 1 of 9 workers healthy. It passed on a later commit, and is not traced.

@@ -37,8 +37,10 @@ class OverloadTest : public testing::Test {
       const TestSubscriber& subscriber = subscribers[index];
       EXPECT_TRUE(cluster.network.run_until([&] { return subscriber.is_finished; }));
       EXPECT_EQ(subscriber.frames.size(), publishers[index].publish_times.size());
-      shed_counts.push_back(
-          std::ranges::count(subscriber.frames, BlackReason::kShed, &OutputFrame::black_reason));
+      for (const OutputFrame& frame : subscriber.frames) {
+        EXPECT_EQ(frame.black_reason.value_or(BlackReason::kShed), BlackReason::kShed);
+      }
+      shed_counts.push_back(subscriber.count_black_frames());
     }
     return shed_counts;
   }
@@ -71,6 +73,16 @@ TEST_F(OverloadTest, NewestStreamsAreShedAndRestored) {
   for (const TestPublisher& publisher : publishers) {
     EXPECT_THAT(publisher.moves, testing::IsEmpty());
   }
+}
+
+TEST_F(OverloadTest, OldestStreamsLoseNoFrameWhenHalfOfTheWorkersAreLost) {
+  FakeBackendState& backend = cluster.relays[0].backend;
+  backend.pool_load = {.result_count = 1, .slot_seconds = 1, .busy_slot_seconds = 0.8};
+  cluster.network.run_for(2s);
+  backend.pool_capacity /= 2;
+  cluster.network.run_for(1s);
+  EXPECT_THAT(finish_streams(), testing::ElementsAre(0, 0, testing::Gt(0), testing::Gt(0)));
+  EXPECT_EQ(subscribers[0].count_black_frames() + subscribers[1].count_black_frames(), 0);
 }
 
 TEST_F(OverloadTest, ShedStreamEndsWithAllItsFrames) {
