@@ -72,7 +72,7 @@ I expected stalls: a host that stops for longer than the deadline loses frames, 
 Three quarters were verified in time, with a mean of 33 ms in the relay and the worker, and then spent **417 ms between the clients and the relay**.
 
 1. A host with much steal has a slow tunnel, so its relay's canaries are slow. The leader ejected relays 39 times, 35 of them for a slow path to the
-   workers, which the rule for zones does not exempt. Relays also declared an overload 51 times.
+   workers. The rule for zones stops protecting a relay once three quarters of its canaries take over 105 ms. Relays also declared an overload 51 times.
 2. Either moves streams to another host, but their clients stay. A frame used to cross the slow link once, on its way to a worker. Now it crosses
    it twice, to the relay and back.
 3. The link saturates, and nothing measures that the move made it worse. The longest blank run was 55 s.
