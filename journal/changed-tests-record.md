@@ -14,7 +14,7 @@
 | `RandomizedRun`, recovery | **An exemption.** A stream that waits for its record's confirmation need not be visible within 5 s while a majority of controllers cannot fence a lease group whose quorum lost its disks. Those relays could still show its predecessor. Seeds 3, 6 and 11 showed it. It must be visible after that wait. | `SuccessionChecker` is new, and checks every emitted frame. |
 | `replaced_stream_stays_live.py` | No expected failure any more. With `--cut=controllers` the older stream may continue while the newer one is black. | It fails if both are shown, or if the newer one is not shown after the partition. |
 | `replaced_stream_stays_live_without_store.py` | Without the store the successor now waits, and the older stream continues. | It publishes frames in the successor, and fails if an older frame follows its first shown one, or if it is not shown after the store's return. |
-| `unstored_replacement_is_forgotten.py` | Without the store nobody is told `STREAM_REPLACED` any more, which the set-up required. | It fails if the stream is shown again after its viewer was told. |
+| `unstored_replacement_is_forgotten.py` | Deleted. Its trigger was a replacement that the store lacked, and none exists now: without the store nobody is told `STREAM_REPLACED`. | `replaced_stream_stays_live_without_store.py` and `StreamRecordTest.SuccessorIsNotShownWithoutTheStore`: no overlap during the outage, and the successor is shown afterwards. `replaced_stream_resumes.py --leader-change` and `StreamThatWasReplacedAfterItsTimeoutNeverResumes`: no resume after a change of leader. |
 | `unanswered_wait_misses_stream.py` | No expected failure any more. | |
 | `deposed_leader_admits_older_stream_id.py` | The follower on the deposed leader's side also reaches the new leader. A leader that reaches no other controller can start no stream now, because relays need its record from a majority. | The same assertions |
 | `stream_end_stored_during_alarm.py`, and five tests in `test_failover.py`, `test_python_client_end.py` and `test_stream_control.py` | They read the metric `recorded_stream_ends`. | They ask the controller for the frame count. |
