@@ -20,4 +20,14 @@
 | `stream_end_stored_during_alarm.py`, and five tests in `test_failover.py`, `test_python_client_end.py` and `test_stream_control.py` | They read the metric `recorded_stream_ends`. | They ask the controller for the frame count. |
 | Three cases that use `count_locate_refusals()` | It sums all controllers, because followers answer too. | The same assertions |
 | `test_upgrade.py` | It upgrades from 02fe6bb only. Rolling upgrades from 0.2.0, 933004a and c7dc7ce are no longer promised, and their clients are no longer run. | It also runs the Python client of 02fe6bb, and a stream that was replaced before the upgrade. `test_release_data.py` opens the data of all four releases. |
-| `relay_added_during_upgrade_has_no_group_lease.py` | It upgrades from 02fe6bb instead of 933004a, which CI no longer builds. | The same assertions |
+| `relay_added_during_upgrade_has_no_group_lease.py` | It upgrades from 02fe6bb instead of 933004a, which CI no longer builds. Its original cause needs relays of 933004a, and is no longer tested. | It still asserts its outcome for the supported upgrade: 20 streams on a mix of old and new relays have at most 10 blanks during 12 s without controllers. |
+
+## Why `RandomizedRun` has an exemption
+
+The old check required every admitted stream to be visible 5 s after the faults. That contradicts "two streams never overlap" in one state: a renewal quorum of a lease group is lost with its disks,
+and one of those relays had the creator's previous stream. The controllers cannot tell that from a partition, behind which the relay shows that stream for up to 180 s. Showing the
+successor sooner is the overlap of `replaced_stream_stays_live.py --cut=controllers`; the Spin variant `CONFIRMATION_IGNORES_GROUP` does so and fails. Face writes already had the same exemption, from the same `count_mandatory_waits()`.
+
+It applies only while both hold: the leader lists a stream of that creator with `awaits_record`, and a majority of controllers cannot fence. No time limit, seed or workload changed. Once the wait has ended,
+`expect_intact_streams()` requires that creator to be live without a blank frame. It is wider than necessary in one way: it does not check that the lost relays had that creator's previous stream.
+Seeds 144 and 291 wait for a confirmation outside it, and still fail.
