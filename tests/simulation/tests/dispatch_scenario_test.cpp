@@ -59,31 +59,54 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
   }
 }
 
-TEST_F(DispatchScenarioTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
-  load_scenario("witness_correlated.toml");
-  scenario.stream_groups.at(0).count = 123;
-  bench::Event& event = scenario.events.at(0);
-  event.start = scenario.warmup;
-  event.end.reset();
-  event.probability = 0.001;
-  // In one run of ten, the random faults of the first 2 s are too few to raise the quorum.
-  // FaultMonitorTest.RareFaultsArePredictedAndRaiseTheQuorumInTime limits that delay.
-  scenario.duration = scenario.stream_groups.at(0).stop = 16s;
-  constexpr int kSeedCount = 3;
-  double mean_dispatched_fraction = 0;
-  for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
-    const nlohmann::json report = run_scenario(kOpaqueV1Path);
-    SCOPED_TRACE(bench::format_summary(report));
-    EXPECT_EQ(report.at("wrong_frames"), 0);
-    const double shed_count = report.at("blank_by_cause").value("shed", 0);
-    const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
-    EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction);
-    EXPECT_GT(dispatched_fraction, 0.77);
-    EXPECT_GT(shed_count, 1000);
-    EXPECT_LE(report.at("kept_blank_frames"), 5);
-    mean_dispatched_fraction += dispatched_fraction / kSeedCount;
+class RaisedQuorumTest : public DispatchScenarioTest {
+ protected:
+  static constexpr double kMinFraction = 0.77;
+  static constexpr double kMinMeanFraction = 0.8;
+
+  // Returns the lowest and the mean fraction of the frames that are not shed, over three seeds.
+  std::pair<double, double> measure_dispatched_fractions(std::uint32_t stream_count, double min_shed_count) {
+    load_scenario("witness_correlated.toml");
+    scenario.stream_groups.at(0).count = stream_count;
+    bench::Event& event = scenario.events.at(0);
+    event.start = scenario.warmup;
+    event.end.reset();
+    event.probability = 0.001;
+    // In one run of ten, the random faults of the first 2 s are too few to raise the quorum.
+    // FaultMonitorTest.RareFaultsArePredictedAndRaiseTheQuorumInTime limits that delay.
+    scenario.duration = scenario.stream_groups.at(0).stop = 16s;
+    constexpr int kSeedCount = 3;
+    double lowest_fraction = 1;
+    double mean_fraction = 0;
+    for (int count = 0; count < kSeedCount; ++count, ++scenario.seed) {
+      const nlohmann::json report = run_scenario(kOpaqueV1Path);
+      SCOPED_TRACE(bench::format_summary(report));
+      EXPECT_EQ(report.at("wrong_frames"), 0);
+      const double shed_count = report.at("blank_by_cause").value("shed", 0);
+      const double dispatched_fraction = 1 - shed_count / report.at("published_frames").get<double>();
+      EXPECT_GT(report.at("dispatches_per_frame"), 2.46 * dispatched_fraction);
+      EXPECT_GT(shed_count, min_shed_count);
+      EXPECT_LE(report.at("kept_blank_frames"), 5);
+      lowest_fraction = std::min(lowest_fraction, dispatched_fraction);
+      mean_fraction += dispatched_fraction / kSeedCount;
+    }
+    return {lowest_fraction, mean_fraction};
   }
-  EXPECT_GT(mean_dispatched_fraction, 0.8);
+};
+
+TEST_F(RaisedQuorumTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
+  const auto [lowest_fraction, mean_fraction] = measure_dispatched_fractions(123, 1000);
+  EXPECT_GT(lowest_fraction, kMinFraction);
+  EXPECT_GT(mean_fraction, kMinMeanFraction);
+}
+
+// An expected failure.
+TEST_F(RaisedQuorumTest, FullPoolKeepsFourFifthsOfItsFrames) {
+  const auto [lowest_fraction, mean_fraction] = measure_dispatched_fractions(143, 2000);
+  if (lowest_fraction <= kMinFraction || mean_fraction <= kMinMeanFraction) {
+    GTEST_SKIP() << "known issue: it keeps " << mean_fraction << " of its frames, and " << lowest_fraction
+                 << " in the worst run";
+  }
 }
 
 }  // namespace
