@@ -28,7 +28,7 @@ The cost in CPU time was not measured by itself.
 - One stall of 700 ms moved streams out of their zone, so one stall now adds at most 300 of the 400 ms.
 
 **The leader confirms a gray relay for 2 s**, because one stall keeps a relay gray for 1.5 s. It then hands streams over from the loop that already moved shed streams.
-That deleted the limit on ejections, the drain of a gray relay that could not be ejected, the load ramp, the 50 ms loop, and the zone's exception for a relay that is always late.
+That deleted the limit on ejections, the drain of a gray relay that could not be ejected, the load ramp, and the 50 ms loop.
 Two seconds alone were too slow for clients that do not hedge: 3.1 s with 40% loss and 5.6 s with 20%. So late canaries in both the oldest and the newest third of the window confirm at once.
 That is as specific, because two stalls within 1.5 s already kept a relay gray for 2 s, and it restored the earlier limits of those tests.
 Without the ramp, a relay that is gray only under load relapsed five times in a minute instead of at most four, so each relapse triples its backoff instead of doubling it.
@@ -64,6 +64,19 @@ Three changes followed from those runs. A fifth of the fleet's blanks were late 
 The standby refuses hedges from a pool wait of 35 ms instead of 20. And a stream whose two relays are both gray gets a new standby without the confirmation.
 With those and the corrected wins, the simulator has 899 for `stalling_fleet` and 324 for `stalling_relays`.
 
+Real clusters again, with all of that and the confirmation by recurrence:
+
+| Scenario | Limit | Result | Dispatches per frame |
+| --- | --- | --- | --- |
+| `stalling_fleet`, two runs | 1,500 | 2,187 and 2,123, with 310 and 136 moved streams | 1.062 |
+| `stalling_relays` | 750 | 867, and a run of 533 ms against 500 | 1.014 |
+| `zone_loss` | 280 | 0 | 1.003 |
+| `noisy_hosts` | Passes | 46 | 1.055 |
+| `amplification` | Passes | 0 | 1.000 |
+
+So the fleet got worse on real nodes, from 1,775 with 66 moved streams, while the simulator stayed at 895. That is not traced. The suspects are the stricter wins, which may empty the budget of
+losses and so bring back moves on silence, and the 45 ms that a hedge now waits after an acknowledgment.
+
 The slow ejection alone, with `hedging = false`, has 22,192 in the simulator's `stalling_fleet`. In its `noisy_hosts`, hedges raise the dispatches per frame from 1.038 to 1.056, for 0 blanks instead of 1.
 
 ## Sending every frame twice
@@ -86,11 +99,14 @@ and it should help publishers whose round trip is too long for hedges, which was
 - Frames that the standby had won gave no latency sample. A relay that had become 60 ms slower, but lost no frame, was then hedged until the budget ran out, and its streams left their zone.
 - The standby answers at once while the current relay holds its acknowledgment, so behind one saturated uplink every hedge seemed to win. Clients on a stalled host with a link at 1.2 times
   their traffic had 46% more blanks than without hedging. A win now needs a lead of the acknowledgment delay, which leaves 12%.
+- The zone's exception for a relay that is always late was deleted, because a publisher whose hedges win leaves by itself. But a relay that needs 130 ms is not 52.5 ms behind the standby,
+  so `slow_zone_relay_stays_black` failed in one of three runs. The exception is back.
 - Four deviations without a cap gave hedge delays of 80 to 113 ms on a busy host, too late to help.
 - A publisher above its rates took the relay's throttling for lateness, so a throttled connection gets no `probe_number`.
 
 ## Left to do
 
+- `stalling_fleet` and `stalling_relays` miss their limits on real nodes.
 - Three runs of each scenario, and the runs on many hosts.
 - A class of stream that is sent twice and that admission counts twice, if distant publishers gain from it.
 - A stream whose two relays stall loses frames until the leader has replaced one.

@@ -48,6 +48,11 @@ enum class RelayHealth : std::uint8_t {
   return delay.recurring_microseconds() * 1us > get_gray_threshold(peer_delay);
 }
 
+// With this delay on most canaries, frames have no time for a retry or a slow result.
+[[nodiscard]] inline bool is_always_late(const wire::CanaryDelay& delay) {
+  return delay.p25_microseconds() * 1us > kFrameDeadline * 3 / 4;
+}
+
 // Confirms that a relay stays gray. A single stall makes it gray for about 1.5 s, and costs no later frame.
 class GrayTimer {
  public:

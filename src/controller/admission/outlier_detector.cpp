@@ -77,9 +77,9 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
   }
   for (RelayAllocation* relay : relays) {
     // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
-    // twice. Only a publisher can tell whether another zone would serve it better.
-    const bool is_slow =
-        is_gray(get_delay(relay), peer_delay_) && healthy_zones.contains(relay->endpoint.zone());
+    // twice. So the leader moves them out of the zone only if nearly all frames are lost.
+    const bool is_slow = is_gray(get_delay(relay), peer_delay_) &&
+                         (healthy_zones.contains(relay->endpoint.zone()) || is_always_late(get_delay(relay)));
     record_judgment(*relay, period, is_slow && (!is_reconnecting || relay->ejection.is_ejected()),
                     is_cut_off(relay));
   }

@@ -98,6 +98,7 @@ void Rebalancer::evacuate_relay(const RelayAllocation& relay, LoadChanges& chang
   const auto get_utilization = [&changes](const RelayAllocation& target, const StreamLoad& added_load) {
     return target.get_utilization(target.primary_load + changes[target.index] + added_load);
   };
+  const bool keeps_zones = !relay.ejection.is_ejected() || !is_always_late(relay.node->load.canary_delay());
   std::size_t move_count = 0;
   for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && move_count < kMaxMoveCount &&
                                          (relay.ejection.is_ejected() || get_utilization(relay, {}) > 1);
@@ -109,7 +110,7 @@ void Rebalancer::evacuate_relay(const RelayAllocation& relay, LoadChanges& chang
     }
     if (stream.epoch > stream.rebalanced_epoch) {
       if (standby == nullptr || !standby->is_available() || !standby->has_idle_time() ||
-          (is_in_zone(stream, relay) && !is_in_zone(stream, *standby)) ||
+          (keeps_zones && is_in_zone(stream, relay) && !is_in_zone(stream, *standby)) ||
           get_utilization(*standby, stream.get_load()) > 1 || !try_hand_over(stream)) {
         continue;  // Moving an older stream instead frees as much.
       }

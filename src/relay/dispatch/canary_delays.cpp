@@ -75,6 +75,8 @@ wire::CanaryDelay CanaryDelays::compute_percentiles(TimePoint now, std::vector<S
         to_wire_microseconds(std::min(select_sample(oldest_samples, oldest_samples.size() / 20).delay,
                                       select_sample(newest_samples, newest_samples.size() / 20).delay)));
   }
+  result.set_p25_microseconds(to_wire_microseconds(
+      samples.empty() ? kWindow : std::min(select_sample(samples, samples.size() * 3 / 4).delay, kWindow)));
   result.set_is_spent_in_relay(high_sample.delay > 2 * high_sample.round_trip);
   result.set_has_usable_worker(has_usable_worker);
   return result;
