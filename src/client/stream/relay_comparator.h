@@ -29,9 +29,10 @@ class RelayComparator {
     }
     probe_time_ = now;
     excess_ = std::max(excess_ - elapsed / kToleratedShareDivisor, Duration{});
-    get_probe(++probe_count_) = {.number = probe_count_,
-                                 .late_time = now + round_trip + kMinLag,
-                                 .weight = std::min(elapsed, kMaxProbePeriod)};
+    ++probe_count_;
+    get_probe(probe_count_) = {.number = probe_count_,
+                               .late_time = now + round_trip + kMinLag,
+                               .weight = std::min(elapsed, kMaxProbePeriod)};
     return probe_count_;
   }
 
