@@ -85,8 +85,20 @@ On 32 cores of a shared host, one run each.
 | `zone_loss` | 2,273, of which 2,124 are the false shedding that is fixed above |
 | `full_pool` | 2,309 admitted, 0 blanks, 221 shed in the ramp. With 6% steal: 2,208 admitted and 238,338 per million. |
 
+Commit c125a18, with under 0.2% steal, passed all five of its runs and shed nothing:
+
+| Scenario | Runs |
+| --- | --- |
+| `full_pool` | 2,450 and 2,482 admitted, of which it requires 2,450; 0 blanks; a p99 of 42 ms |
+| `zone_loss` | 0 and 0 per million |
+| `shared_worker_stalls` | 82 per million |
+
+Nine runs of 20afcc5 with 16 to 35% steal lost their reports to an error in my script. Their logs show that relays shed for lack of CPU time in seven.
+
 `bench/measure_noise.py` takes every core for 20% of the time. It gave no usable comparison, because other work shared the cores' siblings. With 400 streams on
 8 cores the product had 9,111, 301,487 and 153,850 per million, and the variant without reactions 416,750, 364,300 and 10,056.
+On a less busy machine, c125a18 shed and moved nothing, and had 12,122, 11,761 and 0. The variant, built from 3c5ab73, had 1,600, 17 and 0. **That misses the goal of
+1.5 times.** Reactions are not the cause. I did not separate the other work on the machine from the differences between the two commits.
 
 ## Size
 
@@ -95,7 +107,7 @@ The other 25 measure single workers or choose among them.
 
 ## Left to do
 
-1. Repeat `full_pool`, `zone_loss` and `measure_noise.py` on an idle machine.
+1. Repeat `measure_noise.py` on an idle machine, with both builds from one commit. `full_pool` has no margin: find why it admits 2,450 where the simulator admits over 2,500.
 2. Without a leader, or after a slowdown that only some relays react to, small pools can shed streams out of order.
 3. The first cut overshoots for about 0.3 s: 254 streams at 102%. Priority refusal for only that time might avoid it.
 4. Workers of one slot get their streams back 1.7 s after the workers return, where others take 0.5 s.
@@ -103,3 +115,5 @@ The other 25 measure single workers or choose among them.
 6. With `witness`, the reserve does not cover the double cost of a loss outside the largest domain.
 7. The simulator's random seed 104 waits for `is_admitting` on a `witness` pool of one-slot workers whose limit, 75% of 221, has no room for a third stream of 59.
    The earlier formula gives the same limit, so I believe that the run draws too much load. Seed 114 once kept a stream shed with 1 of 9 workers healthy. It passed on a later commit, and is not traced.
+8. Seed 134 admits 90.3% of the true capacity after a loss of 5 of 12 workers, and the simulator allows 90%. A loss within the reserve raises the limit to 96% of the
+   remaining workers, and a larger loss keeps it there. Either lower it for larger losses or recalculate the check. 38 of the seeds 101 to 140 pass.
