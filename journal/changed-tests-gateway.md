@@ -15,3 +15,8 @@ Relays no longer ask workers for embeddings (see [gateway.md](gateway.md)). All 
 
 The regression case `damaged_relay_model_quarantines_all_workers` waited for 12 wrong canaries on the damaged relay, which now has none. It
 waits for 12 of either outcome, and asserts what it did. `tests/unit/dispatch/verdict_test.cpp` still has a relay that takes every answer for wrong.
+
+`tests/integration/video_pilot.sh` follows the manual, which now starts a gateway in place of `examples/mediamtx`. The assertions of
+`test_video_pilot_of_the_manual_shows_only_the_creator` are unchanged, and `test_mediamtx.py` still tests the examples.
+
+The fault `skip_face` kept the larger of a worker's two candidates. Without candidates it keeps the largest of several faces, and none of one, as before.
