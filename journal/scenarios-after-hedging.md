@@ -1,0 +1,30 @@
+# The scenarios with hedging, one shedder and the stream record
+
+The three changes were built side by side, so each was measured without the final form of the others. These runs are of 004d509, which has all three:
+one run each, in this order, on a 32-core AMD EPYC virtual machine that ran nothing else. No run had a wrong frame. A miss is bold.
+
+*Wait* is how long the machine's cores waited for its host's, summed over the three scenarios of a group, which took 130 to 200 s together.
+
+| Scenario | Blanks per million | p99 delay, ms | Shed streams | p99 generator lag, ms | Wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | **450,236** | **228** | 1,331 | 52 | 933 |
+| `witness` | **323,257** | **225** | 729 | 57 | |
+| `corruption` | **321,949** | **183** | 1,233 | 36 | |
+| `relay_crash` | **192,767** | **208** | 1,204 | 41 | 250 |
+| `registry` | 6 | 46 | 0 | 6.8 | |
+| `controller_outage` | 0 | 38 | 0 | 1.2 | |
+| `gray_relays` | 1 | 36 | 0 | 0.6 | 77 |
+| `relay_silent` | 0 | 39 | 0 | 1.7 | |
+| `throttled_relay` | 1 | 37 | 0 | 1.1 | |
+| `noisy_hosts`, 1.055 dispatches per frame | 29 | 94 | 0 | 0.4 | 9 |
+| `capacity_loss` | 115,439 | 60 | 1,034 | 0.7 | |
+| `full_pool`, 2,498 admitted | 0 | 42 | 0 | 2.7 | |
+| `store_outage` | 0 | 37 | 0 | 0.5 | 5 |
+| `controller_slow` | 0 | 37 | 0 | 0.4 | |
+| `subset_loss` | 98 | 36 | 38 | 0.9 | |
+| `crowd_bursts` | 0 | 80 | 0 | 1.8 | 1 |
+| `witness_correlated` | 181,290 | 142 | 574 | 0.4 | |
+| `bursts` | 4 | 40 | 0 | 1.0 | |
+
+The four misses are the four runs in which the host took the cores away: a fifth of all core time in the first group. That is a condition to survive, and 45% of
+blank frames is far more than a fifth. These runs do not say whether 02fe6bb would have done better at that moment.
