@@ -28,3 +28,20 @@ one run each, in this order, on a 32-core AMD EPYC virtual machine that ran noth
 
 The four misses are the four runs in which the host took the cores away: a fifth of all core time in the first group. That is a condition to survive, and 45% of
 blank frames is far more than a fifth. These runs do not say whether 02fe6bb would have done better at that moment.
+
+## The four misses, beside 02fe6bb
+
+To separate a regression from the host, both commits then ran alternately on a fresh machine of the same kind. Its cores waited 1 to 80 s in each 85 s.
+All twelve runs passed, without a blank frame or a shed stream.
+
+| | p99 delay, ms: 02fe6bb | 004d509 | Relay µs per frame: 02fe6bb | 004d509 |
+| --- | --- | --- | --- | --- |
+| `peak` | 37.6 / 38.4 / 37.4 | 38.4 / 37.6 / 37.4 | 101 / 109 / 97 | 114 / 107 / 104 |
+| `witness` | 40.7 | 41.7 | 176 | 203 |
+| `corruption` | 38.1 | 36.9 | 106 | 98 |
+| `relay_crash` | 37.9 | 37.4 | 99 | 96 |
+
+So nothing regressed on a quiet host. A relay may cost about 6% more, but the ranges overlap.
+
+**Left to do.** The starved case was not reproduced, so it remains a miss. Run `peak` for both commits with a fifth of the core time taken away, and find out
+whether the new shedder cuts more than the shortage requires.
