@@ -199,8 +199,12 @@ void FramePipeline::discard_unleased_output() {
   }
 }
 
-void FramePipeline::evict_output(SequenceNumber sent_end, TimePoint now) {
-  window_.evict_emitted_before(now - context_.options.config.retention, sent_end);
+void FramePipeline::evict_output(SequenceNumber sent_end, bool has_receiver, TimePoint now) {
+  // After a failure of the controllers, a publisher and the subscriber that waits for its stream retry
+  // independently, so the subscriber can be later by a backoff of 1 s and a timeout at each controller.
+  constexpr int kFrameZeroRetentionFactor = 6;
+  const int factor = !has_receiver && window_.has_frame_zero() ? kFrameZeroRetentionFactor : 1;
+  window_.evict_emitted_before(now - factor * context_.options.config.retention, sent_end);
 }
 
 void FramePipeline::sweep(TimePoint now) {

@@ -51,7 +51,7 @@ class FramePipeline : private dispatch::OutcomeSink {
   // Turns the retained output black if the lease has ended, because a force-black may be acknowledged then.
   void discard_unleased_output();
   // Evicts the output below `sent_end` whose retention has ended.
-  void evict_output(SequenceNumber sent_end, TimePoint now);
+  void evict_output(SequenceNumber sent_end, bool has_receiver, TimePoint now);
   void set_shed(bool is_shed) {
     is_shed_ = is_shed;
     may_omit_payloads_ |= is_shed;

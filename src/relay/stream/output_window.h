@@ -45,6 +45,9 @@ class OutputWindow {
   [[nodiscard]] SequenceNumber get_ordered_end() const {
     return std::min(get_emitted_end(), hedge_start_.value_or(next_sequence_));
   }
+  [[nodiscard]] bool has_frame_zero() const {
+    return !slots_.empty() && slots_[0].sequence == SequenceNumber{};
+  }
   [[nodiscard]] bool has_waiting_slots() const { return emitted_count_ < slots_.size(); }
 
   // Requires slot.sequence >= get_next_sequence(). Evicts the oldest retained slot if the window is full.

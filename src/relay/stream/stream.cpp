@@ -184,7 +184,7 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
   }
   pipeline_.ingest_frame(header, std::move(input), receive_time, now);
   // Not after a result, whose working set then needs no retained slot.
-  pipeline_.evict_output(fanout_.get_sent_end(), now);
+  pipeline_.evict_output(fanout_.get_sent_end(), fanout_.has_receiver(), now);
   return std::nullopt;
 }
 
@@ -388,7 +388,7 @@ void Stream::sweep(TimePoint now) {
   if (!is_released_ && pipeline_.get_permit().get_release_reason()) {
     on_record_closed();
   }
-  pipeline_.evict_output(fanout_.get_sent_end(), now);
+  pipeline_.evict_output(fanout_.get_sent_end(), fanout_.has_receiver(), now);
   pipeline_.sweep(now);
   if (publisher_ == nullptr && !pipeline_.get_window().has_waiting_slots()) {
     record_closing_event();

@@ -28,12 +28,26 @@ TEST(SubscriptionTest, LiveSubscriptionStartsAtTheNextFrame) {
 TEST(SubscriptionTest, LateSubscriberGetsBlackForEvictedFramesAndRetainedOutputForTheRest) {
   RelayCluster cluster;
   const TestPublisher publisher(cluster);
-  cluster.network.run_for(2s);
+  cluster.network.run_for(3200ms);
   const TestSubscriber subscriber(cluster, publisher);
   cluster.network.run_for(5ms);
   EXPECT_NEAR(subscriber.frames.size(), publisher.publish_times.size(), 1);
   EXPECT_NEAR(subscriber.frames.size() - subscriber.count_black_frames(), 15, 1);
   EXPECT_EQ(subscriber.frames.at(0).black_reason, BlackReason::kNotRetained);
+}
+
+TEST(SubscriptionTest, StartOfAStreamIsRetainedUntilItsFirstSubscription) {
+  RelayCluster cluster;
+  const TestPublisher publisher(cluster);
+  cluster.network.run_for(2500ms);
+  const TestSubscriber first_subscriber(cluster, publisher);
+  cluster.network.run_for(100ms);
+  EXPECT_NEAR(first_subscriber.frames.size(), publisher.publish_times.size(), 1);
+  EXPECT_EQ(first_subscriber.count_black_frames(), 0);
+
+  const TestSubscriber second_subscriber(cluster, publisher);
+  cluster.network.run_for(5ms);
+  EXPECT_NEAR(second_subscriber.frames.size() - second_subscriber.count_black_frames(), 15, 1);
 }
 
 // The parameter adds an invalid frame in the middle of the round. Its emission triggers an eviction.
