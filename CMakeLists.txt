@@ -20,7 +20,8 @@ add_module(base foundation/base PkgConfig::xxhash fmt::fmt spdlog::spdlog promet
            nlohmann_json::nlohmann_json Threads::Threads)
 add_module(protocol protocol base wire)
 add_module(config foundation/config base tomlplusplus::tomlplusplus)
-add_module(security foundation/security protocol OpenSSL::SSL)
+add_module(security foundation/security protocol OpenSSL::SSL
+           $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:IPSec_MB>)
 add_module(net foundation/net protocol security OpenSSL::SSL PkgConfig::libevent)
 add_module(http foundation/http net CURL::libcurl)
 add_module(frame content/frame base PkgConfig::isal)

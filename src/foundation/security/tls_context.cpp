@@ -8,6 +8,7 @@
 #include <array>
 
 #include "foundation/security/certificates.h"
+#include "foundation/security/cipher_provider.h"
 #include "foundation/security/trust_bundle.h"
 
 namespace privacy_relay {
@@ -94,7 +95,8 @@ struct TlsContext::Credentials {
   Owned<X509_STORE, X509_STORE_free> authorities;
   std::string bundle_pem;
   Identity identity;
-  Owned<SSL_CTX, SSL_CTX_free> context{SSL_CTX_new(TLS_method())};
+  Owned<SSL_CTX, SSL_CTX_free> context{
+      SSL_CTX_new_ex(get_tls_library_context(), kCipherProviderQuery, TLS_method())};
   std::int64_t expiry_time = 0;
 
   // Sessions are never resumed, so every connection is checked against the current CA.
