@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <fstream>
 #include <iomanip>
 #include <stdexcept>
@@ -28,22 +29,29 @@ constexpr std::array kCopiedPrefixes = {std::string_view("controller/"), kRecord
                                         std::string_view("registry/lease/")};
 
 // The pages are read at different revisions, so that no compaction can interrupt a long copy.
+//
+// etcd visits every key of a range, whatever the limit. So a read ends with the keys that share a prefix with
+// its first one. That prefix is the common one of the last full page, and gets shorter after each partial
+// page.
 void copy_prefix(const TransactionExecutor& execute, std::string_view prefix, const auto& on_entry) {
-  store::StoreRange range = make_prefix_range(prefix);
-  if (prefix == kRecordPrefix) {
-    // The stream records follow, and a restore ends every stream.
-    range.end_key = registry::get_record_key(get_stream_record_id(CreatorId{0}));
-  }
-  range.limit = kEntriesPerRead;
-  while (true) {
+  // The stream records follow the faces, and a restore ends every stream.
+  const std::string end_key = prefix == kRecordPrefix
+                                  ? registry::get_record_key(get_stream_record_id(CreatorId{0}))
+                                  : make_prefix_range(prefix).end_key;
+  store::StoreRange range{.begin_key = std::string(prefix), .limit = kEntriesPerRead};
+  for (std::size_t prefix_size = prefix.size(); range.begin_key < end_key;) {
+    range.end_key = std::min(end_key, make_prefix_range(range.begin_key.substr(0, prefix_size)).end_key);
     const store::StoreResult result = execute({.reads = {range}});
-    for (const store::StoreEntry& entry : result.ranges[0]) {
-      on_entry(entry);
+    const std::vector<store::StoreEntry>& entries = result.ranges[0];
+    std::ranges::for_each(entries, on_entry);
+    if (std::ssize(entries) == kEntriesPerRead) {
+      prefix_size =
+          std::ranges::mismatch(entries.front().key, entries.back().key).in1 - entries.front().key.begin();
+      range.begin_key = entries.back().key + '\0';
+    } else {
+      prefix_size = std::max(prefix_size - 1, prefix.size());
+      range.begin_key = range.end_key;
     }
-    if (std::ssize(result.ranges[0]) < kEntriesPerRead) {
-      return;
-    }
-    range.begin_key = result.ranges[0].back().key + '\0';
   }
 }
 

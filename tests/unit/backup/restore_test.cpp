@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
 
 #include "controller/backup/revision_marker.h"
 #include "controller/backup/store_restore.h"
@@ -87,6 +88,25 @@ class RestoreTest : public testing::Test {
   std::uint64_t revision_ = 0;
   std::uint64_t history_id_ = 1;
 };
+
+TEST_F(RestoreTest, BackupCopiesUnevenIdsWithALinearNumberOfVisitedKeys) {
+  std::set<std::uint64_t> creator_ids = {0, (std::uint64_t{1} << 63U) - 1};
+  for (std::uint64_t index = 0; index < 20'000; ++index) {
+    creator_ids.insert({0xfff00 + index, index << 40U, runtime_.generate_random() >> 1U});
+  }
+  for (const std::uint64_t creator_id : creator_ids) {
+    write_face(creator_id, "face", {});
+  }
+  std::size_t visited_count = 0;
+  const auto execute = [&](const store::StoreTransaction& transaction) {
+    for (const store::StoreRange& range : transaction.reads) {
+      visited_count += execute_({.reads = {{range.begin_key, range.end_key}}}).ranges[0].size();
+    }
+    return execute_(transaction);
+  };
+  EXPECT_EQ(write_backup(execute, cipher_, options_.backup_path).record_count, creator_ids.size());
+  EXPECT_LT(visited_count, 16 * creator_ids.size());
+}
 
 TEST_F(RestoreTest, RecordsFillEachOthersGapsAndARemainingGapIsRefused) {
   write_face(1, "face");
