@@ -50,7 +50,8 @@ class Controller::Implementation {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
                      return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;
                    }),
-        locator_(runtime, election_, leader_, records_, stream_ends_, health_, forwarder_),
+        placements_(health_.get_membership(), [this](CreatorId creator) { locator_.handle_change(creator); }),
+        locator_(runtime, election_, leader_, records_, stream_ends_, placements_),
         placement_service_(runtime, election_, leader_, registry_, records_, stream_ends_, locator_,
                            authorizer, get_frame_format(config.verifier), options.ticket_key, metrics),
         context_{
@@ -61,6 +62,7 @@ class Controller::Implementation {
             placement_service_,
             forwarder_,
             stream_ends_,
+            placements_,
             registry_,
             [this](Session& session) {
               const std::uint64_t id = session.get_id();
@@ -176,6 +178,7 @@ class Controller::Implementation {
   Leader::Context leader_context_;
   Election election_;
   RequestForwarder forwarder_;
+  PlacementDirectory placements_;
   StreamLocator locator_;
   PlacementService placement_service_;
   SessionContext context_;

@@ -131,6 +131,15 @@ bool Session::handle_relay_message(const Message& message) {
           context_.leader->handle_load(*relay_);
         }
       });
+    case MessageType::kPlacementReport:
+      return handle_proto<wire::PlacementReport>(
+          message, [this](const auto& report) { context_.placements.apply_report(*relay_, report); });
+    case MessageType::kReleaseConfirmation:
+      return handle_proto<wire::ReleaseConfirmation>(message, [this](const auto& confirmation) {
+        if (context_.leader) {
+          context_.leader->handle_release_confirmation(*relay_, confirmation);
+        }
+      });
     case MessageType::kStreamEnds:
       return handle_proto<wire::StreamEnds>(message, [this](const auto& ends) { record_ends(ends); });
     case MessageType::kRelayInventory:
@@ -254,6 +263,7 @@ bool Session::register_relay(const wire::RelayHello& hello) {
     evict_peer(*previous->peer);
   }
   relay_ = &context_.health.add_relay(*this, hello);
+  send(MessageType::kPlacementReportRequest, {});
   if (context_.leader) {
     context_.leader->add_relay(*relay_);
   }
@@ -287,6 +297,7 @@ void Session::unregister_node() {
     if (context_.leader) {
       context_.leader->remove_relay(*relay);
     }
+    context_.placements.remove_relay(*relay);
     context_.health.remove_relay(*relay);
   }
   if (const WorkerMember* worker = std::exchange(worker_, nullptr)) {

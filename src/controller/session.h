@@ -20,6 +20,7 @@ struct SessionContext {
   PlacementService& placement_service;
   RequestForwarder& forwarder;
   EndWriter& stream_ends;
+  PlacementDirectory& placements;
   registry::Registry& registry;
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;

@@ -65,6 +65,9 @@ enum class MessageType : std::uint16_t {
   kRelayLoad = 0x040a,
   kStreamEnd = 0x040b,
   kStreamEnds = 0x040c,
+  kReleaseConfirmation = 0x040d,
+  kPlacementReportRequest = 0x040e,  // It has no body.
+  kPlacementReport = 0x040f,
   kForwardedRequest = 0x0411,  // controller/admission/request_forwarder.h
   kForwardedResponse = 0x0412,
 

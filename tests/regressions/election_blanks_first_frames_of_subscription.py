@@ -1,7 +1,7 @@
 """A subscription that starts during an election gets verified frames as black.
 
-The leader is paused as soon as a stream is open, and `subscribe --from 0` starts. Followers forward lookups
-to it for 1 s more, and the relay retains 500 ms. The script fails if over 15 frames are
+The leader is paused as soon as a stream is open, and `subscribe --from 0` starts. A follower that forwarded
+the lookup to it would wait for 1 s, and the relay retains 500 ms. The script fails if over 15 frames are
 `not_retained`.
 --control pauses no controller.
 """
@@ -16,7 +16,7 @@ from harness.environment import IS_CONTROL
 from harness.operations import wait_for_admission
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=10, xfail="intermittent")]
+VARIANTS = [Variant(seconds=10)]
 
 
 def main():

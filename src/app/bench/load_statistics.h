@@ -40,6 +40,7 @@ struct TimelineInterval {
   Duration total_delay{};
   Duration max_delay{};
   Duration max_generator_lag{};
+  std::uint64_t started_streams = 0;  // Their first verified frame has arrived in this interval.
 };
 
 struct LoadStatistics {
@@ -57,6 +58,7 @@ struct LoadStatistics {
   std::uint64_t admitted_streams = 0;
   std::uint64_t refused_streams = 0;
   Histogram admission_time;
+  Histogram start_time;  // From the request of a session until its first verified frame.
 
   std::uint64_t acknowledged_writes = 0;  // After the warm-up, like write_time.
   Histogram write_time;

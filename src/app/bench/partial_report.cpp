@@ -31,6 +31,7 @@ void add_timeline(PartialReport& report, const std::vector<TimelineInterval>& ti
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     const TimelineInterval& interval = timeline[index];
     report.add_to_series("timeline/published_frames", index, static_cast<double>(interval.published_frames));
+    report.add_to_series("timeline/started_streams", index, static_cast<double>(interval.started_streams));
     report.add_to_series("timeline/total_delay_ms", index, std::round(to_milliseconds(interval.total_delay)));
     record_series_maximum(report.maximum_series["timeline/max_delay_ms"], index,
                           std::ceil(to_milliseconds(interval.max_delay)));
@@ -95,6 +96,7 @@ void PartialReport::add_load_statistics(const LoadStatistics& statistics) {
   const std::map<std::string, const Histogram*> histograms = {{"delay", &statistics.delay},
                                                               {"generator_lag", &statistics.generator_lag},
                                                               {"admission", &statistics.admission_time},
+                                                              {"start", &statistics.start_time},
                                                               {"write", &statistics.write_time}};
   for (const auto& [name, histogram] : histograms) {
     for (std::size_t index = 0; index < histogram->bucket_counts.size(); ++index) {

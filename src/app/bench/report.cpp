@@ -62,6 +62,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   const double seconds = to_seconds(scenario.duration - scenario.warmup);
   fields["frames_per_second"] = frame_count / seconds;
   fields["blank_ppm"] = compute_ratio(fields["blank_frames"] * 1e6, frame_count);
+  fields["viewer_blank_ppm"] = compute_ratio(fields["viewers/blank_frames"] * 1e6, fields["viewers/frames"]);
   fields["local_client_fraction"] = compute_ratio(fields["local_frames"], frame_count);
   fields["dispatches_per_frame"] = compute_ratio(fields[kWorkerFramesSum], frame_count);
   fields["canary_fraction"] =
@@ -81,7 +82,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   fields["p999_delay_ms"] = get_quantile_ms(measurements, "delay", 0.999);
   fields["p50_write_ms"] = get_quantile_ms(measurements, "write", 0.5);
   fields["max_generator_lag_ms"] = get_quantile_ms(measurements, "generator_lag", 1);
-  for (const std::string name : {"delay", "write", "admission", "generator_lag"}) {
+  for (const std::string name : {"delay", "write", "admission", "start", "generator_lag"}) {
     fields["p99_" + name + "_ms"] = get_quantile_ms(measurements, name, 0.99);
   }
   const double late_count = fields.contains("blank_by_cause/late") ? fields["blank_by_cause/late"] : 0;
@@ -95,6 +96,8 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
     fields["roles/" + role + "/cpu_cores"] = cpu_seconds / seconds;
     fields["roles/" + role + "/cpu_us_per_frame"] = compute_ratio(cpu_seconds * 1e6, frame_count);
   }
+  fields["controller_cpu_us_per_start"] =
+      compute_ratio(fields["roles/controller/cpu_seconds"] * 1e6, fields["started_streams"]);
   fields["relay_cpu_us_per_frame"] = fields["roles/relay/cpu_us_per_frame"];
   fields["busiest_controller_cores"] = fields["roles/controller/busiest_process_cpu_cores"];
   fields["relay_peak_rss_bytes"] = fields["roles/relay/peak_rss_bytes"];
@@ -174,8 +177,8 @@ std::string format_summary(const Json& report) {
   const std::vector<std::vector<const char*>> lines = {
       {"wrong_frames", "duplicate_frames", "reordered_frames", "missing_frames"},
       {"stale_reference_frames", "lost_writes", "acknowledged_writes", "p99_write_ms"},
-      {"admitted_streams", "refused_streams", "p99_admission_ms"},
-      {"published_frames", "blank_ppm", "max_blank_run_ms", "blank_by_cause"},
+      {"admitted_streams", "refused_streams", "p99_admission_ms", "started_streams", "p99_start_ms"},
+      {"published_frames", "blank_ppm", "viewer_blank_ppm", "max_blank_run_ms", "blank_by_cause"},
       {"moved_streams", "shed_streams", "kept_blank_frames", "shed_recovery_ms"},
       {"p50_delay_ms", "p99_delay_ms", "p999_delay_ms"},
       {"dispatches_per_frame", "canary_fraction", "worker_utilization", "reference_loads"},

@@ -25,7 +25,8 @@ constexpr auto kLimitKeys = std::to_array<std::string_view>(
     {"max_blank_ppm", "max_blank_run_ms", "max_p99_delay_ms", "max_dispatches_per_frame", "max_quarantine_ms",
      "max_readmission_ms", "max_kept_blank_frames", "max_shed_recovery_ms", "max_false_quarantines",
      "min_admitted_streams", "min_refused_streams", "max_refused_streams", "min_acknowledged_writes",
-     "max_moved_streams", "max_shed_streams"});
+     "max_moved_streams", "max_shed_streams", "max_p99_admission_ms", "max_p99_write_ms",
+     "max_viewer_blank_ppm"});
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20U;
 constexpr double kMaxSeconds = 86'400;

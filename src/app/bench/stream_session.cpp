@@ -143,6 +143,13 @@ void StreamSession::publish_due_frames() {
   finish_when_complete();
 }
 
+void StreamSession::record_start(Duration time) {
+  has_verified_frame_ = true;
+  ++context_.statistics.details["started_streams"];
+  ++context_.statistics.get_interval(time).started_streams;
+  context_.statistics.start_time.record_duration(time - session_.start);
+}
+
 void StreamSession::record_late_frame(const OutputFrame& frame) {
   const std::uint64_t sequence = to_integer(frame.sequence);
   const Duration due_time = schedule_->get_due_time(sequence);
@@ -189,6 +196,9 @@ void StreamSession::EgressHandler::on_frame(const OutputFrame& frame) {
   if (session_.checker_.check_frame(observe_frame(frame))) {
     session_.recorder_->record_frame(to_integer(frame.sequence), frame.black_reason, arrival_time);
     session_.record_late_frame(frame);
+    if (!frame.black_reason && !session_.has_verified_frame_) {
+      session_.record_start(arrival_time);
+    }
     session_.context_.statistics.violations.overdue_frames += arrival_time > session_.overdue_time_ ? 1 : 0;
   }
 }

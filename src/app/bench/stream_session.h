@@ -52,6 +52,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   void subscribe_egress();
   void start_viewers();
   void publish_due_frames();
+  void record_start(Duration time);
   void record_late_frame(const OutputFrame& frame);
   void finish_when_complete();
   void record_results();
@@ -73,6 +74,7 @@ class StreamSession : private PublisherHandler, private Viewer::Source {
   std::array<float, 128> lag_seconds_{};
 
   bool is_admitted_ = false;
+  bool has_verified_frame_ = false;
   bool has_moved_ = false;
   bool is_primary_local_ = false;  // The primary relay runs on the host of this load.
   bool has_stopped_ = false;

@@ -46,6 +46,9 @@ class Leader {
   void handle_load(const RelayMember& node) { movement_.handle_load(node); }
   void handle_inventory(const RelayMember& node, const wire::RelayInventory& inventory);
   void handle_status(const RelayMember& node, const wire::StreamStatus& status);
+  void handle_release_confirmation(const RelayMember& node, const wire::ReleaseConfirmation& confirmation) {
+    lifetimes_.get_unopened_grants().record_confirmation(node.hello.endpoint().address(), confirmation);
+  }
 
   // Returns the error with which admit_stream() would refuse the request now, if the pool is its cause.
   [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request);
@@ -69,6 +72,9 @@ class Leader {
 
   // True if stream `id` of `creator` is admitted or, without `id`, any of its streams.
   [[nodiscard]] bool has_stream(CreatorId creator, std::optional<StreamId> id = std::nullopt) const;
+  [[nodiscard]] bool has_successor(CreatorId creator) const {
+    return table_.get_creator_streams(creator).successor != nullptr;
+  }
   // Requires has_stream().
   [[nodiscard]] wire::PlacementResponse locate_stream(StreamId id);
   // For a new subscriber. `open_stream` is that of the record. It may be 0 only if has_stream().

@@ -4,12 +4,6 @@
 namespace privacy_relay::controller {
 namespace {
 
-wire::PlacementResponse make_location(const wire::Placement& placement) {
-  wire::PlacementResponse response;
-  *response.mutable_placement() = placement;
-  return response;
-}
-
 wire::PlacementResponse make_retry_refusal(const std::string& description) {
   return make_refusal(make_retry_error(wire::UNAVAILABLE, description));
 }

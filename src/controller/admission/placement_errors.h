@@ -25,6 +25,12 @@ inline void send_refusal(const PlacementReply& reply, const wire::Error& error) 
   return response;
 }
 
+[[nodiscard]] inline wire::PlacementResponse make_location(const wire::Placement& placement) {
+  wire::PlacementResponse response;
+  *response.mutable_placement() = placement;
+  return response;
+}
+
 // `code` is NO_CAPACITY or UNAVAILABLE.
 [[nodiscard]] inline wire::Error make_retry_error(wire::ErrorCode code, const std::string& description) {
   constexpr std::uint32_t kUnavailableRetryMilliseconds = 100;

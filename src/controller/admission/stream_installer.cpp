@@ -28,7 +28,13 @@ void StreamInstaller::place_stream(AdmittedStream& stream, RelayPair pair) {
   wire::Placement& placement = *stream.assignment.mutable_placement();
   placement.set_generation(++last_generation_);
   *placement.mutable_primary() = pair.primary->endpoint;
-  stream.assignment.set_may_be_opened(stream.assignment.may_be_opened() || stream.was_opened);
+  // A relay that leaves the placement is not asked later whether the publisher has opened the stream there.
+  const auto is_leaving = [pair](const RelayAllocation* relay) {
+    return relay != nullptr && relay != pair.primary && relay != pair.standby;
+  };
+  stream.assignment.set_may_be_opened(
+      stream.assignment.may_be_opened() || stream.was_opened ||
+      (stream.is_disclosed && (is_leaving(stream.relays.primary) || is_leaving(stream.relays.standby))));
   placement.clear_standby();
   if (pair.standby != nullptr) {
     *placement.mutable_standby() = pair.standby->endpoint;
@@ -86,11 +92,12 @@ void StreamInstaller::request_hand_over(const AdmittedStream& stream) const {
   send_assignment(*stream.relays.primary, stream, true);
 }
 
-void StreamInstaller::remove_stream(AdmittedStream& stream, wire::ReleaseReason reason) {
+void StreamInstaller::remove_stream(AdmittedStream& stream, wire::ReleaseReason reason,
+                                    bool needs_confirmation) {
   for (const RelayAllocation* relay :
        {stream.relays.primary, stream.relays.standby, take_candidate(stream)}) {
     if (relay != nullptr) {
-      send_release(*relay, stream.assignment.placement(), reason);
+      send_release(*relay, stream.assignment.placement(), reason, needs_confirmation);
     }
   }
   const StreamId id = stream.get_id();
@@ -100,7 +107,7 @@ void StreamInstaller::remove_stream(AdmittedStream& stream, wire::ReleaseReason 
 }
 
 void StreamInstaller::send_release(const RelayAllocation& relay, const wire::Placement& placement,
-                                   wire::ReleaseReason reason) const {
+                                   wire::ReleaseReason reason, bool needs_confirmation) const {
   // A disconnected relay lists the stream in its next inventory, and is told then.
   if (relay.node == nullptr) {
     return;
@@ -109,6 +116,7 @@ void StreamInstaller::send_release(const RelayAllocation& relay, const wire::Pla
   release.set_term(term_);
   release.set_stream_id(placement.stream_id());
   release.set_reason(reason);
+  release.set_needs_confirmation(needs_confirmation);
   if (reason == wire::RELEASE_MOVED) {
     *release.mutable_placement() = placement;
   }

@@ -33,9 +33,10 @@ class StreamInstaller {
   // Sends the assignment again to the candidate, if there is one.
   void repeat_candidate_assignment(const AdmittedStream& stream) const;
   void request_hand_over(const AdmittedStream& stream) const;
-  void remove_stream(AdmittedStream& stream, wire::ReleaseReason reason);
+  // See wire::ReleaseStream for `needs_confirmation`.
+  void remove_stream(AdmittedStream& stream, wire::ReleaseReason reason, bool needs_confirmation);
   void send_release(const RelayAllocation& relay, const wire::Placement& placement,
-                    wire::ReleaseReason reason) const;
+                    wire::ReleaseReason reason, bool needs_confirmation = false) const;
 
   void await_installation(AdmittedStream& stream, InstalledCallback on_installed);
   void notify_if_installed(AdmittedStream& stream);

@@ -37,8 +37,17 @@ void StreamLifetimes::reconcile_creator(CreatorId creator) {
     return is_stream_closed(*record, stream.get_id());
   };
   while (AdmittedStream* stream = context_.table.get_creator_streams(creator).find_stream(is_closed)) {
-    remove_stream(*stream, get_release_reason(*record, stream->get_id()));
+    const StreamId id = stream->get_id();
+    const wire::RecordedStream* recorded = find_recorded_stream(*record, id);
+    // Its opening has crossed the write that closed it.
+    if (recorded != nullptr && recorded->is_opening_unknown() && !is_unopened(id)) {
+      context_.records.update_record(
+          creator, [id](wire::StreamRecord& changed, std::uint64_t) { set_unopened(changed, id, false); },
+          [](const wire::StreamRecord*) {});
+    }
+    remove_stream(*stream, get_release_reason(*record, id));
   }
+  unopened_grants_.write_results(*record);
   for (const wire::RecordedStream& recorded : record->streams()) {
     const StreamId id{recorded.stream_id()};
     if (recorded.state() == wire::RecordedStream::OPEN && context_.table.find_stream(id) == nullptr) {
@@ -57,6 +66,7 @@ void StreamLifetimes::reconcile_creator(CreatorId creator) {
 
 void StreamLifetimes::reconcile_stream(AdmittedStream& stream, const wire::StreamRecord& record) {
   const CreatorId creator = stream.get_creator();
+  unopened_grants_.remove_grant(stream.get_id());
   stream.is_recorded = get_open_stream(record) == stream.get_id();
   if (stream.is_recorded) {
     if (!stream.assignment.awaits_record()) {
@@ -101,7 +111,7 @@ void StreamLifetimes::write_opening(const AdmittedStream& stream) {
         }
         open_stream(record, id, opened->assignment.request_id(), time_ms);
         if (get_open_stream(record) != previous_id && is_unopened(previous_id)) {
-          set_unopened(record, previous_id, true);
+          set_opening_unknown(record, previous_id);
         }
       },
       start_request(creator));
@@ -148,7 +158,13 @@ void StreamLifetimes::release_stream(AdmittedStream& stream) {
 
 void StreamLifetimes::remove_stream(AdmittedStream& stream, wire::ReleaseReason reason) {
   released_placements_.add_stream(context_.runtime.now(), stream.assignment.placement());
-  context_.installer.remove_stream(stream, reason);
+  const bool may_be_unopened = is_unopened(stream.get_id());
+  if (may_be_unopened) {
+    unopened_grants_.add_grant(stream);
+  } else {
+    unopened_grants_.remove_grant(stream.get_id());
+  }
+  context_.installer.remove_stream(stream, reason, may_be_unopened);
 }
 
 bool StreamLifetimes::release_if_closed(const RelayAllocation& relay, const wire::StreamStatus& status) {
@@ -160,14 +176,6 @@ bool StreamLifetimes::release_if_closed(const RelayAllocation& relay, const wire
     return false;
   }
   context_.installer.send_release(relay, placement, get_release_reason(*record, id));
-  const wire::RecordedStream* recorded = find_recorded_stream(*record, id);
-  if (recorded != nullptr && recorded->is_unopened() && status.epoch() > 0 &&
-      !status.assignment().awaits_record()) {
-    // Its opening has crossed the write that closed it.
-    context_.records.update_record(
-        creator, [id](wire::StreamRecord& changed, std::uint64_t) { set_unopened(changed, id, false); },
-        [](const wire::StreamRecord*) {});
-  }
   return true;
 }
 
@@ -195,6 +203,7 @@ Duration StreamLifetimes::get_absence(const AbsentStream& stream) const {
 
 void StreamLifetimes::on_tick() {
   released_placements_.expire_streams(context_.runtime.now());
+  unopened_grants_.check_grants();
   for (const CreatorId creator : std::exchange(due_creators_, {})) {
     reconcile_creator(creator);
   }
@@ -234,7 +243,9 @@ void StreamLifetimes::write_expiry(StreamId id, AbsentStream& stream) {
       [find_expiring, id](wire::StreamRecord& record, std::uint64_t time_ms) {
         if (const AbsentStream* expiring = get_open_stream(record) == id ? find_expiring() : nullptr) {
           expire_stream(record, id, time_ms);
-          set_unopened(record, id, expiring->is_unopened);
+          if (expiring->is_unopened) {
+            set_opening_unknown(record, id);
+          }
         }
       },
       [this, find_expiring, id](const wire::StreamRecord* record) {

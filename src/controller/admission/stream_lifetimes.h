@@ -5,6 +5,7 @@
 
 #include "controller/admission/released_placements.h"
 #include "controller/admission/stream_installer.h"
+#include "controller/admission/unopened_grants.h"
 #include "controller/leases/lease_holders.h"
 #include "controller/streams/stream_records.h"
 
@@ -53,6 +54,7 @@ class StreamLifetimes {
   [[nodiscard]] bool accept_resume_request(CreatorId creator, StreamId id);
 
   [[nodiscard]] ReleasedPlacements& get_released_placements() { return released_placements_; }
+  [[nodiscard]] UnopenedGrants& get_unopened_grants() { return unopened_grants_; }
   // True if a relay that this leader cannot reach may be serving streams.
   [[nodiscard]] bool has_unreachable_lease_holder() const;
 
@@ -89,6 +91,7 @@ class StreamLifetimes {
   absl::btree_set<CreatorId> due_creators_;          // They are reconciled on the next tick.
   absl::btree_set<CreatorId> unconfirmed_creators_;  // Their stream waits for is_confirmed().
   ReleasedPlacements released_placements_;
+  UnopenedGrants unopened_grants_{context_.runtime, context_.records, context_.is_sole_leader};
   PeriodicTimer tick_timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

@@ -3,13 +3,13 @@
 #include <absl/container/btree_map.h>
 
 #include "controller/admission/leader.h"
-#include "controller/admission/request_forwarder.h"
 #include "controller/streams/end_writer.h"
+#include "controller/streams/placement_directory.h"
 
 namespace privacy_relay::controller {
 
-// Answers LocateRequests from the stream records, on any controller. Only the leader knows the placements; a
-// follower answers NOT_LEADER if it needs one, and its session forwards the request.
+// Answers LocateRequests from the stream records and the relays' reports, on any controller. A follower
+// answers NOT_LEADER for a stream that no relay serves, and the request is then forwarded.
 class StreamLocator {
  public:
   struct Lookup {
@@ -22,16 +22,19 @@ class StreamLocator {
 
   // `leader` is null while this controller does not lead.
   StreamLocator(Runtime& runtime, const Election& election, const std::unique_ptr<Leader>& leader,
-                StreamRecords& records, const EndWriter& ends, const HealthMonitor& health,
-                const RequestForwarder& forwarder);
+                StreamRecords& records, const EndWriter& ends, const PlacementDirectory& placements);
 
   void locate_stream(Lookup lookup);
-  // Answers the watches of a creator whose record has changed.
+  // Answers the watches of a creator whose record or placement has changed.
   void handle_change(CreatorId creator);
 
  private:
   using LookupPointer = std::shared_ptr<const Lookup>;
   using WatchKey = std::pair<CreatorId, std::uint64_t>;  // With a serial number.
+  struct Watch {
+    LookupPointer lookup;
+    TimePoint deadline;
+  };
 
   void load_record(const LookupPointer& lookup);
   void read_record(const LookupPointer& lookup);
@@ -40,11 +43,15 @@ class StreamLocator {
   void answer_next_stream(const LookupPointer& lookup, const wire::StreamRecord& record, bool is_fresh);
   [[nodiscard]] wire::PlacementResponse describe_stream(const Lookup& lookup,
                                                         const wire::StreamRecord& record, StreamId id) const;
-  // While no leader can answer: the relays that subscribe to the creator's record, in any order and with
-  // generation 0. The first one that has the stream tells the subscriber its placement.
-  [[nodiscard]] std::optional<wire::Placement> infer_placement(CreatorId creator, StreamId id) const;
-  // Returns false if the lookup must be answered now.
-  [[nodiscard]] bool add_watch(const LookupPointer& lookup);
+  // For a `selected` stream that is open. Returns nullopt if the lookup is answered later.
+  [[nodiscard]] std::optional<wire::PlacementResponse> locate_open_stream(const LookupPointer& lookup,
+                                                                          const wire::StreamRecord& record,
+                                                                          StreamId selected, bool is_fresh);
+  [[nodiscard]] std::optional<wire::Placement> find_placement(CreatorId creator, StreamId id) const;
+  // Both return false if the lookup must be answered now. `change_time_ms` is the Unix time of a change of
+  // the record that the leader is about to complete.
+  [[nodiscard]] bool await_completion(const LookupPointer& lookup, std::uint64_t change_time_ms);
+  [[nodiscard]] bool add_watch(const LookupPointer& lookup, TimePoint deadline);
   void expire_watches();
 
   Runtime& runtime_;
@@ -52,9 +59,8 @@ class StreamLocator {
   const std::unique_ptr<Leader>& leader_;
   StreamRecords& records_;
   const EndWriter& ends_;
-  const HealthMonitor& health_;
-  const RequestForwarder& forwarder_;
-  absl::btree_map<WatchKey, LookupPointer> watches_;
+  const PlacementDirectory& placements_;
+  absl::btree_map<WatchKey, Watch> watches_;
   absl::btree_set<std::pair<TimePoint, WatchKey>> watch_deadlines_;
   std::uint64_t last_watch_serial_ = 0;
   PeriodicTimer watch_timer_;

@@ -279,19 +279,6 @@ std::set<std::string> LeaseTable::list_blocking_relays() const {
   return addresses;
 }
 
-std::vector<std::string> LeaseTable::list_subscribers(CreatorId record_id) const {
-  std::vector<std::string> addresses;
-  if (const auto subscribers = subscribers_.find(record_id); subscribers != subscribers_.end()) {
-    for (const auto& [session_id, subscription] : subscribers->second) {
-      if (const Session& session = sessions_.at(session_id);
-          session.connection != nullptr && !session.is_replaced) {
-        addresses.push_back(get_relay_address(session.identity));
-      }
-    }
-  }
-  return addresses;
-}
-
 std::size_t LeaseTable::count_leases() const {
   return std::ranges::count_if(sessions_, [now = runtime_.now()](const auto& session) {
     return session.second.last_grant.expiry > now;

@@ -45,8 +45,6 @@ class LeaseTable {
   std::uint64_t fill_confirmation(wire::Confirmation& confirmation, std::uint64_t max_revision) const;
   [[nodiscard]] bool has_lease(Connection& connection) const;
   [[nodiscard]] std::size_t count_leases() const;
-  // The addresses of the connected relays that subscribe to the record.
-  [[nodiscard]] std::vector<std::string> list_subscribers(CreatorId record_id) const;
   // The addresses of the relays that delay a write because they do not answer.
   [[nodiscard]] std::set<std::string> list_blocking_relays() const;
 

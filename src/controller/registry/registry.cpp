@@ -578,10 +578,6 @@ void Registry::raise_settled_revision(std::uint64_t revision) {
   implementation_->quorum_.raise_settled_revision(revision);
 }
 
-std::vector<std::string> Registry::list_subscribers(CreatorId record_id) const {
-  return implementation_->leases_.list_subscribers(record_id);
-}
-
 const wire::RestoreList::Restore& Registry::get_last_restore() const {
   return implementation_->log_.get_last_restore();
 }

@@ -79,8 +79,6 @@ class Registry {
   [[nodiscard]] const wire::FaceRecord* find_record(CreatorId record_id) const;
   // True if every relay that uses the record has `version` or a later one, or has lost its lease.
   [[nodiscard]] bool is_confirmed(CreatorId record_id, FaceVersion version) const;
-  // The addresses of the connected relays that subscribe to the record.
-  [[nodiscard]] std::vector<std::string> list_subscribers(CreatorId record_id) const;
   // is_confirmed() holds for every write up to this revision. A restarted controller confirms nothing for a
   // while, so the leader passes the value on through the store.
   [[nodiscard]] std::uint64_t get_settled_revision() const;

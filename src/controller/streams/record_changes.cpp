@@ -77,6 +77,7 @@ void end_stream(wire::StreamRecord& record, const wire::StreamEnd& end, std::uin
   }
   close_stream(stream, wire::RecordedStream::ENDED, time_ms);
   stream.set_frame_count(end.end_sequence());
+  stream.set_is_opening_unknown(false);
   stream.set_is_unopened(stream.is_unopened() && end.may_be_unopened());
   if (listed == nullptr) {
     insert_stream(record, unlisted);
@@ -89,9 +90,16 @@ void expire_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_m
   }
 }
 
+void set_opening_unknown(wire::StreamRecord& record, StreamId id) {
+  if (wire::RecordedStream* stream = find_stream(record, id)) {
+    stream->set_is_opening_unknown(true);
+  }
+}
+
 void set_unopened(wire::StreamRecord& record, StreamId id, bool is_unopened) {
   if (wire::RecordedStream* stream = find_stream(record, id)) {
     stream->set_is_unopened(is_unopened);
+    stream->set_is_opening_unknown(false);
   }
 }
 

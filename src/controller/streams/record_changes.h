@@ -14,7 +14,8 @@ void open_stream(wire::StreamRecord& record, StreamId id, std::uint64_t request_
 void end_stream(wire::StreamRecord& record, const wire::StreamEnd& end, std::uint64_t time_ms);
 // Does nothing unless stream `id` is open.
 void expire_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_ms);
-// Does nothing unless stream `id` is listed.
+// These two do nothing unless stream `id` is listed. See RecordedStream.is_opening_unknown.
+void set_opening_unknown(wire::StreamRecord& record, StreamId id);
 void set_unopened(wire::StreamRecord& record, StreamId id, bool is_unopened);
 
 [[nodiscard]] inline bool may_have_frames(const wire::RecordedStream& stream) {

@@ -34,10 +34,6 @@ class StreamRecords {
   [[nodiscard]] std::optional<wire::StreamRecord> find_record(CreatorId creator) const;
   // True if every relay that may show frames has the record of find_record(), or a later one.
   [[nodiscard]] bool is_confirmed(CreatorId creator) const;
-  // The addresses of the relays that have a stream of `creator`, as far as they are connected.
-  [[nodiscard]] std::vector<std::string> list_relays(CreatorId creator) const {
-    return registry_.list_subscribers(get_stream_record_id(creator));
-  }
 
   // In these three, `on_done` may run inside the call.
   // Like find_record(), but it fetches a record that is not in memory.

@@ -68,6 +68,9 @@ void StreamTable::sweep() {
       active_count += stream.get_state() == wire::STREAM_ACTIVE ? 1 : 0;
       reserved_count += stream.get_state() == wire::STREAM_RESERVED ? 1 : 0;
     }
+    if (stream.can_destroy()) {
+      placements_.remove_placement(entry->first);
+    }
     entry = stream.can_destroy() ? streams_.erase(entry) : std::next(entry);
   }
   context_.metrics.active_streams.Set(active_count);
@@ -96,9 +99,8 @@ void StreamTable::on_link_message(std::size_t controller_index, const Message& m
       assign_stream(*request);
     }
   } else if (message.type == MessageType::kReleaseStream) {
-    const auto release = accept_leader_message<wire::ReleaseStream>(controller_index, message);
-    if (Stream* stream = release ? find_stream(StreamId{release->stream_id()}) : nullptr) {
-      stream->release(*release);
+    if (const auto release = accept_leader_message<wire::ReleaseStream>(controller_index, message)) {
+      release_stream(controller_index, *release);
     }
   }
 }
@@ -143,6 +145,30 @@ void StreamTable::assign_stream(const wire::AssignStream& request) {
   on_status_change(entry->second);
 }
 
+void StreamTable::release_stream(std::size_t controller_index, const wire::ReleaseStream& release) {
+  wire::ReleaseConfirmation confirmation;
+  confirmation.set_stream_id(release.stream_id());
+  if (Stream* stream = find_stream(StreamId{release.stream_id()})) {
+    stream->release(release);
+    report_placement(*stream);
+    // A standby emits hedged frames without an epoch.
+    confirmation.set_was_opened(stream->get_status().epoch() > 0 ||
+                                stream->get_window().get_next_sequence() != SequenceNumber{});
+  }
+  if (release.needs_confirmation()) {
+    links_.send(controller_index, MessageType::kReleaseConfirmation, confirmation);
+  }
+}
+
+void StreamTable::report_placement(const Stream& stream) {
+  const wire::Placement& placement = stream.get_assignment().placement();
+  if (stream.is_released() || stream.get_state() == wire::STREAM_ENDED) {
+    placements_.remove_placement(StreamId{placement.stream_id()});
+  } else {
+    placements_.set_placement(placement);
+  }
+}
+
 void StreamTable::send_inventory(std::size_t controller_index) {
   wire::RelayInventory inventory;
   inventory.set_term(term_);
@@ -156,6 +182,7 @@ void StreamTable::send_inventory(std::size_t controller_index) {
 
 // Without a leader the change is not lost: the next inventory contains it.
 void StreamTable::on_status_change(const Stream& stream) {
+  report_placement(stream);
   if (leader_index_) {
     links_.send(*leader_index_, MessageType::kStreamStatus, stream.get_status());
   }

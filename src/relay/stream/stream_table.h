@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "relay/stream/pending_ends.h"
+#include "relay/stream/placement_reporter.h"
 #include "relay/stream/stream.h"
 
 namespace privacy_relay::relay {
@@ -33,6 +34,8 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   [[nodiscard]] std::optional<Proto> accept_leader_message(std::size_t controller_index,
                                                            const Message& message);
   void assign_stream(const wire::AssignStream& request);
+  void release_stream(std::size_t controller_index, const wire::ReleaseStream& release);
+  void report_placement(const Stream& stream);
   void send_inventory(std::size_t controller_index);
   void on_status_change(const Stream& stream) override;
   void on_end(const wire::StreamEnd& end) override { pending_ends_.add_end(end); }
@@ -44,6 +47,7 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   // The controller whose current connection has received the inventory for term_.
   std::optional<std::size_t> leader_index_;
   PendingEnds pending_ends_;
+  PlacementReporter placements_{links_};
   std::map<StreamId, Stream> streams_;
 };
 

@@ -214,13 +214,16 @@ class UnreachableRelaysTest : public ControllerFaultTest {
     ASSERT_EQ(find_leader().index, successor.index);
   }
 
-  wire::PlacementResponse locate_stream(std::uint64_t stream_id) {
+  // Asks the leader or, with `controller_offset`, a follower.
+  wire::PlacementResponse locate_stream(std::uint64_t stream_id, std::size_t controller_offset = 0) {
     wire::LocateRequest request;
     request.set_creator_id(placement.creator_id());
     request.set_stream_id(stream_id);
     wire::PlacementResponse result;
-    const auto pending_request = subscriber_session.send_request(
-        MessageType::kLocateRequest, request, 1s, [&](const auto& response) { result = response; });
+    const std::size_t index = (find_leader().index + controller_offset) % bench::kControllerCount;
+    ControllerSession session(cluster.get_driver(), {cluster.get_config().get_controller_addresses()[index]});
+    const auto pending_request = session.send_request(MessageType::kLocateRequest, request, 1s,
+                                                      [&](const auto& response) { result = response; });
     network.run_for(1100ms);
     return result;
   }
@@ -233,6 +236,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableRelaysTest, testing::Values(1, 2));
 TEST_P(UnreachableRelaysTest, NewLeaderDoesNotDenyTheStream) {
   elect_partitioned_leader();
   EXPECT_EQ(locate_stream(0).error().code(), wire::UNAVAILABLE);
+  EXPECT_EQ(locate_stream(0, 1).placement().stream_id(), placement.stream_id());
   publish_frames(2000);
   EXPECT_EQ(locate_stream(placement.stream_id()).error().code(), wire::UNAVAILABLE);
   network.heal_all();

@@ -188,7 +188,8 @@ TEST(Election, EachTermHasOneLeaderDespiteStoreFaultsAndPauses) {
       }
       return false;
     };
-    for (int round = 0; round < 20; ++round) {
+    // The store's faults prevent a takeover in over half of the rounds.
+    for (int round = 0; round < 20 || (leaders_by_term.size() <= 6 && round < 40); ++round) {
       SimulatedRuntime& host = *plane.controller_hosts[plane.wait_for_leader()];
       host.pause();
       ASSERT_FALSE(plane.wait_until(has_conflict, 4s));

@@ -55,6 +55,9 @@ void ScriptedRelay::set_stream_state(std::uint64_t stream_id, wire::StreamState 
   wire::StreamStatus& status = streams.at(stream_id);
   status.set_state(state);
   status.set_epoch(epoch);
+  if (state == wire::STREAM_ENDED) {
+    placements_.remove_placement(StreamId{stream_id});
+  }
   if (state == wire::STREAM_ENDED && epoch > 0 && !status.is_abandoned()) {
     send_end(status.assignment().placement(), 1);
   }
@@ -84,6 +87,7 @@ void ScriptedRelay::on_link_message(std::size_t controller_index, const Message&
     if (accept_term(controller_index, request.term())) {
       *streams[stream_id].mutable_assignment() = request.assignment();
       streams[stream_id].set_lacks_face(lacks_faces);
+      placements_.set_placement(request.assignment().placement());
       links_.send(controller_index, MessageType::kStreamStatus, streams[stream_id]);
       if (request.hand_over()) {
         handed_over_streams.insert(stream_id);
@@ -94,7 +98,14 @@ void ScriptedRelay::on_link_message(std::size_t controller_index, const Message&
   } else if (message.type == MessageType::kReleaseStream) {
     const auto release = parse_proto<wire::ReleaseStream>(message).value();
     if (accept_term(controller_index, release.term())) {
+      wire::ReleaseConfirmation confirmation;
+      confirmation.set_stream_id(release.stream_id());
+      confirmation.set_was_opened(streams[release.stream_id()].epoch() > 0);
+      if (release.needs_confirmation() && confirms_releases) {
+        links_.send(controller_index, MessageType::kReleaseConfirmation, confirmation);
+      }
       streams.erase(release.stream_id());
+      placements_.remove_placement(StreamId{release.stream_id()});
       releases[release.stream_id()] = release.reason();
     }
   }

@@ -8,6 +8,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/controller_links.h"
 #include "protocol/health.pb.h"
+#include "relay/stream/placement_reporter.h"
 #include "support/simulated_runtime.h"
 
 namespace privacy_relay::controller {
@@ -58,6 +59,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   double frames_per_second_limit = 0;
   bool is_saturated = false;
   bool lacks_faces = false;  // Of the streams that are assigned from now on.
+  bool confirms_releases = true;
   double loop_utilization = 0;
   wire::CanaryDelay canary_delay;
   wire::RelayLoad initial_load;  // Has the fields of each report that no other member sets.
@@ -75,6 +77,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
   void send_report();
 
   ControllerLinks links_;
+  relay::PlacementReporter placements_{links_};
   ReportFunction fill_report_;
   std::uint64_t term_ = 0;
   std::optional<std::size_t> leader_index_;

@@ -373,10 +373,9 @@ TEST_F(NextStreamTest, WatchEndsWithTheNextStreamOrItsDuration) {
     send_proto(*client.connection, MessageType::kAdmitRequest, plane.create_admit_request(creator_id));
   });
   start_time = plane.network.now();
-  // The stream is recorded, and may not be installed yet.
   const wire::PlacementResponse response = locate_next_stream(placement.stream_id(), 4000);
-  EXPECT_TRUE(response.placement().stream_id() > placement.stream_id() ||
-              response.error().code() == wire::UNAVAILABLE);
+  EXPECT_GT(response.placement().stream_id(), placement.stream_id());
+  EXPECT_TRUE(response.placement().has_standby());
   EXPECT_NEAR(to_seconds(plane.network.now() - start_time), 1, 0.05);
 }
 
@@ -405,6 +404,44 @@ TEST_F(NextStreamTest, ReplacedStreamIsSkippedAndAnUnopenedGrantIsNot) {
   const wire::PlacementResponse response = locate_next_stream(placement.stream_id());
   EXPECT_EQ(response.placement().stream_id(), third.stream_id());
   EXPECT_EQ(response.skipped_stream_id(), second.stream_id());
+}
+
+TEST_F(NextStreamTest, GrantWhoseOpeningCrossesItsReplacementIsSkipped) {
+  end_stream(placement);
+  const wire::Placement first = plane.send_admit_request(plane.create_admit_request(creator_id)).placement();
+  const wire::Placement successor =
+      plane.send_admit_request(plane.create_admit_request(creator_id)).placement();
+  // The leader has not read the relay's status when it closes the grant.
+  plane.get_relay(first.primary()).streams.at(first.stream_id()).set_epoch(1);
+  plane.open_stream(successor);
+  const wire::PlacementResponse response = locate_next_stream(placement.stream_id());
+  EXPECT_EQ(response.placement().stream_id(), successor.stream_id());
+  EXPECT_EQ(response.skipped_stream_id(), first.stream_id());
+}
+
+TEST_F(NextStreamTest, GrantIsNotPassedOverUntilBothRelaysConfirmThatItIsUnopened) {
+  end_stream(placement);
+  const wire::Placement first = plane.send_admit_request(plane.create_admit_request(creator_id)).placement();
+  plane.get_relay(first.standby()).confirms_releases = false;
+  open_newer_stream();
+  EXPECT_EQ(locate_next_stream(placement.stream_id()).error().code(), wire::UNAVAILABLE);
+  plane.network.run_for(3s);
+  EXPECT_EQ(locate_next_stream(placement.stream_id()).skipped_stream_id(), first.stream_id());
+}
+
+TEST_F(NextStreamTest, FollowerLocatesALiveStreamAtOnceWhileTheLeaderIsPaused) {
+  plane.controller_hosts[plane.wait_for_leader()]->pause();
+  const TimePoint start_time = plane.network.now();
+  EXPECT_EQ(locate_next_stream(0).placement().SerializeAsString(), placement.SerializeAsString());
+  wire::LocateRequest request;
+  request.set_stream_id(placement.stream_id());
+  EXPECT_EQ(send_to_follower(request).placement().SerializeAsString(), placement.SerializeAsString());
+  EXPECT_LT(plane.network.now() - start_time, 100ms);
+}
+
+TEST_F(NextStreamTest, FollowerLocatesNoStreamForANewSubscriberWhileASuccessorIsUnopened) {
+  ASSERT_TRUE(plane.send_admit_request(plane.create_admit_request(creator_id)).has_placement());
+  EXPECT_EQ(locate_next_stream(0).error().code(), wire::UNAVAILABLE);
 }
 
 TEST_F(NextStreamTest, FirstRequestFindsAStreamThatEndedWithinItsWaitUnderAnEarlierLeader) {

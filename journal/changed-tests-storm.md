@@ -1,0 +1,8 @@
+# Tests changed with the reconnect storm
+
+| Test | Change and reason | What asserts the outcome now |
+| --- | --- | --- |
+| `UnreachableRelaysTest`, 3 tests | Their lookups go to the leader. A follower that reaches the stream's relays now answers with the placement, where the tests expected the leader's `UNAVAILABLE`. | The same assertions, and one that the follower locates the stream |
+| `Election.EachTermHasOneLeaderDespiteStoreFaultsAndPauses` | It needs over 6 terms, and got 6 in 20 rounds of seed 4 after new messages had shifted the random numbers. It now runs further rounds until it has them. | The same assertions, over at least the same rounds |
+| `NextStreamTest.WatchEndsWithTheNextStreamOrItsDuration` | Stricter: it no longer accepts `UNAVAILABLE`. | |
+| `election_blanks_first_frames_of_subscription.py` | No expected failure any more. | |
