@@ -24,12 +24,13 @@ def split_address(address: str) -> tuple[str, int]:
 
 
 class Connection(asyncio.Protocol):
-    """Connects in the background. `error` is set once it has failed or closed; no callback follows."""
+    """Connects in the background. `error` is set once it has failed or closed; no message follows."""
 
     def __init__(self, tls_context: TlsContext, address: str, role: str,
                  on_message: Callable[[object], None]) -> None:
         self.address = address
         self.on_message = on_message
+        self.on_lost: Callable[[], None] = lambda: None  # Follows the failure of an established connection.
         self.error: RelayError | None = None
         self.handshake_duration = 0.0
         self.received_byte_count = 0
@@ -119,6 +120,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self.error = self.error or self._create_error(str(error or "the peer closed the connection"))
+        self.on_lost()
 
     async def _connect(self) -> None:
         loop = asyncio.get_running_loop()

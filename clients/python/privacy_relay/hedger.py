@@ -117,6 +117,11 @@ class Hedger:
             if not self._advance_hedges(now):
                 return
 
+    def get_idle_duration(self, now: float) -> float:
+        """Return the time in which no frame becomes overdue, not even one that is published meanwhile."""
+        age = now - self._frames[0].publish_time if self._frames else 0
+        return 0 if self.is_behind else self._get_hedge_delay() - age
+
     def is_covering(self, now: float) -> bool:
         """Return whether every subscriber should get the frames that the current relay does not deliver."""
         return (self._is_permitted(now) and not self._is_move_needed

@@ -59,12 +59,12 @@ class StreamLocator:
 
     async def refresh_placement(self) -> None:
         """Locate the stream while the subscription is stalled or idle. Returns only by raising."""
-        clock, poll_clock, progress = self._clock, Clock(), self._progress
+        clock, progress = self._clock, self._progress
         stream_id = self.placement.stream_id
         backoff: Backoff | None = None
         locate_time, unknown_time = 0.0, math.inf
         while True:
-            await poll_clock.wait_for_tick()
+            await clock.observe_tick()
             if progress.stall_time == math.inf:
                 backoff = None
                 # The relays of an expired grant are not told of the creator's next stream.

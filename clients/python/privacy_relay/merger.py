@@ -31,6 +31,9 @@ class FrameMerger:
         """Return the first frame that is still needed from the current relay."""
         return self._ordered[-1].end_sequence if self._ordered else self.cursor
 
+    def has_waiting_frames(self) -> bool:
+        return bool(self._ordered or self._hedged)
+
     def add_ordered_frames(self, output: OutputFrame, expiry_time: float) -> None:
         """A provisional black frame waits for a hedged copy until `expiry_time`."""
         frame = output.first_frame

@@ -84,13 +84,14 @@ _RECEIVED_TYPES: dict[int, type] = {
 def encode_message(message: object) -> bytes:
     """Return the header and the body."""
     if isinstance(message, InputFrame):
-        body = INPUT_HEADER.pack(message.sequence, message.age_microseconds, message.column_count,
-                                 message.row_count) + message.content
+        parts = [INPUT_HEADER.pack(message.sequence, message.age_microseconds, message.column_count,
+                                   message.row_count), message.content]
     elif isinstance(message, HedgedFrame):
-        body = _HEDGE_HEADER.pack(message.sequence, message.age_microseconds, message.epoch) + message.content
+        parts = [_HEDGE_HEADER.pack(message.sequence, message.age_microseconds, message.epoch),
+                 message.content]
     else:
-        body = serialize_message(message)
-    return HEADER.pack(len(body), _SENT_TYPES[type(message)], PROTOCOL_VERSION) + body
+        parts = [serialize_message(message)]
+    return b"".join([HEADER.pack(sum(map(len, parts)), _SENT_TYPES[type(message)], PROTOCOL_VERSION), *parts])
 
 
 def pop_message(buffer: bytearray) -> object | None:
@@ -105,16 +106,17 @@ def pop_message(buffer: bytearray) -> object | None:
     message_size = HEADER.size + body_size
     if len(buffer) < message_size:
         return None
-    body = bytes(buffer[HEADER.size:message_size])
-    del buffer[:message_size]
     try:
-        return _decode_body(_RECEIVED_TYPES[message_type], body)
+        with memoryview(buffer)[HEADER.size:message_size] as body:
+            return _decode_body(_RECEIVED_TYPES[message_type], body)
     except (DecodeError, KeyError, ValueError, struct.error) as error:
         raise RelayError(ErrorCode.MALFORMED,
                          f"cannot decode a message of type {message_type:#06x}: {error!r}") from error
+    finally:
+        del buffer[:message_size]
 
 
-def _decode_body(message_class: type, body: bytes) -> object:
+def _decode_body(message_class: type, body: memoryview) -> object:
     if message_class is Acknowledgment:
         return Acknowledgment(*struct.unpack("<Q", body))
     if message_class is VerifiedAcknowledgment:
@@ -122,11 +124,12 @@ def _decode_body(message_class: type, body: bytes) -> object:
     if message_class is HedgeResult:
         return HedgeResult(*_HEDGE_HEADER.unpack(body))
     if message_class is not OutputFrame:
-        return parse_message(message_class, body)
+        return parse_message(message_class, bytes(body))
     (_, sequence, face_version, subscription_id, frame_count, column_count, row_count, is_black,
      reason, delay_milliseconds) = _OUTPUT_HEADER.unpack_from(body)
     if frame_count == 0 or (frame_count > 1 and not is_black):
         raise ValueError(f"frame_count is {frame_count} with is_black={is_black}")
     return OutputFrame(subscription_id, frame_count, Frame(
-        sequence, None if is_black else body[_OUTPUT_HEADER.size:], BlackReason(reason) if is_black else None,
-        column_count, row_count, face_version), delay_milliseconds / 1000)
+        sequence, None if is_black else bytes(body[_OUTPUT_HEADER.size:]),
+        BlackReason(reason) if is_black else None, column_count, row_count, face_version),
+        delay_milliseconds / 1000)

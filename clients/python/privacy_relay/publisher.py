@@ -206,7 +206,9 @@ class Publisher:
                 self._release_expired_frames()
                 self._hedger.send_due_hedges(time.monotonic())
                 self._check_relay()
-                await self._clock.wait_for_tick()
+                is_settled = self._link.is_settled() and not self._prober and not self._is_ending
+                await self._clock.wait_for_tick(
+                    self._hedger.get_idle_duration(time.monotonic()) if is_settled else 0)
         except RelayError as error:
             if self._is_ending and self._confirms_end(error.end_sequence):
                 return  # A relay has emitted every frame, and only its confirmation was lost.
@@ -283,6 +285,7 @@ class Publisher:
             self._link.redirect, self._link.omits_payloads = message.redirect, message.omit_payloads
             self._is_ended |= message.is_ended and self._is_ending
             self._opened.set()
+            self._clock.request_tick()
 
     def _handle_standby_message(self, message: object) -> None:
         if isinstance(message, messages.HedgeResult):

@@ -28,13 +28,18 @@ class PublisherLink:
         self._on_message = on_message
         self._receive_time = self._decay_time = clock.now
         self._unanswered_send_time = self._ping_time = math.inf
-        connection.on_message = self._receive_message
+        connection.on_message, connection.on_lost = self._receive_message, clock.request_tick
 
     def is_answering(self) -> bool:
         return not self.connection.error and self.silence_start_time == math.inf
 
     def has_answered(self) -> bool:
         return self._open_time is None
+
+    def is_settled(self) -> bool:
+        """Return whether the relay has the stream, and no answer or move is due."""
+        return (self.has_answered() and self.is_answering() and self._ping_time == math.inf
+                and self.redirect == REDIRECT_NONE)
 
     def send_message(self, message: object) -> None:
         """Send a message after which the relay is expected to send one."""

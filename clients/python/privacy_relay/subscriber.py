@@ -131,7 +131,7 @@ class Subscriber:
                 self._follow_move()
                 self._check_stall()
                 self._deliver_frames(self._clock.now)
-                await self._clock.wait_for_tick()
+                await self._clock.wait_for_tick(self._get_idle_duration())
                 while self._queued_bytes > _MAX_QUEUED_BYTES:
                     await Clock().wait_for_tick()  # self._clock stops while the application does not read.
                 self._current.connection.set_reading(True)
@@ -147,6 +147,14 @@ class Subscriber:
     def _is_complete(self) -> bool:
         end_sequence = self._locator.end_sequence
         return end_sequence is not None and (not self._merger or self._merger.cursor >= end_sequence)
+
+    def _get_idle_duration(self) -> float:
+        is_moving = any(link.update and link.update.epoch > self._progress.epoch
+                        for link in self._links.values())
+        if (is_moving or self._progress.stall_time != math.inf or self._locator.end_sequence is not None
+                or not self._merger or self._merger.has_waiting_frames()):
+            return 0
+        return min(link.get_idle_duration() for link in self._links.values())
 
     def _create_replaced_error(self) -> RelayError:
         return RelayError(ErrorCode.STREAM_REPLACED, f"creator {self._creator_id} went live again")
@@ -279,6 +287,8 @@ class Subscriber:
                 other.is_answering() for other in self._links.values() if other is not link)
             self._merger.add_ordered_frames(output, deadline if may_get_copy else now)
         self._deliver_frames(now)
+        if self._merger and self._merger.has_waiting_frames():
+            self._clock.request_tick()
 
     def _deliver_frames(self, now: float) -> None:
         if self._merger:
@@ -290,4 +300,5 @@ class Subscriber:
         self._queued_bytes += _QUEUE_ENTRY_BYTES + len(output.first_frame.content or b"")
         if self._queued_bytes > _MAX_QUEUED_BYTES:
             self._current.connection.set_reading(False)
+            self._clock.request_tick()
         self._changed.set()

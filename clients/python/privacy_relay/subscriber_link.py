@@ -46,6 +46,12 @@ class SubscriberLink:
     def is_answering(self) -> bool:
         return not self.error and not self._is_silent()
 
+    def get_idle_duration(self) -> float:
+        """Return the time in which check_connection() has nothing to do, unless the connection is lost."""
+        if not self.update or self.error or self._ping_time != math.inf:
+            return 0
+        return self._receive_time + self._get_ping_interval() - self._clock.now
+
     def subscribe(self, request: messages.Subscribe) -> None:
         """Replace the subscription, if there is one. This assigns request.subscription_id."""
         if self.connection.error:
@@ -62,8 +68,7 @@ class SubscriberLink:
         # A large frame takes many round trips while TCP starts slowly.
         if self.connection.received_byte_count not in (0, self._received_byte_count):
             self._record_input()
-        interval = _WATCH_PING_INTERVAL if self.request.is_watch else _PING_INTERVAL
-        if self._ping_time == math.inf and now - self._receive_time >= interval:
+        if self._ping_time == math.inf and now - self._receive_time >= self._get_ping_interval():
             self._ping_time = now
             self.connection.send_message(messages.Ping())
         if self._is_silent() and self.connection.is_established() and not self._replacement:
@@ -75,6 +80,9 @@ class SubscriberLink:
             self.close()
         if self.connection.error and self.retry_time == math.inf:
             self._record_failure(self.connection.error)
+
+    def _get_ping_interval(self) -> float:
+        return _WATCH_PING_INTERVAL if self.request.is_watch else _PING_INTERVAL
 
     def _is_silent(self) -> bool:
         timeout = min(max(_PONG_TIMEOUT, self.connection.handshake_duration), _RECONNECT_TIMEOUT / 2)
@@ -94,7 +102,9 @@ class SubscriberLink:
         self.update, self.retry_time = None, self._clock.now
 
     def _connect(self) -> Connection:
-        return Connection(self._tls_context, self.address, "relay", self._receive_message)
+        connection = Connection(self._tls_context, self.address, "relay", self._receive_message)
+        connection.on_lost = self._clock.request_tick
+        return connection
 
     def _record_failure(self, error: RelayError) -> None:
         self.update, self.error = None, error
@@ -112,6 +122,7 @@ class SubscriberLink:
         if message.subscription_id != self.request.subscription_id:
             return
         if isinstance(message, messages.SubscriptionUpdate):
+            self._clock.request_tick()
             if message.error:
                 self._record_failure(messages.create_exception(message.error))
                 return
