@@ -140,6 +140,62 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '421': {$ref: '#/components/responses/NotLeader'}
+  /v1/creators/{creator}/streams:
+    parameters:
+      - {$ref: '#/components/parameters/creator'}
+    get:
+      operationId: listCreatorStreams
+      summary: List a creator's last 8 streams with their counters, the newest first
+      security: [backendToken: [], adminToken: []]
+      responses:
+        '200':
+          description: The states are linearizable, and the counters up to 1 s old
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/CreatorStreamList'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/creators/{creator}/streams/{stream}:
+    parameters:
+      - {$ref: '#/components/parameters/creator'}
+      - {name: stream, in: path, required: true, schema: {$ref: '#/components/schemas/Decimal'}}
+    delete:
+      operationId: endStream
+      summary: End a stream for good, and free its capacity
+      security: [backendToken: [], adminToken: []]
+      responses:
+        '200':
+          description: The stream is closed, now or earlier, and no relay emits another verified frame of it
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/CreatorStream'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '404': {$ref: '#/components/responses/NotFound'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/creators/{creator}/audit:
+    parameters:
+      - {$ref: '#/components/parameters/creator'}
+    get:
+      operationId: getAudit
+      summary: Read what a creator's streams showed in up to an hour
+      security: [backendToken: [], adminToken: []]
+      parameters:
+        - {name: start, in: query, required: true, description: RFC 3339 or Unix seconds, schema: {type: string}}
+        - {name: end, in: query, required: true, description: Exclusive, schema: {type: string}}
+      responses:
+        '200':
+          description: One page
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Audit'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/creators/{creator}/picture:
     parameters:
       - {$ref: '#/components/parameters/creator'}
@@ -282,7 +338,7 @@ paths:
     put:
       operationId: registerFace
       summary: Register or replace a creator's face
-      security: [faceToken: []]
+      security: [faceToken: [], backendToken: []]
       parameters:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
@@ -304,7 +360,7 @@ paths:
     get:
       operationId: getFace
       summary: Read a creator's face
-      security: [faceToken: []]
+      security: [faceToken: [], backendToken: []]
       responses:
         '200':
           description: The current face
@@ -323,7 +379,7 @@ paths:
     delete:
       operationId: deleteFace
       summary: Delete a creator's face
-      security: [faceToken: []]
+      security: [faceToken: [], backendToken: []]
       parameters:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
@@ -363,6 +419,8 @@ components:
   securitySchemes:
     adminToken:
       {type: http, scheme: bearer, bearerFormat: JWT, description: privacy-relay token --action admin}
+    backendToken:
+      {type: http, scheme: bearer, bearerFormat: JWT, description: privacy-relay token --action backend}
     faceToken:
       {type: http, scheme: bearer, bearerFormat: JWT, description: privacy-relay token --action face --creator ID}
   parameters:
@@ -576,6 +634,76 @@ components:
         is_active: {type: boolean, description: A publisher has opened it}
         is_shed: {type: boolean}
         is_forced_black: {type: boolean}
+    Time: {type: string, format: date-time}
+    CreatorStreamList:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/CreatorStream'}}
+    CreatorStream:
+      type: object
+      additionalProperties: false
+      required: [stream_id, creator_id, state, start_time, end_time, frame_count, counters]
+      properties:
+        stream_id: {$ref: '#/components/schemas/Decimal'}
+        creator_id: {$ref: '#/components/schemas/Decimal'}
+        state: {enum: [open, ended, terminated, replaced, expired]}
+        start_time: {type: [string, 'null'], format: date-time}
+        end_time: {type: [string, 'null'], format: date-time}
+        frame_count: {type: [integer, 'null'], description: Once a relay or the publisher has reported the end}
+        counters:
+          type: [object, 'null']
+          description: Null if this controller has no report of a frame
+          additionalProperties: false
+          required: [verified, black, black_reasons, hedged, creator_hidden, guest_shown]
+          properties:
+            verified: {type: integer}
+            black: {type: integer}
+            black_reasons: {type: object, additionalProperties: {type: integer}}
+            hedged: {type: integer, description: Also verified by the standby}
+            creator_hidden: {type: integer, description: Verified pictures without the creator's face}
+            guest_shown: {type: integer}
+    Audit:
+      type: object
+      additionalProperties: false
+      required: [creator_id, start, end, next_start, is_confirmed, verified_frame_count, black_frame_count,
+        intervals, unconfirmed]
+      properties:
+        creator_id: {$ref: '#/components/schemas/Decimal'}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time', description: 'Of this page, and not in the future'}
+        next_start: {type: [string, 'null'], format: date-time, description: Null on the last page}
+        is_confirmed: {type: boolean, description: Every frame of this page has a sealed record}
+        verified_frame_count: {type: integer}
+        black_frame_count: {type: integer}
+        intervals: {type: array, items: {$ref: '#/components/schemas/AuditInterval'}}
+        unconfirmed:
+          type: array
+          items: {type: object, required: [start, end, reasons]}
+    AuditInterval:
+      type: object
+      additionalProperties: false
+      required: [stream_id, first_sequence, frame_count, first_time, last_time, outcome, reason, shows_scene, shown]
+      properties:
+        stream_id: {$ref: '#/components/schemas/Decimal'}
+        first_sequence: {type: integer}
+        frame_count: {type: integer}
+        first_time: {$ref: '#/components/schemas/Time'}
+        last_time: {$ref: '#/components/schemas/Time'}
+        outcome: {enum: [verified, black]}
+        reason: {type: [string, 'null'], description: Of black frames}
+        shows_scene: {type: boolean}
+        shown:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [person, guest_id, max_distance]
+            properties:
+              person: {enum: [creator, guest]}
+              guest_id: {type: [string, 'null']}
+              max_distance: {type: number, description: From that person's registered face}
     Verdict: {enum: [healthy, degraded, failing]}
     NodeHealthList:
       type: array

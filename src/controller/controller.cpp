@@ -70,7 +70,8 @@ class Controller::Implementation {
               sessions_.erase(id);
             },
             metrics.add_counter("controller_rejected_messages_total", "Malformed or unexpected messages."),
-            metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading.")},
+            metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading."),
+            options.on_stream_reports},
         listener_(runtime.listen(
             options.listen_address.empty() ? config.controllers.at(options.index).address
                                            : options.listen_address,
@@ -243,6 +244,10 @@ registry::Registry& Controller::get_registry() {
 
 Overrides& Controller::get_overrides() {
   return implementation_->overrides_;
+}
+
+StreamRecords& Controller::get_stream_records() {
+  return implementation_->records_;
 }
 
 void Controller::observe_term(std::uint64_t term) {

@@ -22,6 +22,7 @@ class Registry;
 namespace privacy_relay::controller {
 
 class Overrides;
+class StreamRecords;
 
 struct ControllerOptions {
   std::size_t index = 0;       // Into Config::controllers.
@@ -34,6 +35,8 @@ struct ControllerOptions {
   registry::LocalRecord* local_record = nullptr;  // See RegistryOptions.
   std::string replaced_address;                   // See RegistryOptions.
   std::uint64_t disk_id = 0;                      // See RegistryOptions.
+  // Gets each RelayLoad.stream_reports.
+  std::function<void(const std::string& relay_address, const std::string& reports)> on_stream_reports;
 };
 
 class Controller {
@@ -57,6 +60,7 @@ class Controller {
 
   [[nodiscard]] registry::Registry& get_registry();
   [[nodiscard]] Overrides& get_overrides();
+  [[nodiscard]] StreamRecords& get_stream_records();
 
   // Reports a term that another controller has seen. A leader with a lower one steps down.
   void observe_term(std::uint64_t term);

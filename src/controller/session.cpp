@@ -127,6 +127,9 @@ bool Session::handle_relay_message(const Message& message) {
     case MessageType::kRelayLoad:
       return handle_proto<wire::RelayLoad>(message, [this](const auto& load) {
         context_.health.handle_load(*relay_, load);
+        if (context_.on_stream_reports && !load.stream_reports().empty()) {
+          context_.on_stream_reports(relay_->hello.endpoint().address(), load.stream_reports());
+        }
         if (context_.leader) {
           context_.leader->handle_load(*relay_);
         }

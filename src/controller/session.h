@@ -6,6 +6,7 @@
 
 #include "controller/admission/placement_service.h"
 #include "controller/admission/request_forwarder.h"
+#include "controller/controller.h"
 
 namespace privacy_relay::controller {
 
@@ -25,6 +26,7 @@ struct SessionContext {
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
   prometheus::Counter& send_overflow_counter;
+  decltype(ControllerOptions::on_stream_reports) on_stream_reports;  // May be null.
 };
 
 // One accepted connection. It checks each message against the peer's role and routes it.

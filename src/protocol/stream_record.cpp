@@ -1,6 +1,7 @@
 #include "protocol/stream_record.h"
 
 #include <algorithm>
+#include <array>
 
 namespace privacy_relay {
 namespace {
@@ -57,6 +58,21 @@ std::optional<wire::RecordedStream::State> get_stream_state(const wire::StreamRe
     return wire::RecordedStream::EXPIRED;
   }
   return std::nullopt;
+}
+
+wire::ReleaseReason get_release_reason(const wire::StreamRecord& record, StreamId id) {
+  if (const wire::RecordedStream* stream = find_recorded_stream(record, id);
+      stream != nullptr && stream->is_terminated()) {
+    return wire::RELEASE_TERMINATED;
+  }
+  return get_stream_state(record, id) == wire::RecordedStream::REPLACED ? wire::RELEASE_REPLACED
+                                                                        : wire::RELEASE_ENDED;
+}
+
+std::string_view get_state_name(const wire::RecordedStream& stream) {
+  constexpr auto kNames = std::to_array<std::string_view>({"open", "ended", "replaced", "expired"});
+  return stream.is_terminated() ? "terminated"
+                                : kNames.at(std::min<std::size_t>(stream.state(), kNames.size() - 1));
 }
 
 StreamId get_open_stream(const wire::StreamRecord& record) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "foundation/base/types.h"
+#include "protocol/admission.pb.h"
 #include "protocol/stream_record.pb.h"
 
 namespace privacy_relay {
@@ -39,6 +40,10 @@ inline constexpr unsigned kTermShift = 40;
 [[nodiscard]] inline bool is_stream_closed(const wire::StreamRecord& record, StreamId id) {
   return get_stream_state(record, id).value_or(wire::RecordedStream::OPEN) != wire::RecordedStream::OPEN;
 }
+// Requires is_stream_closed().
+[[nodiscard]] wire::ReleaseReason get_release_reason(const wire::StreamRecord& record, StreamId id);
+// "open", "ended", "replaced", "expired" or "terminated".
+[[nodiscard]] std::string_view get_state_name(const wire::RecordedStream& stream);
 // Returns 0 if no stream is OPEN.
 [[nodiscard]] StreamId get_open_stream(const wire::StreamRecord& record);
 

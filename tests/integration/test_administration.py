@@ -2,29 +2,17 @@
 import json
 import re
 
-import jsonschema
 import pytest
-import yaml
 
-from cluster import SOURCE_DIRECTORY, wait_until
+from api_support import SPECIFICATION, validate_response
+from cluster import wait_until
 from controller_support import (get_worker_states, list_admin_records, read_black_reasons,
                                 start_admitted_publisher, wait_for_output)
 
-SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
+# The backend's own operations are validated in test_backend_*.py.
 OPERATIONS = [(method.upper(), path) for path, item in SPECIFICATION["paths"].items()
-              for method in item if method != "parameters"]
-
-
-def validate_response(method, path, response):
-    """Assert that the specification lists the response's status, and that a JSON body has its schema."""
-    resolver = jsonschema.RefResolver.from_schema(SPECIFICATION)
-    description = SPECIFICATION["paths"][path][method.lower()]["responses"][str(response.status)]
-    if "$ref" in description:
-        description = resolver.resolve(description["$ref"])[1]
-    content_type = response.headers.get_content_type()
-    schema = description["content"][content_type].get("schema")
-    if content_type == "application/json":
-        jsonschema.Draft202012Validator(schema, resolver=resolver).validate(response.json())
+              for method in item if method != "parameters" and
+              (path == "/v1/faces/{creator}" or "security" not in item[method])]
 
 
 def get_example_path(path):

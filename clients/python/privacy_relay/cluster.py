@@ -37,7 +37,7 @@ class Cluster:
 
     def __init__(self, ca_path: str | os.PathLike[str], controller_addresses: Sequence[str],
                  http_addresses: Sequence[str] = ()) -> None:
-        """`http_addresses` are those of the controllers. Only FaceRegistry needs them."""
+        """`http_addresses` are those of the controllers. Only the HTTP API needs them."""
         if not controller_addresses:
             raise ValueError("controller_addresses is empty")
         for address in (*controller_addresses, *http_addresses):

@@ -15,6 +15,7 @@ class ErrorCode(enum.IntEnum):
     STALE_EPOCH = 9
     STREAM_REPLACED = 10
     SLOW_SUBSCRIBER = 11
+    STREAM_TERMINATED = 12
 
     @classmethod
     def _missing_(cls, value: object) -> "ErrorCode":
@@ -22,7 +23,7 @@ class ErrorCode(enum.IntEnum):
 
 
 class ClientError(Exception):
-    """The base class of RelayError and FaceError."""
+    """The base class of RelayError and ApiError."""
 
 
 class RelayError(ClientError):
@@ -36,15 +37,18 @@ class RelayError(ClientError):
         self.end_sequence = end_sequence  # The frame count of a stream that cannot resume because it ended.
 
 
-class FaceError(ClientError):
-    """A failed face request. `status` is the HTTP status; after 503 a write may still be applied."""
+class ApiError(ClientError):
+    """A failed HTTP request. `status` is the HTTP status; after 503 a write may still be applied."""
 
     def __init__(self, status: int, description: str) -> None:
         super().__init__(f"HTTP {status}: {description}")
         self.status = status
 
 
-class VersionConflictError(FaceError):
+FaceError = ApiError
+
+
+class VersionConflictError(ApiError):
     """`expected_version` was not the current version."""
 
     def __init__(self, description: str, current_version: int) -> None:

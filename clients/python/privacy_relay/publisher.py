@@ -416,7 +416,8 @@ class Publisher:
             except RelayError as error:
                 contact_time = math.inf
                 is_refused = error.code in (ErrorCode.UNKNOWN_STREAM, ErrorCode.UNAUTHORIZED)
-                if error.code == ErrorCode.STREAM_REPLACED or (is_refused and not self._link.is_answering()):
+                is_final = error.code in (ErrorCode.STREAM_REPLACED, ErrorCode.STREAM_TERMINATED)
+                if is_final or (is_refused and not self._link.is_answering()):
                     raise
                 self._cluster.skip_controller()
             await asyncio.sleep(backoff.draw_delay())

@@ -48,41 +48,6 @@ audit::Query make_query(const AuditFlags& flags) {
   return query;
 }
 
-// Returns the reasons why the records do not settle the question.
-std::vector<std::string> list_unconfirmed_reasons(const audit::Report::Summary& summary,
-                                                  const std::vector<std::string>& incomplete_sources) {
-  std::vector<std::string> reasons = summary.alterations;
-  if (summary.missing_count > 0) {
-    reasons.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
-  }
-  for (const std::string& log_name : summary.incomplete_log_names) {
-    reasons.push_back(
-        fmt::format("{:?} may have emitted frames without a record: the stream's records there have a gap, "
-                    "or no start or end yet",
-                    log_name));
-  }
-  if (summary.has_unrecorded_relay) {
-    reasons.emplace_back("a stream moved from or to a relay of which no record was found");
-  }
-  if (!incomplete_sources.empty() && !summary.is_period_covered) {
-    reasons.push_back(
-        fmt::format("the records do not span the period, and these sources are unavailable or incomplete: {}",
-                    fmt::join(incomplete_sources, ", ")));
-  } else if (!incomplete_sources.empty()) {
-    // A relay that was cut off still emits a replaced stream, or the delayed frames of a publisher that has
-    // left.
-    reasons.push_back(fmt::format(
-        "the records span the period, but a simultaneous stream or connection may have left none, "
-        "because these sources are unavailable or incomplete: {}",
-        fmt::join(incomplete_sources, ", ")));
-  }
-  if (summary.unsealed_count > 0) {
-    reasons.push_back(
-        fmt::format("{} records have no seal that this host can check, or none yet", summary.unsealed_count));
-  }
-  return reasons;
-}
-
 // A directory can be read without a configuration or the admin key; its records are then unsealed.
 std::optional<audit::SealKey> find_seal_key(const AuditFlags& flags) {
   try {
@@ -106,7 +71,8 @@ void run_audit(const AuditFlags& flags) {
   }
   audit::Report report(make_query(flags), find_seal_key(flags));
   audit::SourceErrors errors =
-      asks_cluster ? audit::query_cluster(load_config(flags.config_path), report) : audit::SourceErrors();
+      asks_cluster ? audit::ClusterReader(load_config(flags.config_path), Role::kAdmin).query_relays(report)
+                   : audit::SourceErrors();
   for (const std::filesystem::path& directory : flags.directories) {
     if (std::vector<std::string> failures = audit::query_directory(directory, report); !failures.empty()) {
       std::ranges::move(failures, std::back_inserter(errors.failures));
@@ -122,7 +88,8 @@ void run_audit(const AuditFlags& flags) {
   }
 
   const audit::Report::Summary summary = report.summarize_frames();
-  const std::vector<std::string> reasons = list_unconfirmed_reasons(summary, errors.incomplete_sources);
+  const std::vector<std::string> reasons =
+      audit::list_unconfirmed_reasons(summary, errors.incomplete_sources);
   if (summary.frame_count == 0 && reasons.empty()) {
     throw std::runtime_error(
         "no record matches: the stream emitted nothing then, or its records have been deleted");

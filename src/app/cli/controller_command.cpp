@@ -7,6 +7,8 @@
 #include "app/node/node_flags.h"
 #include "content/verify/reference_check.h"
 #include "controller/api/admin_routes.h"
+#include "controller/api/backend/audit_routes.h"
+#include "controller/api/backend/stream_routes.h"
 #include "controller/api/overview/overview_service.h"
 #include "controller/api/page/status_page.h"
 #include "controller/backup/change_recorder.h"
@@ -54,6 +56,7 @@ void run_controller(const ControllerFlags& flags) {
       node.get_metrics());
   const std::optional<LockFile> lock =
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
+  controller::StreamMonitor stream_monitor(loop);
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
@@ -64,13 +67,18 @@ void run_controller(const ControllerFlags& flags) {
        .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
        .local_record = &change_recorder,
        .replaced_address = flags.replaced_address,
-       .disk_id = lock ? lock->get_disk_id() : loop.generate_random()},
+       .disk_id = lock ? lock->get_disk_id() : loop.generate_random(),
+       .on_stream_reports = std::bind_front(&controller::StreamMonitor::add_reports, &stream_monitor)},
       node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(
         {controller.get_registry().get_status().revision, controller.get_status().term});
   });
   controller::add_admin_routes(node.get_http_server(), controller, authority);
+  controller::StreamRoutes stream_routes(loop, node.get_http_server(), authority,
+                                         controller.get_stream_records(), stream_monitor,
+                                         config.registry.lease);
+  controller::AuditRoutes audit_routes(loop, node.get_http_server(), authority, config);
   registry::add_face_routes(node.get_http_server(), loop, controller.get_registry(), authority,
                             [&config](std::string_view reference) {
                               return verify::find_reference_format_error(config, reference);

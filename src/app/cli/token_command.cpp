@@ -22,7 +22,7 @@ struct TokenFlags {
 
 void print_token(const TokenFlags& flags) {
   const Action action = parse_action(flags.action_name).value();
-  if (flags.creator.empty() && action != Action::kAdmin) {
+  if (flags.creator.empty() && action != Action::kAdmin && action != Action::kBackend) {
     throw std::invalid_argument(fmt::format("a {} token requires --creator", flags.action_name));
   }
   const std::optional<CreatorId> creator = parse_creator_id(flags.creator);
@@ -40,8 +40,10 @@ void add_token_command(CLI::App& app) {
   add_config_flag(command, flags->config_path);
   command.add_option("--action", flags->action_name, "What the token permits")
       ->required()
-      ->check(CLI::IsMember({"publish", "subscribe", "face", "admin"}));
-  command.add_option("--creator", flags->creator, "Creator ID; '*' lets a subscribe token read every stream")
+      ->check(CLI::IsMember({"publish", "subscribe", "face", "backend", "admin"}));
+  command
+      .add_option("--creator", flags->creator,
+                  "Creator ID; '*' is every creator, for subscribe and as the default of backend")
       ->type_name("ID");
   command.add_option("--lifetime", flags->lifetime_seconds, "Seconds until the token expires")
       ->capture_default_str()

@@ -227,6 +227,11 @@ void PlacementService::readmit_stream(const wire::TicketContent& ticket, Leader:
     return;
   }
   const wire::RecordedStream* recorded = find_recorded_stream(record, id);
+  if (recorded != nullptr && recorded->is_terminated()) {
+    send_refusal(reply, make_error(wire::STREAM_TERMINATED,
+                                   fmt::format("stream {} was ended through the API", to_integer(id))));
+    return;
+  }
   if (recorded != nullptr && recorded->state() == wire::RecordedStream::ENDED) {
     send_refusal(reply, make_ended_error(id, recorded->frame_count()));
     return;

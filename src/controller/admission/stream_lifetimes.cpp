@@ -12,11 +12,6 @@ constexpr Duration kTickPeriod = 250ms;
 // If a publisher has opened a grant just before its release, the relay reports that within this time.
 constexpr Duration kReleaseRefusalTimeout = 250ms;
 
-wire::ReleaseReason get_release_reason(const wire::StreamRecord& record, StreamId id) {
-  return get_stream_state(record, id) == wire::RecordedStream::REPLACED ? wire::RELEASE_REPLACED
-                                                                        : wire::RELEASE_ENDED;
-}
-
 }  // namespace
 
 StreamLifetimes::StreamLifetimes(Context context, std::uint64_t term)

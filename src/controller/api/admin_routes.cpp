@@ -11,6 +11,7 @@
 #include "controller/api/override_kinds.h"
 #include "controller/overrides.h"
 #include "controller/registry/registry.h"
+#include "foundation/http/api_request.h"
 #include "foundation/security/tokens.h"
 
 namespace privacy_relay::controller {
@@ -20,10 +21,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::uint64_t kDefaultStreamLimit = 1000;
 constexpr std::uint64_t kMaxStreamLimit = 5000;
-
-HttpResponse make_json_response(const Json& body) {
-  return {.body = body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
-}
 
 HttpResponse describe_status(Controller& controller, const HttpRequest& /*request*/) {
   const ControllerStatus status = controller.get_status();

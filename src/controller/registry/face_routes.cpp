@@ -8,30 +8,16 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "foundation/http/api_request.h"
 #include "foundation/security/tokens.h"
 
 namespace privacy_relay::registry {
 namespace {
 
 constexpr std::size_t kMaxUnusedBodyBytes = 4096;
-using nlohmann::json;
+using json = nlohmann::ordered_json;
 
 constexpr const char* kFacePattern = "/v1/faces/{creator}";
-
-// Thrown while a request is parsed, before anything is executed.
-struct RequestError : std::runtime_error {
-  RequestError(int http_status, const std::string& description)
-      : std::runtime_error(description), status(http_status) {}
-  int status;
-};
-
-CreatorId parse_creator(std::string_view text) {
-  const std::optional<CreatorId> creator = parse_creator_id(text);
-  if (!creator) {
-    throw RequestError(400, "the creator ID must be a decimal integer below 2^63");
-  }
-  return *creator;
-}
 
 std::string check_reference(std::string reference, const ReferenceCheck& find_format_error) {
   const std::optional<std::string> size_error = find_reference_error(reference);
@@ -39,12 +25,6 @@ std::string check_reference(std::string reference, const ReferenceCheck& find_fo
     throw RequestError(400, *error);
   }
   return reference;
-}
-
-void check_query_parameters(const HttpRequest& request, std::initializer_list<std::string_view> names) {
-  if (const std::optional<std::string> error = request.find_unsupported_parameter(names)) {
-    throw RequestError(400, *error);
-  }
 }
 
 std::optional<FaceVersion> parse_expected_version(const HttpRequest& request) {
@@ -70,12 +50,12 @@ bool parse_stale_conflict(const HttpRequest& request) {
 
 std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
                                     const ReferenceCheck& find_format_error) {
-  const json document = json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!document.is_object() || !document.contains("faces") || !document["faces"].is_array()) {
     throw RequestError(400, "the body must be a JSON object with the array 'faces'");
   }
   std::vector<FaceWrite> writes;
-  for (const json& face : document["faces"]) {
+  for (const nlohmann::json& face : document["faces"]) {
     try {
       std::string reference;
       if (!absl::Base64Unescape(face.at("reference_base64").get_ref<const std::string&>(), &reference)) {
@@ -95,10 +75,6 @@ std::vector<FaceWrite> parse_import(const std::string& body, const std::string& 
   return writes;
 }
 
-HttpResponse make_json_response(int status, const json& body) {
-  return {.status = status, .body = body.dump(), .headers = {{"cache-control", "no-store"}}};
-}
-
 json describe_version(CreatorId creator, FaceVersion version) {
   return {{"creator_id", std::to_string(to_integer(creator))},
           {"version", std::to_string(to_integer(version))}};
@@ -107,14 +83,14 @@ json describe_version(CreatorId creator, FaceVersion version) {
 HttpResponse make_result_response(CreatorId creator, const FaceResult& result) {
   json body = describe_version(creator, result.version);
   if (result.status == FaceStatus::kOk) {
-    return make_json_response(200, body);
+    return make_json_response(body);
   }
   if (result.status == FaceStatus::kConflict) {
     body["error"] = result.error;
     if (result.may_have_applied) {
       body["may_have_applied"] = true;
     }
-    return make_json_response(409, body);
+    return make_json_response(body, 409);
   }
   return make_error_response(result.status == FaceStatus::kInvalid ? 400 : 503, result.error);
 }
@@ -126,10 +102,10 @@ HttpResponse make_read_response(CreatorId creator, const FaceResult& result) {
   json body = describe_version(creator, result.version);
   if (result.reference.empty()) {
     body["error"] = fmt::format("creator {} has no registered face", to_integer(creator));
-    return make_json_response(404, body);
+    return make_json_response(body, 404);
   }
   body["reference_base64"] = absl::Base64Escape(result.reference);
-  return make_json_response(200, body);
+  return make_json_response(body);
 }
 
 HttpResponse make_redirect_response(const FaceWrite& write, FaceVersion version) {
@@ -137,7 +113,7 @@ HttpResponse make_redirect_response(const FaceWrite& write, FaceVersion version)
                                            to_integer(write.creator), to_integer(version), write.request_id);
   json body = describe_version(write.creator, version);
   body["error"] = fmt::format("nothing was written; repeat the request at {} (curl: --location)", location);
-  HttpResponse response = make_json_response(307, body);
+  HttpResponse response = make_json_response(body, 307);
   response.headers["location"] = location;
   return response;
 }
@@ -191,7 +167,7 @@ class FaceRoutes {
   }
 
   void handle_import(const HttpRequest& request, const HttpReply& reply) const {
-    authorize_action(request, Action::kAdmin, CreatorId{});
+    authorize_request(authorizer_, request, {Action::kAdmin}, CreatorId{});
     check_query_parameters(request, {"request_id"});
     std::vector<FaceWrite> writes = parse_import(request.body, get_request_id(request), find_format_error_);
     const auto progress = std::make_shared<ImportProgress>(ImportProgress{reply, writes.size()});
@@ -225,8 +201,7 @@ class FaceRoutes {
 
     void reply_if_complete() const {
       if (imported_count + skipped_count == face_count) {
-        reply(
-            make_json_response(200, {{"imported_count", imported_count}, {"skipped_count", skipped_count}}));
+        reply(make_json_response({{"imported_count", imported_count}, {"skipped_count", skipped_count}}));
       }
     }
   };
@@ -238,19 +213,8 @@ class FaceRoutes {
     });
   }
 
-  void authorize_action(const HttpRequest& request, Action action, CreatorId creator) const {
-    const std::string token = request.get_bearer_token();
-    if (token.empty()) {
-      throw RequestError(401, "the header 'Authorization: Bearer <token>' is missing");
-    }
-    if (const std::optional<std::string> denial = authorizer_.find_denial(token, action, creator)) {
-      throw RequestError(403, *denial);
-    }
-  }
-
   [[nodiscard]] CreatorId authorize_creator(const HttpRequest& request) const {
-    const CreatorId creator = parse_creator(request.path_parameters.at("creator"));
-    authorize_action(request, Action::kFace, creator);
+    const CreatorId creator = privacy_relay::authorize_creator(authorizer_, request, {Action::kFace});
     // It would count toward the route's limit of waiting requests, which all creators share.
     if (request.method != "PUT" && request.body.size() > kMaxUnusedBodyBytes) {
       throw RequestError(413, fmt::format("the unused body has {} bytes, expected at most {}",
@@ -288,14 +252,7 @@ void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, c
                      const ReferenceCheck& find_format_error) {
   const FaceRoutes routes(runtime, registry, authorizer, find_format_error);
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
-    server.add_deferred_route(method, pattern,
-                              [routes, handler](const HttpRequest& request, const HttpReply& reply) {
-                                try {
-                                  (routes.*handler)(request, reply);
-                                } catch (const RequestError& error) {
-                                  reply(make_error_response(error.status, error.what()));
-                                }
-                              });
+    server.add_deferred_route(method, pattern, std::bind_front(handler, routes));
   };
   add_route("POST", "/v1/faces/import", &FaceRoutes::handle_import);
   add_route("GET", kFacePattern, &FaceRoutes::handle_read);

@@ -96,6 +96,13 @@ void set_opening_unknown(wire::StreamRecord& record, StreamId id) {
   }
 }
 
+void terminate_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_ms) {
+  if (wire::RecordedStream* stream = get_open_stream(record) == id ? find_stream(record, id) : nullptr) {
+    close_stream(*stream, wire::RecordedStream::EXPIRED, time_ms);
+    stream->set_is_terminated(true);
+  }
+}
+
 void set_unopened(wire::StreamRecord& record, StreamId id, bool is_unopened) {
   if (wire::RecordedStream* stream = find_stream(record, id)) {
     stream->set_is_unopened(is_unopened);

@@ -14,6 +14,8 @@ void open_stream(wire::StreamRecord& record, StreamId id, std::uint64_t request_
 void end_stream(wire::StreamRecord& record, const wire::StreamEnd& end, std::uint64_t time_ms);
 // Does nothing unless stream `id` is open.
 void expire_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_ms);
+// Like expire_stream(), and its relay then disconnects the publisher and reports the frame count.
+void terminate_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_ms);
 // These two do nothing unless stream `id` is listed. See RecordedStream.is_opening_unknown.
 void set_opening_unknown(wire::StreamRecord& record, StreamId id);
 void set_unopened(wire::StreamRecord& record, StreamId id, bool is_unopened);

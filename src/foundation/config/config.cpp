@@ -181,6 +181,12 @@ std::vector<std::string> Config::get_controller_addresses() const {
   return addresses;
 }
 
+std::vector<std::string> Config::get_controller_http_addresses() const {
+  std::vector<std::string> addresses(controllers.size());
+  std::ranges::transform(controllers, addresses.begin(), &ControllerAddresses::http_address);
+  return addresses;
+}
+
 Config parse_config(std::string_view text, const std::filesystem::path& path) {
   const toml::table table = parse_toml(text, path);
   Config config = read_settings(table, path);

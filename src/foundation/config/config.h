@@ -136,6 +136,7 @@ struct Config {
   GatewayConfig gateway;
 
   [[nodiscard]] std::vector<std::string> get_controller_addresses() const;
+  [[nodiscard]] std::vector<std::string> get_controller_http_addresses() const;
 };
 
 // Throws std::runtime_error that names the file, line and key of an unknown key or an invalid value.

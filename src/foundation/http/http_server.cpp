@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "foundation/http/api_request.h"
 #include "foundation/http/http_connection.h"
 #include "foundation/http/router.h"
 #include "foundation/net/loop_core.h"
@@ -130,6 +131,8 @@ void HttpServer::add_deferred_route(const std::string& method, const std::string
         }
         try {
           handler(request, [pending](const HttpResponse& response) { pending->send(response); });
+        } catch (const RequestError& error) {
+          pending->send(make_error_response(error.status, error.what()));
         } catch (const std::exception& error) {
           spdlog::error("the handler of {} {} failed: {}", request.method, pattern, error.what());
           pending->send(make_error_response(500, "internal error; see the node's log"));

@@ -37,7 +37,8 @@ struct HttpRequest {
 using HttpReply = std::function<void(const HttpResponse&)>;
 
 // HTTPS only, with the loop's certificate. An unknown path gets 404, an unknown method 405, a longer body
-// than kMaxHttpRequestBodyBytes 413, and a handler that throws 500. Error bodies are JSON.
+// than kMaxHttpRequestBodyBytes 413, and a handler that throws anything but RequestError 500. Error bodies
+// are JSON.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;

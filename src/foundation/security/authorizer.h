@@ -8,7 +8,8 @@
 
 namespace privacy_relay {
 
-enum class Action : std::uint8_t { kPublish, kSubscribe, kFace, kAdmin };
+// A token for kBackend also permits kFace, and has the same key.
+enum class Action : std::uint8_t { kPublish, kSubscribe, kFace, kAdmin, kBackend };
 
 // The denial of a token that is valid in every other respect.
 inline constexpr std::string_view kExpiredTokenDenial = "the token has expired";

@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxKeyFileBytes = std::size_t{1} << 20U;
 constexpr std::array<std::string_view, 7> kRoleNames = {"client", "relay", "worker", "controller",
                                                         "store",  "admin", "gateway"};
-constexpr std::array<std::string_view, 4> kActionNames = {"publish", "subscribe", "face", "admin"};
+constexpr std::array<std::string_view, 5> kActionNames = {"publish", "subscribe", "face", "admin", "backend"};
 constexpr std::array kCertifiedRoles = {Role::kRelay, Role::kWorker, Role::kController,
                                         Role::kStore, Role::kAdmin,  Role::kGateway};
 constexpr std::size_t kSecretBytes = 32;
@@ -40,7 +40,7 @@ std::optional<Enum> find_name(std::span<const std::string_view> names, std::stri
 }
 
 std::string get_token_key_file(Action action) {
-  return fmt::format("token-{}.secret", get_action_name(action));
+  return fmt::format("token-{}.secret", get_action_name(action == Action::kBackend ? Action::kFace : action));
 }
 
 std::vector<std::string> get_secret_files(Role role) {

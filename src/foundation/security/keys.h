@@ -18,7 +18,7 @@ namespace privacy_relay {
 [[nodiscard]] std::string_view get_role_name(Role role);
 [[nodiscard]] std::optional<Role> parse_role(std::string_view name);
 
-// "publish", "subscribe", "face" or "admin".
+// "publish", "subscribe", "face", "admin" or "backend".
 [[nodiscard]] std::string_view get_action_name(Action action);
 [[nodiscard]] std::optional<Action> parse_action(std::string_view name);
 

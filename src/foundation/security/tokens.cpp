@@ -58,7 +58,8 @@ std::optional<std::string> find_scope_denial(const nlohmann::json& claims, Actio
   if (claims.contains("aud") && !includes_this_audience(claims["aud"])) {
     return fmt::format("the token's claim aud does not include {:?}", kAudience);
   }
-  if (claims.at("action").get<std::string>() != get_action_name(action)) {
+  const std::optional<Action> granted = parse_action(claims.at("action").get<std::string>());
+  if (granted != action && (granted != Action::kBackend || action != Action::kFace)) {
     return fmt::format("the token does not permit the action {}", get_action_name(action));
   }
   const auto subject = claims.at("sub").get<std::string>();
@@ -67,7 +68,8 @@ std::optional<std::string> find_scope_denial(const nlohmann::json& claims, Actio
                ? std::nullopt
                : std::optional<std::string>(R"(the claim sub of an admin token must be "*")");
   }
-  if ((action == Action::kSubscribe && subject == kAnySubject) || parse_creator_id(subject) == creator) {
+  const bool may_cover_all = granted == Action::kSubscribe || granted == Action::kBackend;
+  if ((may_cover_all && subject == kAnySubject) || parse_creator_id(subject) == creator) {
     return std::nullopt;
   }
   return fmt::format("the token is not valid for creator {}", to_integer(creator));

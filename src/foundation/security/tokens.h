@@ -13,20 +13,21 @@
 
 namespace privacy_relay {
 
-// Issues and checks tokens. Each action has its own key. Thread-safe.
+// Issues and checks tokens. Thread-safe.
 class TokenAuthority : public Authorizer {
  public:
   // Loads the keys of `actions`; every other action is denied. A relay passes {kPublish, kSubscribe}.
   // Throws std::runtime_error if a key file is missing or invalid.
   explicit TokenAuthority(std::filesystem::path key_directory,
                           const std::vector<Action>& actions = {Action::kPublish, Action::kSubscribe,
-                                                                Action::kFace, Action::kAdmin});
+                                                                Action::kFace, Action::kAdmin,
+                                                                Action::kBackend});
 
   // Reads the key files again. If one is invalid it throws std::runtime_error, and the previous keys stay in
   // use.
   void reload_keys();
 
-  // A `creator` of nullopt is the subject "*": required for kAdmin, allowed for kSubscribe (egress).
+  // A `creator` of nullopt is the subject "*": required for kAdmin, allowed for kSubscribe and kBackend.
   // Throws std::invalid_argument for any other combination, or if the key of `action` is not loaded.
   [[nodiscard]] std::string issue_token(Action action, std::optional<CreatorId> creator,
                                         std::chrono::seconds lifetime = std::chrono::hours(1)) const;

@@ -48,7 +48,9 @@ inline constexpr Duration kMaxQueryPeriod = 20s;
 // Parses the body into `message`. Returns the response to a request from another role or with another body.
 [[nodiscard]] inline std::optional<HttpResponse> find_refusal(const HttpRequest& request, Role expected_role,
                                                               google::protobuf::MessageLite& message) {
-  if (request.peer_role != expected_role) {
+  // A controller has the admin token key, and queries the log for backends.
+  if (request.peer_role != expected_role &&
+      (expected_role != Role::kAdmin || request.peer_role != Role::kController)) {
     return make_error_response(
         403, "this endpoint requires the " + std::string(get_role_name(expected_role)) + " certificate");
   }

@@ -157,6 +157,21 @@ std::vector<std::string> Report::format_frames() const {
   return sorted_lines;
 }
 
+void Report::visit_frames(const std::function<void(std::span<const Record* const>)>& on_frame) const {
+  std::vector<const Record*> copies;
+  for (auto entry = frames_.begin(); entry != frames_.end();) {
+    const Record& record = *copies.emplace_back(&entry->second.record);
+    if (++entry == frames_.end() || entry->second.record.stream_id() != record.stream_id() ||
+        entry->second.record.sequence() != record.sequence()) {
+      std::ranges::sort(copies, {}, &Record::unix_nanoseconds);
+      if (matches_query(*copies.front(), query_)) {
+        on_frame(copies);
+      }
+      copies.clear();
+    }
+  }
+}
+
 Report::Summary Report::summarize_frames() const {
   Summary summary{.alterations = alterations_};
   std::uint64_t first_time = UINT64_MAX;
@@ -215,6 +230,40 @@ void Report::check_continuity(Summary& summary) const {
     summary.has_unrecorded_relay |= timeline.has_unrecorded_relay(query_);
     summary.is_period_covered |= timeline.spans_period(query_);
   }
+}
+
+std::vector<std::string> list_unconfirmed_reasons(const Report::Summary& summary,
+                                                  const std::vector<std::string>& incomplete_sources) {
+  std::vector<std::string> reasons = summary.alterations;
+  if (summary.missing_count > 0) {
+    reasons.push_back(fmt::format("{} frames in between have no record", summary.missing_count));
+  }
+  for (const std::string& log_name : summary.incomplete_log_names) {
+    reasons.push_back(
+        fmt::format("{:?} may have emitted frames without a record: the stream's records there have a gap, "
+                    "or no start or end yet",
+                    log_name));
+  }
+  if (summary.has_unrecorded_relay) {
+    reasons.emplace_back("a stream moved from or to a relay of which no record was found");
+  }
+  if (!incomplete_sources.empty() && !summary.is_period_covered) {
+    reasons.push_back(
+        fmt::format("the records do not span the period, and these sources are unavailable or incomplete: {}",
+                    fmt::join(incomplete_sources, ", ")));
+  } else if (!incomplete_sources.empty()) {
+    // A relay that was cut off still emits a replaced stream, or the delayed frames of a publisher that has
+    // left.
+    reasons.push_back(fmt::format(
+        "the records span the period, but a simultaneous stream or connection may have left none, "
+        "because these sources are unavailable or incomplete: {}",
+        fmt::join(incomplete_sources, ", ")));
+  }
+  if (summary.unsealed_count > 0) {
+    reasons.push_back(
+        fmt::format("{} records have no seal that this host can check, or none yet", summary.unsealed_count));
+  }
+  return reasons;
 }
 
 }  // namespace privacy_relay::audit

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -28,6 +30,9 @@ class Report {
   [[nodiscard]] std::uint64_t get_first_record_time() const;
   // One JSON object for each frame, in order of time.
   [[nodiscard]] std::vector<std::string> format_frames() const;
+  // By stream and sequence number. `on_frame` gets every relay's record of one frame, the earliest first. A
+  // frame belongs to the period of that one.
+  void visit_frames(const std::function<void(std::span<const Record* const>)>& on_frame) const;
 
   struct Summary {
     std::size_t frame_count = 0;
@@ -65,5 +70,9 @@ class Report {
   std::map<FrameKey, Frame> events_;  // Likewise. Their keys have the time instead of the sequence number.
   std::vector<std::string> alterations_;
 };
+
+// Returns the reasons why the records do not show that every frame was verified or black.
+[[nodiscard]] std::vector<std::string> list_unconfirmed_reasons(
+    const Report::Summary& summary, const std::vector<std::string>& incomplete_sources);
 
 }  // namespace privacy_relay::audit

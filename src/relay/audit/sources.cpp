@@ -20,13 +20,6 @@ constexpr Duration kRelayTimeout = 10s;
 // A relay that has not contacted a controller for this long counts as removed from then on.
 constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
 
-// The union of the controllers' lists.
-struct KnownRelays {
-  std::map<std::string, RelayAddress> relays;   // By name.
-  std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
-  std::vector<RelayList> lists;
-};
-
 KnownRelays list_relays(EventLoop& loop, const Config& config) {
   std::vector<HttpCall> calls;
   for (const ControllerAddresses& controller : config.controllers) {
@@ -114,31 +107,34 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
 
 }  // namespace
 
-SourceErrors query_cluster(const Config& config, Report& report) {
-  EventLoop loop(config.key_directory, Role::kAdmin);
-  KnownRelays known = list_relays(loop, config);
-  std::erase_if(known.relays, [&report](const auto& entry) {
+ClusterReader::ClusterReader(const Config& config, Role role)
+    : loop_(config.key_directory, role), client_(loop_, Role::kRelay), known_(list_relays(loop_, config)) {}
+
+SourceErrors ClusterReader::query_relays(Report& report) {
+  std::erase_if(known_.relays, [&report](const auto& entry) {
     const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
     return contact_time > 0 &&
            contact_time + kMaxSilenceNanoseconds < report.get_query().first_unix_nanoseconds();
   });
   std::vector<HttpCall> calls;
-  calls.reserve(known.relays.size());
-  for (const auto& [name, relay] : known.relays) {
-    calls.push_back(make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
+  std::vector<const RelayAddress*> relays;
+  for (const auto& [name, relay] : known_.relays) {
+    if (!failures_.contains(name)) {
+      calls.push_back(make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
+      relays.push_back(&relay);
+    }
   }
-  HttpClient client(loop, Role::kRelay);
   SourceErrors errors;
   std::map<std::string, std::vector<Interval>> coverage;  // By the name of the relay that emitted the frames.
-  auto entry = known.relays.begin();
-  for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
-    const RelayAddress& relay = entry++->second;
+  auto entry = relays.begin();
+  for (const HttpResult& result : send_calls(loop_, client_, std::move(calls))) {
+    const RelayAddress& relay = **entry++;
     const std::string holder = fmt::format("relay {:?}", relay.name());
     EvidenceList list;
     if (relay.http_address().empty()) {
-      errors.failures.push_back(holder + " has no audit log, or cannot reach the controllers' HTTP ports");
+      failures_[relay.name()] = holder + " has no audit log, or cannot reach the controllers' HTTP ports";
     } else if (!parse_response(result, list)) {
-      errors.failures.push_back(fmt::format("{} did not answer: {}", holder, describe_http_error(result)));
+      failures_[relay.name()] = fmt::format("{} did not answer: {}", holder, describe_http_error(result));
     }
     // Another relay may have taken over the address, so the answer's name counts.
     std::ranges::copy(list.coverage(), std::back_inserter(coverage[list.relay_name()]));
@@ -149,13 +145,16 @@ SourceErrors query_cluster(const Config& config, Report& report) {
       report.add_evidence(evidence, holder);
     }
   }
-  errors.incomplete_sources = list_incomplete_relays(known, std::move(coverage), report.get_query());
+  for (const auto& [name, failure] : failures_) {
+    errors.failures.push_back(failure);
+  }
+  errors.incomplete_sources = list_incomplete_relays(known_, std::move(coverage), report.get_query());
   // The period itself may begin before the cluster's first start.
   const std::uint64_t first_time =
       std::max(report.get_first_record_time(), report.get_query().first_unix_nanoseconds());
   const auto list_count =
-      std::ranges::count_if(known.list_start_times, [&](std::uint64_t time) { return time <= first_time; });
-  if (std::cmp_less_equal(2 * list_count, config.controllers.size())) {
+      std::ranges::count_if(known_.list_start_times, [&](std::uint64_t time) { return time <= first_time; });
+  if (std::cmp_less_equal(2 * list_count, known_.lists.size())) {
     errors.incomplete_sources.emplace_back("the list of relays on a majority of the controllers");
   }
   return errors;

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "foundation/config/config.h"
+#include "foundation/http/http_client.h"
 #include "relay/audit/report.h"
 
 namespace privacy_relay::audit {
@@ -14,9 +15,28 @@ struct SourceErrors {
   std::vector<std::string> incomplete_sources;
 };
 
-// Asks every relay that a controller knows, with the admin certificate. Throws std::runtime_error if no
-// controller answers.
-SourceErrors query_cluster(const Config& config, Report& report);
+// The union of the controllers' lists.
+struct KnownRelays {
+  std::map<std::string, RelayAddress> relays;   // By name.
+  std::vector<std::uint64_t> list_start_times;  // Of the controllers that keep a history.
+  std::vector<RelayList> lists;
+};
+
+// Asks every relay that a controller knows. Its methods block.
+class ClusterReader {
+ public:
+  // `role` is kAdmin or kController. Throws std::runtime_error if no controller answers.
+  ClusterReader(const Config& config, Role role);
+
+  // A relay that has failed once is not asked again, so it costs one timeout.
+  SourceErrors query_relays(Report& report);
+
+ private:
+  EventLoop loop_;
+  HttpClient client_;
+  KnownRelays known_;
+  std::map<std::string, std::string> failures_;  // By relay name.
+};
 
 // Reads every archive and segment below `directory`.
 std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report);

@@ -4,6 +4,7 @@
 
 #include "content/thumbnail/thumbnail.h"
 #include "relay/stream/audit_record.h"
+#include "relay/stream/stream_reports.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -268,6 +269,7 @@ void FramePipeline::emit_resolved_slots(TimePoint now) {
 void FramePipeline::record_emission(const OutputSlot& slot) {
   const auto* black = std::get_if<verify::BlackFrame>(&slot.output);
   const Duration delay = slot.emission_time - slot.arrival_time;
+  count_emission(slot, counters_);
   if (!slot.is_hedged) {
     context_.metrics.output.record_frame(black != nullptr ? std::optional(black->reason) : std::nullopt,
                                          delay);

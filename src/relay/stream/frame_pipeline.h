@@ -5,6 +5,7 @@
 
 #include "foundation/base/rate_limiter.h"
 #include "protocol/client_messages.h"
+#include "protocol/stream_counters.h"
 #include "relay/stream/arrival_estimator.h"
 #include "relay/stream/output_window.h"
 #include "relay/stream/relay_context.h"
@@ -63,6 +64,8 @@ class FramePipeline : private dispatch::OutcomeSink {
   void list_working_set(WorkingSet& working_set) const;
   [[nodiscard]] const OutputWindow& get_window() const { return window_; }
   [[nodiscard]] const StreamPermit& get_permit() const { return permit_; }
+  [[nodiscard]] const StreamCounters& get_counters() const { return counters_; }
+  [[nodiscard]] TimePoint get_creation_time() const { return creation_time_; }
   // Includes the stream record, which is loaded like the face.
   [[nodiscard]] bool has_face() const { return has_face_ && has_record_; }
 
@@ -104,6 +107,8 @@ class FramePipeline : private dispatch::OutcomeSink {
   std::unique_ptr<dispatch::Route> route_;
   std::unique_ptr<directory::FaceSubscription> face_subscription_;  // Its callback uses route_.
   StreamPermit permit_;
+  StreamCounters counters_;
+  TimePoint creation_time_ = context_.runtime.now();
   std::vector<HeldFrame> held_frames_;
   std::unique_ptr<Timer> hold_timer_;  // Null until a frame is held.
 };

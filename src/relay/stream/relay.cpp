@@ -13,6 +13,7 @@
 #include "relay/stream/ejection.h"
 #include "relay/stream/idle_streams.h"
 #include "relay/stream/overload_guard.h"
+#include "relay/stream/stream_reports.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -212,6 +213,8 @@ class Relay::Server : private ControllerLinks::Observer {
         spdlog::warn("relay {} stops with {} streams whose publishers found no ready relay within {} s",
                      options_.endpoint.address(), count, to_seconds(kDrainTimeout));
       }
+      next_stream_list_time_ = now;  // The streams' final counts.
+      report_load();
       std::exchange(on_drained_, nullptr)();
     }
   }
@@ -237,8 +240,10 @@ class Relay::Server : private ControllerLinks::Observer {
     if (context_.runtime.now() >= next_stream_list_time_) {
       next_stream_list_time_ = context_.runtime.now() + kStreamListPeriod;
       idle_streams_.fill_load(streams_, options_.endpoint.address(), context_.runtime.now(), load_);
+      load_.set_stream_reports(encode_stream_reports(streams_));
     }
     links_.broadcast(MessageType::kRelayLoad, load_);
+    load_.clear_stream_reports();
   }
 
   // Members are destroyed in reverse order: sessions refer to streams, and streams hold routes and faces.

@@ -103,6 +103,14 @@ void Stream::release(const wire::ReleaseStream& release) {
       end_sequence_ = pipeline_.get_window().get_next_sequence();
     }
     enter_phase(Phase::kReplaced);
+  } else if (release.reason() == wire::RELEASE_TERMINATED) {
+    is_terminated_ = true;
+    evict_publisher(wire::STREAM_TERMINATED, "was ended through the API");
+    if (phase_ == Phase::kActive && is_primary()) {
+      std::ignore = end_publishing(pipeline_.get_window().get_next_sequence());
+    } else {
+      enter_phase(Phase::kReserved);
+    }
   } else {
     if (release.reason() == wire::RELEASE_ENDED) {
       // The leader no longer counts the stream, so a publisher that reported its end elsewhere must stop.
@@ -126,6 +134,9 @@ bool Stream::can_open() const {
 std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, const wire::PublishOpen& open) {
   if (phase_ == Phase::kReplaced) {
     return make_stream_error(wire::STREAM_REPLACED, "was replaced by a newer stream of the creator");
+  }
+  if (is_terminated_) {
+    return make_stream_error(wire::STREAM_TERMINATED, "was ended through the API");
   }
   if (!can_open() && !open.is_ended()) {
     return make_stream_error(wire::UNKNOWN_STREAM, "is no longer on this relay");

@@ -80,6 +80,7 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] wire::StreamState get_state() const;
   [[nodiscard]] SequenceNumber get_emitted_end() const { return get_window().get_ordered_end(); }
   [[nodiscard]] const OutputWindow& get_window() const { return pipeline_.get_window(); }
+  [[nodiscard]] const FramePipeline& get_pipeline() const { return pipeline_; }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
   [[nodiscard]] bool has_face() const { return pipeline_.has_face(); }
@@ -141,6 +142,7 @@ class Stream : private FramePipeline::Delegate {
 
   Phase phase_ = Phase::kReserved;
   bool is_released_ = false;
+  bool is_terminated_ = false;
   Wait wait_ = Wait::kNothing;
   Duration wait_duration_{};
 

@@ -25,9 +25,7 @@ void StreamPermit::apply_record(const FacePointer& content) {
       content ? decode_stream_record(creator_, content->reference) : std::nullopt;
   has_record_ = record.has_value();
   if (record && is_stream_closed(*record, stream_)) {
-    release_reason_ = get_stream_state(*record, stream_) == wire::RecordedStream::REPLACED
-                          ? wire::RELEASE_REPLACED
-                          : wire::RELEASE_ENDED;
+    release_reason_ = privacy_relay::get_release_reason(*record, stream_);
   }
   if (subscription_) {
     on_change_();
