@@ -105,6 +105,26 @@ def test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it(sta
     assert "no relay has taken over its audit records" in remaining_relay.log_path.read_text()
 
 
+def test_adopted_records_survive_the_loss_of_one_holder_with_its_disk(start_cluster):
+    cluster = start_cluster(relays=4, controllers=1)
+    publisher = start_admitted_publisher(cluster, 1)
+    _, middle_time = watch_frames(cluster, 60)
+    records, _ = run_audit(cluster, middle_time)
+    publisher.kill()
+    relays = sorted(cluster.relays, key=lambda relay: len(execute_sql(
+        get_archive_path(cluster, relay.name), "SELECT 1 FROM blocks")))
+    remaining_relays, removed_relays = relays[:2], relays[2:]
+    for relay in removed_relays:
+        assert relay.drain() == 0
+        for path in cluster.directory.glob(f"data/audit/**/{relay.name}.*"):
+            path.unlink()
+    for relay in remaining_relays:
+        relay.kill()
+        assert run_audit(cluster, middle_time)[0] == records
+        relay.start()
+        relay.wait_until_ready()
+
+
 def test_period_with_hedged_frames_is_confirmed(cluster):
     primary = start_stream(cluster)
     watch_frames(cluster, 30)

@@ -15,6 +15,8 @@ constexpr Duration kBlockPeriod = 100ms;
 constexpr std::size_t kBlockPeriodsPerCopy = 4;
 constexpr Duration kExitTimeout = 300ms;
 constexpr std::size_t kMaxWaitingTasks = 64;
+// Of handed-over records. Their other holder may be stopping too, so it does not count.
+constexpr std::size_t kHolderCount = 2;
 
 const HttpResponse& get_busy_response() {
   static const HttpResponse kResponse =
@@ -202,16 +204,19 @@ void Recorder::hand_over_archives() {
   std::erase(archives, nullptr);
   HandoverSender sender(loop_, relay_.name(), archives, [this] { return is_destroyed_.load(); });
   std::string error = "no other relay is known";
+  std::size_t holder_count = 0;
   for (const std::string& address : std::vector(copy_sender_.get_candidates())) {
     try {
       spdlog::info("handed {} audit blocks over to {}", sender.send_archives(address), address);
-      return;
+      if (++holder_count == kHolderCount) {
+        return;
+      }
     } catch (const std::runtime_error& exception) {
       error = fmt::format("{}: {}", address, exception.what());
     }
   }
-  spdlog::warn("keep {}, because no relay has taken over its audit records: {}",
-               archive_.get_path().parent_path().string(), error);
+  spdlog::warn("keep {}, because {} relay has taken over its audit records: {}",
+               archive_.get_path().parent_path().string(), holder_count == 0 ? "no" : "only one", error);
 }
 
 void Recorder::archive_block(const Block& block) {

@@ -29,7 +29,7 @@ class Recorder {
 
   [[nodiscard]] Sink& get_sink(std::size_t loop_index) { return builders_[loop_index]; }
   // Call it on the server's thread, once no event loop emits frames. It refuses further blocks, sends
-  // everything that this relay holds to another one, and invokes `on_done` on its own thread. The destructor
+  // everything that this relay holds to two others, and invokes `on_done` on its own thread. The destructor
   // cancels that.
   void start_handover(std::function<void()> on_done);
 
