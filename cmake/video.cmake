@@ -20,18 +20,19 @@ endforeach()
 file(CONFIGURE OUTPUT ${generated_directory}/content/detect/portrait_samples.inc CONTENT "${portrait_samples}\n")
 target_include_directories(detect PRIVATE ${generated_directory})
 
+pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavcodec libavfilter libavformat libavutil libswresample libheif)
+file(GLOB codec_sources CONFIGURE_DEPENDS src/media/codec/*.cpp)
+list(FILTER codec_sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(codec STATIC EXCLUDE_FROM_ALL ${codec_sources})
+# The same variant that libavformat links, because the two share a socket.
+find_library(srt_library srt-gnutls REQUIRED)
+target_link_libraries(codec PUBLIC picture PkgConfig::libav ${srt_library})
+
 # The sanitizer builds test the nodes with a fake detector, because dlib is slow to compile and to run in them.
 if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
   return()
 endif()
 
-pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavcodec libavfilter libavformat libavutil libswresample libheif)
-file(GLOB codec_sources CONFIGURE_DEPENDS src/media/codec/*.cpp)
-list(FILTER codec_sources EXCLUDE REGEX "/main\\.cpp$")
-add_library(codec STATIC ${codec_sources})
-# The same variant that libavformat links, because the two share a socket.
-find_library(srt_library srt-gnutls REQUIRED)
-target_link_libraries(codec PUBLIC picture PkgConfig::libav ${srt_library})
 add_executable(privacy-relay-codec src/media/codec/main.cpp)
 target_link_libraries(privacy-relay-codec PRIVATE codec)
 if(BUILD_TESTING)

@@ -34,4 +34,11 @@ struct RtspMessage {
                                                std::string_view method, std::string_view url,
                                                int request_count);
 
+// Returns the first section of `media_type` in the SDP text `description`, with lines that end in CRLF, or
+// "". An empty `media_type` selects the session's lines.
+[[nodiscard]] std::string find_section(std::string_view description, std::string_view media_type);
+
+// Servers expect a relative URL to be appended, also to a query.
+[[nodiscard]] std::string resolve_control_url(std::string_view section, const std::string& base_url);
+
 }  // namespace privacy_relay

@@ -30,36 +30,6 @@ void require_success(const RtspMessage& response, std::string_view method) {
   }
 }
 
-// Returns the first section of `media_type` with lines that end in CRLF, or "". "" selects the session's
-// lines.
-std::string find_section(std::string_view description, std::string_view media_type) {
-  std::string section;
-  for (bool is_selected = media_type.empty(); !description.empty();) {
-    std::string_view line = consume_until(description, "\n");
-    line = line.substr(0, line.find('\r'));
-    if (line.starts_with("m=")) {
-      is_selected = section.empty() && line.starts_with(fmt::format("m={} ", media_type));
-    }
-    // libav would resolve the host of a connection line.
-    if (is_selected && !line.starts_with("c=")) {
-      section += fmt::format("{}\r\n", line);
-    }
-  }
-  return section;
-}
-
-// Servers expect a relative URL to be appended, also to a query.
-std::string resolve_control_url(std::string_view section, const std::string& base_url) {
-  consume_until(section, "\na=control:");
-  const std::string_view control = consume_until(section, "\r");
-  if (control.empty() || control == "*") {
-    return base_url;
-  }
-  return control.find("://") != std::string_view::npos
-             ? std::string(control)
-             : fmt::format("{}{}{}", base_url, base_url.ends_with('/') ? "" : "/", control);
-}
-
 // An address of either family, which have their ports at the same offset.
 struct SocketAddress {
   [[nodiscard]] sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&address); }
