@@ -264,8 +264,8 @@ def decode_as_file_and_pipe(path, content):
 
 
 @pytest.mark.parametrize("name, options", [
-    ("in.mp4", "-movflags faststart"), ("in.mov", "-movflags faststart"), ("in.mkv", ""), ("in.avi", ""),
-    ("in.flv", "-c:v libx264 -c:a aac"), ("in.wmv", ""), ("in.mxf", "")])
+    ("in.mp4", "-movflags faststart"), ("in.mov", "-movflags faststart"), ("in.mkv", ""),
+    ("in.avi", "-c:a pcm_s16le"), ("in.flv", "-c:v libx264 -c:a aac"), ("in.wmv", ""), ("in.mxf", "")])
 def test_truncated_file_is_an_error(tmp_path, name, options):
     content, packets = write_clip_with_audio(tmp_path / name, options)
     for result in decode_as_file_and_pipe(tmp_path / name, content):

@@ -23,11 +23,13 @@ X265 = ["-c:v", "libx265", "-x265-params", "log-level=error:scenecut=0:pools=1"]
 ENCODERS = {"h264": [*X264, "-tune", "zerolatency", "-slices", 2], "h264_reordered": X264,
             "h264_intra_refresh": [*X264, "-tune", "zerolatency", "-intra-refresh", 1],
             "h265": [*X265, "-tune", "zerolatency"], "h265_reordered": X265}
+# x265's key frames are otherwise CRA frames, which do not reset the order count.
+ALL_ENCODERS = {**ENCODERS, "h265_idr": [*X265[:-1], f"{X265[-1]}:open-gop=0", "-tune", "zerolatency"]}
 
 
 def write_detailed_clip(path, encoder, frame_count=FRAME_COUNT, key_frame_interval=KEY_FRAME_INTERVAL):
     run_ffmpeg("-f", "lavfi", "-i", "testsrc2=size=256x144:rate=30,noise=alls=20:allf=t", "-frames:v",
-               frame_count, *ENCODERS[encoder], "-preset", "veryfast", "-threads", 1, "-crf", 24,
+               frame_count, *ALL_ENCODERS[encoder], "-preset", "veryfast", "-threads", 1, "-crf", 24,
                "-g", key_frame_interval, path)
 
 

@@ -22,17 +22,22 @@ class Clip:
         self.is_h265 = encoder.startswith("h265")
         self.path = directory / ("clip.hevc" if self.is_h265 else "clip.h264")
         write_detailed_clip(self.path, encoder, **options)
-        self.packets = create_packets(self.path.read_bytes(), self.is_h265)
+        # RTP has the presentation times, which a raw stream lacks.
+        positions = [int(position) for position in subprocess.check_output(
+            ["ffprobe", "-v", "error", "-show_entries", "frame=pkt_pos", "-of", "default=nk=1:nw=1",
+             self.path]).split()]
+        times = [3000 * positions.index(position) for position in sorted(positions)]
+        self.packets = create_packets(self.path.read_bytes(), self.is_h265, times.__getitem__)
         self.intact_pictures = decode_pictures(self.path)
 
-    def receive_pictures(self, datagrams, transport="tcp"):
+    def receive_pictures(self, datagrams, transport="tcp", is_restriction_allowed=False):
         with Camera(datagrams, self.is_h265, transport) as camera:
             pictures = parse_pictures(run_codec("decode", camera.url, 720, 1000))
-        assert not any(picture.is_creator_only for picture in pictures)
+        assert is_restriction_allowed or not any(picture.is_creator_only for picture in pictures)
         return pictures
 
-    def classify_reception(self, datagrams, transport="tcp"):
-        return classify_pictures(self.receive_pictures(datagrams, transport), self.intact_pictures)
+    def classify_reception(self, datagrams, transport="tcp", **options):
+        return classify_pictures(self.receive_pictures(datagrams, transport, **options), self.intact_pictures)
 
 
 @pytest.mark.parametrize("encoder", ENCODERS)
@@ -42,7 +47,8 @@ def test_lost_rtp_packet_is_obscured_until_the_next_key_frame(tmp_path, encoder,
     assert clip.classify_reception(clip.packets, transport) == "i" * FRAME_COUNT
     candidates = [packet for packet in clip.packets if packet.frame_index in (4, 5, 12)]
     for lost_packet in candidates[::1 if transport == "tcp" else 9]:
-        classes = clip.classify_reception([each for each in clip.packets if each != lost_packet], transport)
+        classes = clip.classify_reception([each for each in clip.packets if each != lost_packet], transport,
+                                          is_restriction_allowed=encoder.endswith("reordered"))
         assert re.fullmatch(f"i[io]*i{{{KEY_FRAME_INTERVAL}}}", classes), (lost_packet[:2], classes)
 
 
@@ -57,6 +63,18 @@ def test_lost_frames_that_the_frame_numbers_hide_are_obscured(tmp_path, first_in
     assert re.fullmatch(f"i{{{first_index}}}o+i+", clip.classify_reception(packets))
 
 
+@pytest.mark.parametrize("encoder", ["h264", "h265", "h265_idr"])
+def test_frame_that_is_lost_in_a_gap_of_one_packet_is_obscured(tmp_path, encoder):
+    """A gap of that size can also be discarded padding."""
+    clip = Clip(tmp_path, encoder)
+    for index in range(2, 26):
+        packets = [packet for packet in clip.packets if packet.frame_index != index]
+        packets = [packet._replace(sequence_number=number + (packet.frame_index > index))
+                   for number, packet in enumerate(packets)]
+        classes = clip.classify_reception(packets)
+        assert re.fullmatch(f"i{{{index}}}o*i{{12,}}", classes), (index, classes)
+
+
 def test_reordered_and_repeated_packets_are_no_loss(tmp_path):
     clip = Clip(tmp_path, "h264")
     packets = clip.packets[:1] + [clip.packets[min(index + offset, len(clip.packets) - 1)]
@@ -64,9 +82,10 @@ def test_reordered_and_repeated_packets_are_no_loss(tmp_path):
     assert clip.classify_reception(packets) == "i" * FRAME_COUNT
 
 
-def test_discarded_padding_between_frames_is_no_loss(tmp_path):
+@pytest.mark.parametrize("encoder", ["h264", "h265_idr"])
+def test_discarded_padding_between_frames_is_no_loss(tmp_path, encoder):
     """A frame number of 1 could also follow a lost key frame."""
-    clip = Clip(tmp_path, "h264")
+    clip = Clip(tmp_path, encoder)
     for index, expected in (5, "i{60}"), (12, "i{60}"), (13, "i{13}o{11}i{36}"):
         packets = [packet._replace(sequence_number=packet.sequence_number + (packet.frame_index >= index))
                    for packet in clip.packets]
@@ -119,7 +138,7 @@ def test_rtp_timestamps_may_wrap_and_slow_down(tmp_path):
     clip = Clip(tmp_path, "h264")
     times = [3000 * (index + max(0, 9 * (index - 20))) for index in range(FRAME_COUNT)]
     packets = create_packets(clip.path.read_bytes(), get_timestamp=lambda index: times[index] - 9000)
-    pictures = clip.receive_pictures(packets)
+    pictures = clip.receive_pictures(packets, is_restriction_allowed=True)
     assert classify_pictures(pictures, clip.intact_pictures) == "i" * FRAME_COUNT
     assert [picture.timestamp for picture in pictures] == pytest.approx(
         [time / 0.09 for time in times], abs=1)

@@ -18,6 +18,9 @@ constexpr int kMinBlockSide = 16;
 // The filters of adjacent blocks do not reach this row of a block. The next row has the other field.
 constexpr int kSentinelRow = 4;
 constexpr std::size_t kRecoveryPointType = 6;
+constexpr int kH265SequenceParametersType = 33;
+// In frames. H.265's order count has at least 4 bits, and some encoders add 2 for each frame.
+constexpr int kMinOrderCountCycle = 8;
 
 void visit_sentinels(const AVFrame& frame, const auto& visit) {
   const std::ptrdiff_t sample_bytes =
@@ -69,10 +72,16 @@ int BitstreamChecker::allocate_frame(AVCodecContext* decoder, AVFrame* frame, in
 }
 
 BitstreamChecker::HeaderResult BitstreamChecker::check_headers(std::span<const NalUnit> units) {
-  if (codec_id_ != AV_CODEC_ID_H264) {
-    return {};
-  }
   const bool is_idr = std::ranges::any_of(units, &NalUnit::is_idr);
+  if (codec_id_ == AV_CODEC_ID_HEVC) {
+    // The order counts of the references still fit after the loss of a whole cycle, or of an IDR frame and as
+    // many frames as have followed the previous one.
+    const int added_count = std::ranges::any_of(units, &NalUnit::starts_picture) ? 1 : 0;
+    frame_count_since_idr_ = is_idr ? 0 : std::min(frame_count_since_idr_ + added_count, kMinOrderCountCycle);
+    return {.is_self_contained =
+                is_idr && std::ranges::count(units, kH265SequenceParametersType, &NalUnit::type) > 0,
+            .max_visible_loss_count = std::max(0, frame_count_since_idr_ - 1)};
+  }
   const auto is_recovery_point = [](const NalUnit& unit) {
     return find_sei_payload(unit, kRecoveryPointType).has_value();
   };

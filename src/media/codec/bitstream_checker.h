@@ -10,12 +10,11 @@ namespace privacy_relay {
 // journal/input-loss.md.
 class BitstreamChecker {
  public:
-  // Only H.264 sets these.
   struct HeaderResult {
-    bool is_key = false;             // An IDR frame or a recovery point.
+    bool is_key = false;             // An IDR frame or a recovery point. Only for H.264.
     bool is_self_contained = false;  // An IDR frame with its parameter sets.
-    bool follows_loss = false;
-    // This or DecodingResult shows the loss of up to this many RTP packets before the frame.
+    bool follows_loss = false;       // Only for H.264.
+    // This or DecodingResult shows the loss of up to this many frames or RTP packets before the frame.
     int max_visible_loss_count = 0;
   };
 
@@ -47,6 +46,7 @@ class BitstreamChecker {
 
   AVCodecID codec_id_;
   FrameNumberChecker frame_numbers_;
+  int frame_count_since_idr_ = 0;  // Only for H.265.
   std::mutex mutex_;
   std::map<std::int64_t, Allocations> allocations_;  // By packet index.
 };

@@ -107,21 +107,32 @@ class PictureDecoder {
           "RTP, "
           "SRT, or a file such as MP4 or Matroska");
     }
+    const bool is_loss_possible = decoded.may_follow_hidden_loss && decoded.is_intact && !is_intra_only();
+    if (!std::exchange(was_loss_possible_, is_loss_possible) && is_loss_possible && !may_hide_loss &&
+        !options_.is_creator_only) {
+      write_log_line(
+          fmt::format("the input has a timestamp gap or zero padding at {:.2f} s that could hide a loss, so "
+                      "its policy is creator_only until the next key frame",
+                      to_seconds(*timestamp)));
+    }
     decoded.frame.sample_aspect_ratio =
         av_guess_sample_aspect_ratio(nullptr, &demuxer_.get_stream(), &decoded.frame);
-    const Buffer picture =
-        converter_.convert_frame(decoded.frame, decoded.matrix,
-                                 {.timestamp = *timestamp,
-                                  .duration = duration_,
-                                  .is_creator_only = options_.is_creator_only || may_hide_loss});
+    const Buffer picture = converter_.convert_frame(
+        decoded.frame, decoded.matrix,
+        {.timestamp = *timestamp,
+         .duration = duration_,
+         .is_creator_only = options_.is_creator_only || may_hide_loss || is_loss_possible});
     on_picture_(decoded.is_intact ? picture : obscure_picture(picture));
   }
 
   // A lost frame of an intra-only codec damages no other, and only datagrams can lose a part of one.
   [[nodiscard]] bool can_hide_loss() const {
+    return !demuxer_.reports_every_loss() && (!is_intra_only() || is_datagram_url(options_.url));
+  }
+
+  [[nodiscard]] bool is_intra_only() const {
     const AVCodecID codec = demuxer_.get_stream().codecpar->codec_id;
-    const bool is_intra_only = (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) != 0;
-    return !demuxer_.reports_every_loss() && (!is_intra_only || is_datagram_url(options_.url));
+    return (avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_INTRA_ONLY) != 0;
   }
 
   [[nodiscard]] InputPacing select_pacing() const {
@@ -159,6 +170,7 @@ class PictureDecoder {
   std::optional<Time> time_offset_;    // From the input's times to those of the pictures.
   double untimed_seconds_ = 0;
   bool was_intact_ = true;
+  bool was_loss_possible_ = false;
   bool has_logged_hidden_loss_ = false;
 };
 

@@ -97,7 +97,9 @@ bool FrameNumberChecker::add_packet(std::span<const NalUnit> units) {
       // The number still fits after the loss of a whole cycle, or of a key frame and as many frames as it
       // counts.
       if (!picture->is_field && (previous->is_reference || counts_only_references_)) {
-        max_visible_loss_count_ = static_cast<int>(std::min(picture->frame_number, kMinFrameNumberCycle)) - 1;
+        // Only a wrap gives the number 0 here, and the subtraction then wraps too.
+        max_visible_loss_count_ =
+            static_cast<int>(std::min(picture->frame_number - 1, kMinFrameNumberCycle - 1));
       }
       has_gap |= previous->is_reference ? is_repeated && !previous->is_field
                                         : !is_repeated && counts_only_references_;

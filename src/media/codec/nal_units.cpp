@@ -47,6 +47,23 @@ std::vector<NalUnit> split_nal_units(AVCodecID codec, ByteView packet, std::size
   return units;
 }
 
+ZeroRun find_zero_run(std::span<const NalUnit> units) {
+  ZeroRun result = ZeroRun::kNone;
+  for (const NalUnit& unit : units) {
+    const std::string_view bytes = unit.is_slice ? unit.body : "";
+    const std::size_t start = bytes.find("\0\0\0"sv);
+    // Some muxers leave the start codes between several units behind one length prefix.
+    if (start == std::string_view::npos || bytes.substr(start).starts_with("\0\0\0\1"sv)) {
+      continue;
+    }
+    if (bytes.find_first_not_of('\0', start) != std::string_view::npos) {
+      return ZeroRun::kInsideSlice;
+    }
+    result = ZeroRun::kEndOfSlice;
+  }
+  return result;
+}
+
 std::string remove_emulation_prevention(std::string_view escaped_bytes) {
   std::string bytes;
   for (std::size_t index = 0; index < escaped_bytes.size(); ++index) {

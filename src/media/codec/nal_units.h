@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,11 @@ struct NalUnit {
 // The result points into `packet`, and is empty for other codecs.
 [[nodiscard]] std::vector<NalUnit> split_nal_units(AVCodecID codec, ByteView packet,
                                                    std::size_t length_prefix_bytes);
+
+// A slice cannot have three zero bytes in a row, but a hole in a file reads as such. Some encoders append
+// them as padding.
+enum class ZeroRun : std::uint8_t { kNone, kEndOfSlice, kInsideSlice };
+[[nodiscard]] ZeroRun find_zero_run(std::span<const NalUnit> units);
 
 [[nodiscard]] std::string remove_emulation_prevention(std::string_view escaped_bytes);
 

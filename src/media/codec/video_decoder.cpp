@@ -29,8 +29,8 @@ CodecContext create_decoder(const AVStream& stream) {
 
 }  // namespace
 
-VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool may_delay_frames)
-    : decoder_(create_decoder(stream)), orientation_(stream, first_packet) {
+VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool is_recording)
+    : decoder_(create_decoder(stream)), orientation_(stream, first_packet), is_recording_(is_recording) {
   if (has_nal_units(decoder_->codec_id)) {
     const std::size_t prefix_bytes =
         get_length_prefix_bytes(decoder_->codec_id, ByteView(decoder_->extradata, decoder_->extradata_size));
@@ -40,7 +40,7 @@ VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet,
     const bool needs_error_flags =
         decoder_->codec_id == AV_CODEC_ID_H264 && std::ranges::count(units, true, &NalUnit::is_slice) > 1;
     decoder_->thread_type = FF_THREAD_FRAME;
-    decoder_->thread_count = may_delay_frames && !needs_error_flags ? kThreadCount : 1;
+    decoder_->thread_count = is_recording && !needs_error_flags ? kThreadCount : 1;
     checker_.emplace(*decoder_);
   } else {
     // With H.264 and H.265 it would also refuse invalid metadata, which some cameras put into every frame.
@@ -77,20 +77,37 @@ void VideoDecoder::decode_packet(AVPacket& packet, const FrameHandler& on_frame)
     }
     const std::int64_t tag = get_frame_tag(*frame_);
     const std::int64_t packet_index = std::abs(tag);
+    const bool follows_gap = has_timestamp_gap(*frame_, packet_index);
     // The decoder finishes packets in order, and a frame refers only to earlier ones.
     check_packets(packet_index);
+    if (follows_gap) {
+      possible_damage_.record_loss_before(
+          0);  // The frames that are displayed later may have earlier packets.
+    }
     // Without concealment, the H.264 decoder sets an error flag for every frame of several slices.
     if ((!checker_ && frame_->decode_error_flags != 0) || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
       damage_.record_corrupt_packet(packet_index);
     }
     const DecodedFrame frame{*frame_, orientation_.add_frame(packet_index, *frame_),
-                             damage_.add_frame(packet_index, is_key_frame(*frame_))};
+                             damage_.add_frame(packet_index, is_key_frame(*frame_)),
+                             !possible_damage_.add_frame(packet_index, is_key_frame(*frame_))};
     if (tag >= 0) {
       on_frame(frame);
     }
   }
   // A frame's second field is in the next packet.
   check_packets(packet_index_ - decoder_->thread_count);
+}
+
+bool VideoDecoder::has_timestamp_gap(const AVFrame& frame, std::int64_t packet_index) {
+  // With reordering, the frames of one loss need not be adjacent in display order.
+  const auto packet = decoder_->has_b_frames > 0
+                          ? pending_packets_.end()
+                          : std::ranges::find(pending_packets_, packet_index, &PendingPacket::index);
+  return frame.best_effort_timestamp != AV_NOPTS_VALUE &&
+         timestamp_gaps_.add_frame(
+             frame.best_effort_timestamp, is_key_frame(frame),
+             packet != pending_packets_.end() ? packet->headers.max_visible_loss_count : 0);
 }
 
 // With n threads, the result of a packet follows n - 1 packets later. The H.264 decoder also refuses a packet
@@ -128,8 +145,12 @@ void VideoDecoder::check_packets(std::int64_t last_index) {
     if (packet.headers.follows_loss || result.follows_loss) {
       damage_.record_loss_before(packet.index);
     }
+    if (packet.may_lack_end) {
+      possible_damage_.record_corrupt_packet(packet.index);
+    }
     if (packet.headers.is_key) {
       damage_.add_key_packet(packet.index);
+      possible_damage_.add_key_packet(packet.index);
     }
   }
 }
@@ -151,10 +172,13 @@ void VideoDecoder::prepare_packet(AVPacket& packet) {
   // A media server discards a browser's padding packets, which leaves a gap without a loss.
   const bool is_gap_checked =
       loss_count > 0 && (loss_count <= headers.max_visible_loss_count || headers.is_self_contained);
+  const ZeroRun zero_run = is_recording_ ? find_zero_run(units) : ZeroRun::kNone;
   pending_packets_.push_back(
       {.index = packet_index_,
        .is_metadata = !units.empty() && std::ranges::none_of(units, &NalUnit::is_slice),
-       .is_corrupt = (packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !is_gap_checked,
+       .is_corrupt = ((packet.flags & AV_PKT_FLAG_CORRUPT) != 0 && !is_gap_checked) ||
+                     zero_run == ZeroRun::kInsideSlice,
+       .may_lack_end = zero_run == ZeroRun::kEndOfSlice,
        .headers = headers});
   orientation_.add_packet(packet_index_, units);
 }
