@@ -24,6 +24,7 @@ const OVERRIDES = {
 
 const LAST_RELAY_TEXT = "no other relay is ready, so this one keeps its streams, and new streams are refused.";
 const FOREIGN_OVERRIDE_TEXT = " Another operator, page or command has set this override.";
+const MAX_REMOVAL_ATTEMPT_COUNT = 10;
 
 let readyRelayNames = [];
 
@@ -47,10 +48,14 @@ function askForConfirmation(question, label) {
 
 const makeOverridePath = (kind, target) => `/v1/${fillTemplate(OVERRIDES[kind].path, encodeURIComponent(target))}`;
 
-// It fails if the overrides have changed since `version`, so it cannot remove one that was set later.
-const removeOverride = (kind, target, { version, fingerprint }) => sendChange({
+// It fails if the overrides have changed since `version`, so it cannot remove one that was set later. It is then
+// repeated for the newer version, if that has the same `fingerprint`.
+const removeOverride = (kind, target, { version, fingerprint }, attemptCount = 1) => sendChange({
   description: `Undo ${kind} ${target}`, method: "DELETE", key: `${kind} ${target}`, version, fingerprint,
   path: `${makeOverridePath(kind, target)}?expected_version=${version}`,
+}, {
+  repeatRemoval: attemptCount < MAX_REMOVAL_ATTEMPT_COUNT &&
+    ((newVersion) => removeOverride(kind, target, { version: newVersion, fingerprint }, attemptCount + 1)),
 });
 
 function setOverride(kind, target) {

@@ -63,20 +63,26 @@ export function resolveUnknownChanges(overview, overrideList) {
 
 // `makeUndo` gets the response's body, and returns the function that undoes the change, if there is one.
 // `describeSuccess` may return a replacement for "done.". `outageAdvice` follows an unknown outcome.
-export async function sendChange(request, { makeUndo, describeSuccess, outageAdvice = "" } = {}) {
+// `repeatRemoval` gets the list's version if only other overrides have changed since that of `request`.
+export async function sendChange(request, { makeUndo, describeSuccess, repeatRemoval, outageAdvice = "" } = {}) {
   showOutcome(request, "pending", "in progress.");
   try {
     const body = await fetchChange(request);
     await refreshTables();
     showSuccess(request, describeSuccess?.(), makeUndo?.(body));
   } catch (error) {
+    const list = error.status === PRECONDITION_FAILED_STATUS ? await fetchJson("/v1/overrides").catch(() => null) : null;
+    if (repeatRemoval && list && list.fingerprints[request.key] === request.fingerprint) {
+      await repeatRemoval(list.version);
+      return;
+    }
     if (error.status < 500) {
       showOutcome(request, "refused", `NOT done, because ${error.message}.`);
     } else {
       showOutcome(request, "unknown", `NOT confirmed, because ${error.message}. ${UNKNOWN_OUTCOME_TEXT}${outageAdvice}`);
     }
-    if (error.status === PRECONDITION_FAILED_STATUS) {
-      await fetchJson("/v1/overrides").then((list) => resolveRemoval(request, list), () => {});
+    if (list) {
+      resolveRemoval(request, list);
     }
   }
 }
