@@ -56,6 +56,11 @@ void ProcessorRunner::hold_slot(std::size_t slot_index) {
   const TimePoint now = runtime_.now();
   slot.end_time = now + (job.face_to_load ? synthetic_time_.get_reference_load_time()
                                           : synthetic_time_.draw_frame_time());
+  if (options_.core_fraction < 1) {
+    // The limit keeps a pause of the process from being multiplied.
+    const Duration job_time = std::min<Duration>(slot.end_time - job.start_time, kFrameDeadline);
+    slot.end_time += from_seconds(to_seconds(job_time) * (1 / options_.core_fraction - 1));
+  }
   if (slot.end_time > now) {
     slot.timer->arm_at(slot.end_time);
   } else {

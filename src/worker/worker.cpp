@@ -69,8 +69,10 @@ class Worker::Implementation : public ControllerLinks::Observer {
     return false;
   }
 
-  void limit_slots(std::uint32_t max_count) {
-    const std::uint32_t slot_count = std::min(max_count, options_.config.slot_count);
+  void limit_cores(double core_count) {
+    options_.core_fraction = std::min(core_count, 1.0);
+    const auto slot_count =
+        static_cast<std::uint32_t>(std::clamp<double>(core_count, 1, options_.config.slot_count));
     if (slot_count != server_.get_scheduler().get_slot_count()) {
       spdlog::info("worker {} uses {} of its {} slots", options_.name, slot_count,
                    options_.config.slot_count);
@@ -182,8 +184,8 @@ void Worker::set_fault(const Fault& fault) {
   implementation_->get_server().set_fault(fault);
 }
 
-void Worker::limit_slots(std::uint32_t slot_count) {
-  implementation_->limit_slots(slot_count);
+void Worker::limit_cores(double core_count) {
+  implementation_->limit_cores(core_count);
 }
 
 void Worker::start_drain(std::function<void()> on_drained) {

@@ -23,6 +23,9 @@ struct WorkerOptions {
   std::vector<std::string> controller_addresses;
   WorkerConfig config;
   double slowdown = 1;  // Scales the synthetic times of `config`.
+  // Each job holds its slot for its time divided by this, so that relays measure the rate that a CPU quota
+  // allows.
+  double core_fraction = 1;
   Transform transform = Transform::load("stand-in");
   std::shared_ptr<const FrameProcessor> processor;  // Null selects `transform`.
   // Null runs the processor on the Runtime's thread. Its tasks must end before the Worker is destroyed.
@@ -49,8 +52,9 @@ class Worker {
 
   // Replaces the current fault and frees every stalled slot.
   void set_fault(const Fault& fault);
-  // Uses and announces at most `slot_count` of the configured slots from now on. It must be positive.
-  void limit_slots(std::uint32_t slot_count);
+  // Uses and announces at most one slot for each whole core from now on. `core_count` must be positive. Below
+  // 1 it sets WorkerOptions::core_fraction.
+  void limit_cores(double core_count);
   // Announces the drain, serves until relays have moved away, and then invokes `on_drained` from a timer.
   void start_drain(std::function<void()> on_drained);
 

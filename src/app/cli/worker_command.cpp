@@ -95,9 +95,8 @@ void run_worker(const WorkerFlags& flags) {
   // Within its quota a container runs at full speed, so no measurement at low load would show that limit.
   std::optional<PeriodicTimer> quota_timer;
   if (config.verifier == VerifierKind::kRegions) {
-    worker->limit_slots(count_usable_cores());
-    quota_timer.emplace(node.get_loop(), kQuotaPollPeriod,
-                        [&] { worker->limit_slots(count_usable_cores()); });
+    worker->limit_cores(get_core_limit());
+    quota_timer.emplace(node.get_loop(), kQuotaPollPeriod, [&] { worker->limit_cores(get_core_limit()); });
   }
   add_debug_routes(node, *worker);
   node.set_readiness_check([&] { return worker->is_ready(); });

@@ -80,9 +80,13 @@ std::uint32_t count_affinity_cores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-std::uint32_t count_usable_cores() {
+double get_core_limit() {
   const double count = count_affinity_cores();
-  return static_cast<std::uint32_t>(std::clamp(read_cpu_quota().value_or(count), 1.0, count));
+  return std::min(read_cpu_quota().value_or(count), count);
+}
+
+std::uint32_t count_usable_cores() {
+  return static_cast<std::uint32_t>(std::max(get_core_limit(), 1.0));
 }
 
 }  // namespace privacy_relay

@@ -11,7 +11,9 @@ namespace privacy_relay {
     const std::filesystem::path& process_directory = "/proc/self");
 
 [[nodiscard]] std::uint32_t count_affinity_cores();
-// The cores that this process can keep busy, at least 1: its CPU affinity mask, bounded by its quota.
+// The cores that this process can keep busy: its CPU affinity mask, bounded by its quota.
+[[nodiscard]] double get_core_limit();
+// The same in whole cores, at least 1.
 [[nodiscard]] std::uint32_t count_usable_cores();
 
 }  // namespace privacy_relay

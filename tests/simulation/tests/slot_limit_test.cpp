@@ -9,8 +9,8 @@
 namespace privacy_relay::simulation {
 namespace {
 
-// Offers as many streams as the whole pool could serve, after its workers have set each of `slot_limits`.
-nlohmann::json run_with_slot_limits(const std::vector<std::uint32_t>& slot_limits) {
+// Offers as many streams as the whole pool could serve, after its workers have set each of `core_limits`.
+nlohmann::json run_with_core_limits(const std::vector<double>& core_limits) {
   spdlog::set_level(spdlog::level::off);
   bench::Scenario scenario = bench::load_scenario(SOURCE_DIRECTORY "/scenarios/smoke.toml");
   scenario.duration = 12s;
@@ -26,10 +26,10 @@ nlohmann::json run_with_slot_limits(const std::vector<std::uint32_t>& slot_limit
   group.ramp = 4s;
   group.stop = scenario.duration;
   ScenarioRun run(scenario, {});
-  for (std::size_t index = 0; index < slot_limits.size(); ++index) {
-    run.get_cluster().get_driver().post_task(1s * (index + 1), [&run, limit = slot_limits[index]] {
+  for (std::size_t index = 0; index < core_limits.size(); ++index) {
+    run.get_cluster().get_driver().post_task(1s * (index + 1), [&run, limit = core_limits[index]] {
       for (const SimulatedNode& node : run.get_cluster().get_nodes(NodeKind::kWorker)) {
-        node.worker->limit_slots(limit);
+        node.worker->limit_cores(limit);
       }
     });
   }
@@ -37,11 +37,18 @@ nlohmann::json run_with_slot_limits(const std::vector<std::uint32_t>& slot_limit
 }
 
 TEST(SlotLimit, AdmissionFollowsAChangeOfTheWorkersSlots) {
-  const double full_count = run_with_slot_limits({}).at("admitted_streams");
-  const nlohmann::json limited = run_with_slot_limits({2});
+  const double full_count = run_with_core_limits({}).at("admitted_streams");
+  const nlohmann::json limited = run_with_core_limits({2});
   EXPECT_NEAR(limited.at("admitted_streams").get<double>() / full_count, 0.45, 0.1);
   EXPECT_EQ(limited.at("blank_ppm"), 0);
-  EXPECT_NEAR(run_with_slot_limits({2, 100}).at("admitted_streams").get<double>() / full_count, 1, 0.1);
+  EXPECT_NEAR(run_with_core_limits({2, 100}).at("admitted_streams").get<double>() / full_count, 1, 0.1);
+}
+
+TEST(SlotLimit, QuotaBelowOneCoreLowersAdmission) {
+  const double whole_core_count = run_with_core_limits({1}).at("admitted_streams");
+  const nlohmann::json limited = run_with_core_limits({0.6});
+  EXPECT_NEAR(limited.at("admitted_streams").get<double>() / whole_core_count, 0.5, 0.15);
+  EXPECT_EQ(limited.at("blank_ppm"), 0);
 }
 
 }  // namespace
