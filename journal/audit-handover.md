@@ -17,6 +17,9 @@ whole history instead of every relay's newest. A shared archive directory: it ne
 
 **Cost.** 960 MB in 16,000 blocks took 9.6 s over loopback, with both relays on two cores of a busy host (one run). So a full log takes about 90 s. A last relay without a peer exited after 0.2 s.
 
-**Left to do.** Adopted records have one holder, so its crash with its disk loses them. One receiver keeps at most `audit_max_bytes`, so a large scale-in of full relays shortens the history. A reboot sends SIGTERM, and so hands over needlessly.
+**Two holders.** With one, its crash with its disk lost the adopted records. The sender now repeats the handover to a second relay, which doubles its time.
+Letting the receiver copy what it adopts would need a second sender that runs beside live copies, and would end after the stopped relay's disk may be gone. Alternating between two receivers would halve what a killed relay has saved.
 
-**Tests.** `test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it` and `tests/unit/audit/handover_test.cpp`.
+**Left to do.** The two receivers can share a failure domain, and nothing replaces a holder that is lost later, as for a relay's own records. One receiver keeps at most `audit_max_bytes`, so a large scale-in of full relays shortens the history. A reboot sends SIGTERM, and so hands over needlessly.
+
+**Tests.** `test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it`, `test_adopted_records_survive_the_loss_of_one_holder_with_its_disk` and `tests/unit/audit/handover_test.cpp`.

@@ -92,8 +92,6 @@ A disconnection made the last two frames of every SRT stream count as truncated.
 
 ## Left to do
 
-- A sender that discards encoded frames before it numbers them, as a phone under congestion may, is judged by the bitstream alone. The timestamps caught
-  the gaps of over 8 frames that this misses, at the price of obscuring every pause. Only a counter from the sender, as in an SEI unit, would close it.
-- Overwritten bytes in a file often decode without an error, as the last table shows. A run of zeros inside a slice is invalid, and is not checked.
+- Frames that a sender discards, overwritten bytes and H.265's padding continue in [hidden-losses.md](hidden-losses.md).
 - 4K is still slower than real time on four loaded cores. The conversion runs between two calls of the decoder, and could have its own thread.
 - The end of a chunked HTTP response is still taken from a log line. It affects the exit code, and no picture.

@@ -32,7 +32,16 @@ faults in 0.1% of all results, `raised_quorum.toml` at its old load shed 45 of 7
 | 0.1% | 3.4 and 1.3 | 2.4 and 1.4 |
 | 1% | 14,031 and 44,498 | 3.9 and 2.6 |
 
-So a fault rate of 1% now blanks three times as many frames. I did not trace why.
+So a fault rate of 1% now blanks three times as many frames. A later run of 200,000 frames counted the causes. I had expected the measured rate to cross the limit of the largest quorum, but no frame lacked a quorum size.
+Every blank had used its six attempts: a worker's fault discards its votes on all frames in flight, and a frame needs four. Canaries add results to each worker, and so faults within a frame's life.
+
+| Workers | Blanks per million |
+| --- | --- |
+| 60 | 44,149 |
+| 84, with fewer results for each than before the change | 20,296 |
+| 600 | 436 |
+
+So the rate depends on the results for each worker, which this model does not limit, and the rest is presumably the longer wait for the own canary. Nothing was changed: keeping such votes would weaken the check of an onset.
 
 | Option, not built | Why not |
 | --- | --- |

@@ -28,4 +28,4 @@ in every report, and show all streams of an earlier release's relay as idle. The
 
 **Tests.** Four cases of `tests/integration/test_status_page.py`, in Chromium; each fails on 02fe6bb.
 
-**Left to do.** The Undo button still fails after an unrelated change, where the command retries by itself.
+**Undo after an unrelated change.** After a 412 the page repeats the removal, up to 10 times, while the override's fingerprint is unchanged. An unanswered removal is not repeated, because the page may be reloaded much later.
