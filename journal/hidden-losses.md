@@ -20,6 +20,13 @@ The bitstream hides such a loss if its numbers fit again: after a whole cycle, o
 - With B-frames one loss is several gaps in display order, so every gap counts. Decoding times would be exact, but RTP has none.
 - The frame number 0 had counted as "shows no loss". It shows up to 15.
 
+| Of 240 losses of 1 to 40 frames, with a key frame every 33, those with a damaged picture under `strangers` | Before | After |
+| --- | --- | --- |
+| H.264 | 13 | 0 |
+| H.264 with B-frames | 20 | 0 |
+| H.265 with IDR frames | 5 | 0 |
+| H.265 with CRA and B-frames | 0 | 0 |
+
 **Cost.** Of 32 sample videos (Intel's, CC BY 4.0), one is restricted: its camera skipped the second frame, and its 2 s have one key frame. An AVI file that ffmpeg writes with MP3 starts with such a gap too. One Chromium session over WHIP had none.
 No real phone was measured.
 

@@ -48,7 +48,8 @@ def test_recording_with_b_frames_that_lacks_a_key_interval(tmp_path, encoder):
 def test_pause_is_restricted_only_if_it_could_hide_a_loss(tmp_path, encoder):
     """Each timestamp has up to 4 ms of jitter. No picture is obscured."""
     clip, generator = Clip(tmp_path, encoder, key_frame_interval=20), random.Random(1)
-    for pause_index, skipped_count, expected in (30, 0, []), (30, 3, []), (40, 30, []), (30, 30, range(30, 40)):
+    cases = (30, 0, []), (30, 3, []), (40, 30, []), (30, 30, range(30, 40))
+    for pause_index, skipped_count, expected in cases:
         times = [3000 * (index + skipped_count * (index >= pause_index)) + generator.randint(-360, 360)
                  for index in range(len(clip.intact_pictures))]
         packets = create_packets(clip.path.read_bytes(), clip.is_h265, times.__getitem__)
