@@ -76,7 +76,8 @@ Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::fun
                        .admission_timeout = kAdmissionTimeout,
                        .end_timeout = kEndTimeout,
                        .format = FrameFormat::kPicture,
-                       .is_hedging = true},
+                       .is_hedging = true,
+                       .shared_connections = &context.relay_connections},
       *publisher_events_);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/stream/shared_connections.h"
 #include "client/stream/subscriber.h"
 #include "foundation/net/event_loop.h"
 #include "foundation/security/tokens.h"
@@ -36,6 +37,7 @@ struct GatewayContext {
   prometheus::Counter& thumbnail_bytes;
   EmbedderPool embedders{config};
   ControllerSession controllers{loop, config.get_controller_addresses()};
+  SharedConnections relay_connections{loop};
   Subscriber subscriber{loop, controllers, create_token_provider(Action::kSubscribe)};
 
  private:

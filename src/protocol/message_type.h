@@ -33,6 +33,10 @@ enum class MessageType : std::uint16_t {
   kVerifiedAcknowledgment = 0x010d,
   kHedgedFrame = 0x010e,
   kHedgeResult = 0x010f,
+  kSubstreamOpen = 0x0121,  // substreams.h
+  kSubstreamCredit = 0x0122,
+  kSubstreamMessage = 0x0123,
+  kSubstreamClose = 0x0124,
 
   // Relay and worker: worker_messages.h
   kWorkerGreeting = 0x0201,

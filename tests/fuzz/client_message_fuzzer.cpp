@@ -9,6 +9,7 @@
 #include "protocol/admission.pb.h"
 #include "protocol/client.pb.h"
 #include "protocol/client_messages.h"
+#include "protocol/substreams.h"
 #include "support/fake_relay_backend.h"
 #include "support/permissive_authorizer.h"
 #include "support/recording_peer.h"
@@ -78,11 +79,36 @@ void send_next_message(FuzzedDataProvider& input, Connection& client, Connection
       return send_proto(leader, MessageType::kReleaseStream, release);
     }
     default: {
-      const auto type = static_cast<MessageType>(input.ConsumeIntegralInRange(0x0100, 0x010d));
+      const auto type = static_cast<MessageType>(input.ConsumeIntegralInRange(0x0100, 0x0124));
       return client.send(type, to_bytes(input.ConsumeRandomLengthString(512)), {});
     }
   }
 }
+
+// May open or close the substream first.
+class FuzzedSubstream final : public Substream {
+ public:
+  FuzzedSubstream(Connection& connection, std::uint32_t id, FuzzedDataProvider& input)
+      : connection_(connection), id_(id) {
+    if (input.ConsumeBool()) {
+      send_header(connection, static_cast<MessageType>(input.ConsumeIntegralInRange(0x0121, 0x0124)),
+                  SubstreamControlHeader{id});
+    }
+  }
+
+  void send(MessageType type, ByteView head, const Buffer& payload) override {
+    send_on_substream(connection_, id_, type, head, payload);
+  }
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return 0; }
+  [[nodiscard]] Role get_peer_role() const override { return Role::kRelay; }
+  [[nodiscard]] const std::string& get_peer_address() const override {
+    return connection_.get_peer_address();
+  }
+
+ private:
+  Connection& connection_;
+  std::uint32_t id_;
+};
 
 void check_output(const RecordingConnection& subscriber) {
   SequenceNumber expected_sequence{};
@@ -120,7 +146,12 @@ void run_clients(FuzzedDataProvider& input) {
     if (client == nullptr || client->close_reason) {
       client = &clients.connect(kRelayAddress, Role::kRelay);
     }
-    send_next_message(input, *client->connection, leader);
+    if (const auto substream_id = input.ConsumeIntegralInRange<std::uint32_t>(0, 5); substream_id >= 3) {
+      FuzzedSubstream substream(*client->connection, substream_id, input);
+      send_next_message(input, substream, leader);
+    } else {
+      send_next_message(input, *client->connection, leader);
+    }
     network.run_for(input.PickValueInArray<Duration>({0ms, 1ms, 1ms, 30ms, 200ms, 3s}));
   }
   network.run_for(200ms);

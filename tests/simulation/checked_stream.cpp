@@ -143,12 +143,14 @@ CheckedStream::CheckedStream(ClientContext& context, CreatorEnvironment& environ
   // The leader may have missed the end of the previous stream.
   environment.may_hold_reservation =
       environment.may_hold_reservation || context.cluster.has_reservation(environment.creator);
-  const PublisherOptions options{.creator = environment.creator,
-                                 .frames_per_second = environment.group.frames_per_second,
-                                 .bytes_per_second = environment.group.get_bytes_per_second(),
-                                 .get_token = get_token,
-                                 // A quarter of the creators have a client of an earlier release.
-                                 .is_hedging = to_integer(environment.creator) % 4 != 0};
+  const PublisherOptions options{
+      .creator = environment.creator,
+      .frames_per_second = environment.group.frames_per_second,
+      .bytes_per_second = environment.group.get_bytes_per_second(),
+      .get_token = get_token,
+      // A quarter of the creators have a client of an earlier release.
+      .is_hedging = to_integer(environment.creator) % 4 != 0,
+      .shared_connections = to_integer(environment.creator) % 4 == 1 ? &shared_connections_ : nullptr};
   publisher_ = std::make_unique<Publisher>(environment.publisher_host, controllers_, options,
                                            static_cast<PublisherHandler&>(*this));
 }

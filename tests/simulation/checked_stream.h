@@ -99,6 +99,7 @@ class CheckedStream : private PublisherHandler {
   bool is_finish_requested_ = false;
   bool is_complete_output_required_ = true;
   ControllerSession controllers_;
+  SharedConnections shared_connections_{environment_.publisher_host};
   std::unique_ptr<Publisher> publisher_;  // Null once it has finished or is abandoned.
   std::unique_ptr<Timer> frame_timer_;
   std::list<Receiver> receivers_;

@@ -11,6 +11,7 @@
 #include "app/bench/load_statistics.h"
 #include "app/bench/output_checker.h"
 #include "app/bench/random.h"
+#include "client/stream/shared_connections.h"
 #include "client/stream/subscriber.h"
 
 namespace privacy_relay::bench {
@@ -32,8 +33,9 @@ struct LoadOptions {
   // By default each publisher and viewer connects to the controllers itself, as a phone does. With this, the
   // streams of a ramp do not, but their replacements still do.
   bool shares_controller_connections = false;
-  std::string zone;  // Of the publishers. Empty for none.
-  std::string host;  // As in the addresses of the relays that run on the same host.
+  bool shares_relay_connections = false;  // As the publishers of a gateway do.
+  std::string zone;                       // Of the publishers. Empty for none.
+  std::string host;                       // As in the addresses of the relays that run on the same host.
 };
 
 struct LoadContext {
@@ -43,6 +45,7 @@ struct LoadContext {
   LoadStatistics statistics;
   std::map<std::uint32_t, CreatorHistory> histories;  // By creator index; only creators in use.
   std::shared_ptr<ControllerSession> shared_controllers = create_controller_session();
+  SharedConnections relay_connections{runtime};
 
   [[nodiscard]] Duration get_elapsed_time() const { return runtime.now() - options.start_time; }
   [[nodiscard]] bool owns_shard_key(std::uint32_t shard_key) const {

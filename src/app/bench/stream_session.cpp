@@ -32,7 +32,9 @@ StreamSession::StreamSession(LoadContext& context, Subscriber& egress, const Pla
                   .bytes_per_second = group_.get_bytes_per_second(),
                   .get_token = context.options.get_publish_token,
                   .zone = context.options.zone,
-                  .is_hedging = group_.is_hedging},
+                  .is_hedging = group_.is_hedging,
+                  .shared_connections =
+                      context.options.shares_relay_connections ? &context.relay_connections : nullptr},
                  *this),
       frame_timer_(context.runtime.create_timer([this] { publish_due_frames(); })),
       resubscribe_timer_(context.runtime.create_timer([this] { subscribe_egress(); })),

@@ -175,6 +175,8 @@ void add_bench_command(CLI::App& app) {
                    "Does not read the workers' counters, which costs each one a request a second");
   command.add_flag("--share-controller-connections", options.shares_controller_connections,
                    "The streams of a ramp share connections to the controllers");
+  command.add_flag("--share-relay-connections", options.shares_relay_connections,
+                   "The publishers of each load thread share connections to the relays, as a gateway's do");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

@@ -323,8 +323,11 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
 };
 
 Publisher::Publisher(Runtime& runtime, ControllerSession& controllers, PublisherOptions options,
-                     PublisherHandler& handler)
-    : session_(std::make_unique<Session>(runtime, controllers, std::move(options), handler)) {}
+                     PublisherHandler& handler) {
+  SharedConnections* const shared = options.shared_connections;
+  session_ = std::make_unique<Session>(shared == nullptr ? runtime : shared->get_publisher_runtime(),
+                                       controllers, std::move(options), handler);
+}
 
 Publisher::~Publisher() = default;
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/stream/controller_session.h"
+#include "client/stream/shared_connections.h"
 #include "foundation/base/frame_format.h"
 
 namespace privacy_relay {
@@ -23,6 +24,8 @@ struct PublisherOptions {
   // Whether late frames also go to the standby relay (docs/hedging.md). The default is true except for
   // kPicture: the standby lacks the regions of the earlier pictures, so it would obscure the whole picture.
   std::optional<bool> is_hedging;
+  // Set it in a process with many streams. Without it, the stream has its own connections.
+  SharedConnections* shared_connections = nullptr;
 };
 
 // Callbacks never run from inside a Publisher method. Only on_finished() may destroy the Publisher.
@@ -51,7 +54,7 @@ class PublisherHandler {
   virtual void on_finished(const std::optional<wire::Error>& error) = 0;
 };
 
-// Publishes one stream on its own relay connection, and moves it when that relay fails or drains.
+// Publishes one stream on a relay, and moves it when that relay fails or drains.
 // The constructor requests admission. The destructor abandons the stream without ending it.
 class Publisher {
  public:

@@ -32,9 +32,10 @@ constexpr double kRequestsPerSecond = 50;
 }  // namespace
 
 ClientSession::ClientSession(RelayContext& context, StreamTable& streams,
-                             std::unique_ptr<Connection> connection)
+                             std::unique_ptr<Connection> connection, SubstreamServer* substreams)
     : context_(context),
       streams_(streams),
+      substreams_(substreams),
       connection_(std::move(connection)),
       read_limiter_(kRequestsPerSecond * kEmptyMessageCost, kControlBytesPerSecond, kBurstAllowance,
                     context.runtime.now()) {
@@ -149,20 +150,27 @@ bool ClientSession::handle_control_message(const Message& message) {
       close();
       return true;
     case MessageType::kSubscribe:
-      return handle_proto<wire::Subscribe>(message, [&](const auto& request) {
-        if (!subscriptions_->subscribe(request)) {
-          limit_read_rate(message, context_.runtime.now());
-        }
-        if (!subscriptions_->empty()) {
-          mark_authenticated();
-        }
-      });
+      return substreams_ != nullptr && handle_proto<wire::Subscribe>(message, [&](const auto& request) {
+               if (!subscriptions_->subscribe(request)) {
+                 limit_read_rate(message, context_.runtime.now());
+               }
+               if (!subscriptions_->empty()) {
+                 mark_authenticated();
+               }
+             });
     case MessageType::kUnsubscribe:
       return handle_proto<wire::Unsubscribe>(message, [&](const auto& request) {
         if (!subscriptions_->unsubscribe(request.subscription_id())) {
           limit_read_rate(message, context_.runtime.now());
         }
       });
+    case MessageType::kSubstreamOpen:
+      if (substreams_ == nullptr || is_authenticated_) {
+        return false;
+      }
+      subscriptions_.reset();
+      substreams_->add_connection(std::move(connection_), message);
+      return true;
     default:
       return false;
   }

@@ -5,13 +5,17 @@
 
 #include "relay/stream/acknowledger.h"
 #include "relay/stream/subscription_table.h"
+#include "relay/stream/substream_server.h"
 
 namespace privacy_relay::relay {
 
 // One client connection: at most one publisher, and any number of subscriptions.
 class ClientSession : private ConnectionHandler, private PublisherPort {
  public:
-  ClientSession(RelayContext& context, StreamTable& streams, std::unique_ptr<Connection> connection);
+  // `substreams` takes the connection over if the client shares it. It is null for a substream, which can
+  // neither be shared again nor subscribe.
+  ClientSession(RelayContext& context, StreamTable& streams, std::unique_ptr<Connection> connection,
+                SubstreamServer* substreams);
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() override;
@@ -52,6 +56,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
 
   RelayContext& context_;
   StreamTable& streams_;
+  SubstreamServer* substreams_;
   std::unique_ptr<Connection> connection_;
   std::optional<SubscriptionTable> subscriptions_;  // Refers to connection_.
 

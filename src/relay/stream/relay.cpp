@@ -75,6 +75,11 @@ class Relay::Server : private ControllerLinks::Observer {
         streams_(context_, links_, [this](const auto& announcement) { apply_announcement(announcement); }),
         ejection_gauges_{&add_ejection_gauge(metrics, "network"), &add_ejection_gauge(metrics, "cpu")},
         overload_guard_(context_, streams_),
+        substreams_(runtime,
+                    [this](std::unique_ptr<Connection> substream) {
+                      sessions_.push_back(
+                          std::make_unique<ClientSession>(context_, streams_, std::move(substream), nullptr));
+                    }),
         listener_(runtime.listen(
             options.listen_address,
             [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); })),
@@ -116,7 +121,8 @@ class Relay::Server : private ControllerLinks::Observer {
     } else if (connection->get_peer_role() == Role::kAdmin) {
       faces_->add_admin_connection(std::move(connection));
     } else {
-      sessions_.push_back(std::make_unique<ClientSession>(context_, streams_, std::move(connection)));
+      sessions_.push_back(
+          std::make_unique<ClientSession>(context_, streams_, std::move(connection), &substreams_));
     }
   }
 
@@ -197,6 +203,7 @@ class Relay::Server : private ControllerLinks::Observer {
     for (const auto& session : sessions_) {
       session->sweep(now);
     }
+    substreams_.sweep(now);
     std::erase_if(sessions_, [](const auto& session) { return session->is_closed(); });
 
     RelayMetrics& metrics = context_.metrics;
@@ -256,6 +263,7 @@ class Relay::Server : private ControllerLinks::Observer {
   StreamTable streams_;
   std::array<prometheus::Gauge*, 2> ejection_gauges_;  // By CanaryDelay::is_spent_in_relay.
   OverloadGuard overload_guard_;
+  SubstreamServer substreams_;
   std::vector<std::unique_ptr<ClientSession>> sessions_;
   std::unique_ptr<Listener> listener_;
   PeriodicTimer readiness_timer_;

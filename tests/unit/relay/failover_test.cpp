@@ -12,8 +12,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// The parameter is the seed, which also shifts the fault against frames and acknowledgments. From seed 10 on,
-// the publisher does not hedge.
+// The parameter is the seed, which also shifts the fault against frames and acknowledgments. With seeds 10 to
+// 19, the publisher does not hedge. From seed 20 on, it uses substreams.
 class FailoverTest : public testing::TestWithParam<int> {
  protected:
   FailoverTest() { network.run_for(1s + GetParam() * 11ms); }
@@ -44,12 +44,13 @@ class FailoverTest : public testing::TestWithParam<int> {
   RelayCluster cluster{static_cast<std::uint64_t>(GetParam())};
   SimulatedNetwork& network = cluster.network;
   std::deque<RelayHost>& relays = cluster.relays;
-  bool is_hedging = cluster.is_hedging = GetParam() < 10;
+  bool is_hedging = cluster.is_hedging = GetParam() / 10 != 1;
+  bool uses_substreams = cluster.uses_substreams = GetParam() >= 20;
   TestPublisher publisher{cluster};
   TestSubscriber subscriber{cluster, publisher};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 25));
 
 TEST_P(FailoverTest, WithoutFaultsNothingMovesAndTheStreamIsReleased) {
   EXPECT_EQ(finish_stream(), 0);

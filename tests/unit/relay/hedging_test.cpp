@@ -73,12 +73,13 @@ class HedgingTest : public testing::TestWithParam<int> {
   RelayCluster cluster{static_cast<std::uint64_t>(GetParam()), {}, &audit_sink};
   SimulatedNetwork& network = cluster.network;
   std::deque<RelayHost>& relays = cluster.relays;
+  bool uses_substreams = cluster.uses_substreams = GetParam() >= 6;
   TestPublisher publisher{cluster};
   TestSubscriber subscriber{cluster, publisher};
   RecordingPeer peer{network.add_node("peer", Role::kClient)};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, HedgingTest, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, HedgingTest, testing::Range(0, 9));
 
 TEST_P(HedgingTest, OccasionalStallsCostNoFrameAndNoMove) {
   for (const Duration duration : {90ms, 160ms, 255ms, 400ms}) {

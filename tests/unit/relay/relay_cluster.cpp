@@ -34,8 +34,9 @@ void RelayCluster::start_relay(RelayHost& node) {
                                        authorizer, node.metrics);
 }
 
-TestPublisher::TestPublisher(RelayCluster& cluster, std::uint64_t creator, Dimensions frame_dimensions)
-    : runtime(cluster.network.add_node("publisher", Role::kClient)),
+TestPublisher::TestPublisher(RelayCluster& cluster, std::uint64_t creator, Dimensions frame_dimensions,
+                             TestPublisher* host)
+    : runtime(host != nullptr ? host->runtime : cluster.network.add_node("publisher", Role::kClient)),
       dimensions(frame_dimensions),
       controllers(runtime, {RelayCluster::kLeaderAddress}),
       timer_(runtime.create_timer([this] {
@@ -47,7 +48,10 @@ TestPublisher::TestPublisher(RelayCluster& cluster, std::uint64_t creator, Dimen
       PublisherOptions{.creator = CreatorId{creator},
                        .bytes_per_second = 30.0 * static_cast<double>(get_frame_bytes(dimensions)),
                        .get_token = [](CreatorId) { return "token"; },
-                       .is_hedging = cluster.is_hedging},
+                       .is_hedging = cluster.is_hedging,
+                       .shared_connections = host != nullptr           ? &host->shared_connections
+                                             : cluster.uses_substreams ? &shared_connections
+                                                                       : nullptr},
       static_cast<PublisherHandler&>(*this));
   cluster.network.run_for(5ms);
 }

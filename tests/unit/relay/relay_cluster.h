@@ -46,14 +46,17 @@ class RelayCluster {
   FakeLeader leader;
   RelayOptions options;
   std::deque<RelayHost> relays;
-  bool is_hedging = true;  // For new publishers.
+  // For new publishers.
+  bool is_hedging = true;
+  bool uses_substreams = false;
 };
 
 // Publishes create_test_input(sequence) periodically from its own host, once the stream is open.
 class TestPublisher : private PublisherHandler {
  public:
+  // With `host`, it runs on that publisher's host and shares its connections.
   explicit TestPublisher(RelayCluster& cluster, std::uint64_t creator = 1,
-                         Dimensions frame_dimensions = {2, 2});
+                         Dimensions frame_dimensions = {2, 2}, TestPublisher* host = nullptr);
 
   void publish_frames(std::size_t frame_count);
   void finish();
@@ -67,6 +70,7 @@ class TestPublisher : private PublisherHandler {
   bool is_finished = false;
   std::optional<wire::Error> error;
   ControllerSession controllers;
+  SharedConnections shared_connections{runtime};
   std::optional<Publisher> publisher;
 
  private:

@@ -88,6 +88,7 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
                                  CreatorId /*creator*/) { return token; },
       .transform = context.options.transform == "opaque" ? KnownTransform::kOpaque : KnownTransform::kStandIn,
       .shares_controller_connections = context.options.shares_controller_connections,
+      .shares_relay_connections = context.options.shares_relay_connections,
       .zone = context.options.is_distributed() ? context.options.get_zone(context.options.host_index)
                                                : context.scenario.get_zone(shard_index),
       .host = context.options.hosts[context.options.host_index]};

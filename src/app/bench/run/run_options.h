@@ -22,6 +22,7 @@ struct RunOptions {
   std::uint32_t load_thread_count = 0;  // For each load host. 0 derives it from the scenario.
   bool shows_progress = true;
   bool shares_controller_connections = false;
+  bool shares_relay_connections = false;
   bool samples_worker_counters = true;
 
   std::vector<std::string> hosts = {"127.0.0.1"};
