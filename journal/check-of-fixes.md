@@ -10,7 +10,7 @@ without frames. Every run exited with 0. The tests were run without their fixes,
 | 1.5 | `witness` leaks on a busy relay | `LaterFramesOnOtherWorkersDoNotReplaceTheOwnCanary` | With `is_held` reverted, the frame is released | None |
 | 1.8 | A scale-in loses the audit's answer | `test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it` | On 02fe6bb, `audit` never exits with 0, in both cases | None |
 | 1.8 | Adopted records have one holder | `test_adopted_records_survive_the_loss_of_one_holder_with_its_disk` | The same, with one receiver | None |
-| 1.9 | Live HTTP is paced as a download | `test_video_live_http.py` | On 02fe6bb, but only because its codec lacks `decode-paced` | MJPEG at 30 and 10 frames/s: 201 and 200 of 200 pictures, at most 0.03 s late; 201. FLV with a stall of 6 s: 143 pictures, 0.06 s late; 200. |
+| 1.9 | Live HTTP is paced as a download | `test_video_live_http.py` | On 02fe6bb, but its codec exits with an error before any timing is compared | MJPEG at 30 and 10 frames/s: 201 and 200 of 200 pictures, at most 0.03 s late; 201. FLV with a stall of 6 s: 143 pictures, 0.06 s late; 200. |
 | 1.10 | A lower frame rate is obscured | `test_falling_frame_rate_is_no_loss` | On 02fe6bb, intact pictures are obscured | 100 pictures visible and none obscured, also with an abrupt fall; 101 |
 | 1.10 | Tables and lost audio obscure video | `test_other_pids_do_not_damage_the_video` | The same | 120 of 120 visible for both; 120 |
 | 2.1 | Two empty controllers block writes | `PredecessorTest` | Not repeated | A write succeeds after 194 s; at once with one controller |
