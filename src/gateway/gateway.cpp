@@ -143,6 +143,8 @@ void Gateway::handle_phase_change(Session& session) {
     }
     spdlog::info("admitted {}", name);
     std::exchange(session.reply, nullptr)({.body = "{}"});
+  } else if (broadcast.get_phase() == Phase::kLive) {
+    spdlog::info("{} is live", name);
   } else if (broadcast.get_phase() == Phase::kEnding && session.reply) {
     refuse_phone(session.phone.creator, on_drained_ ? "the gateway is draining" : broadcast.get_failure(),
                  std::exchange(session.reply, nullptr));

@@ -2,6 +2,7 @@
 import subprocess
 import tomllib
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy
 import pytest
@@ -24,12 +25,12 @@ ACTORS, SCENE_SECONDS = clip.SCENES["close"], (0, 3)
 class Gateway:
     """`settings` are the keys of [gateway], and `video_options` the arguments of get_video_options()."""
 
-    def __init__(self, start_cluster, settings="", relays=1, **video_options):
+    def __init__(self, start_cluster, settings="", relays=1, frame_rate=FRAME_RATE, **video_options):
         options = get_video_options(**video_options)
         options["settings"] += f"""
             [gateway]
             mediamtx_path = "{MEDIAMTX}"
-            max_frames_per_second = {FRAME_RATE}
+            max_frames_per_second = {frame_rate}
             {settings}
         """
         self.cluster = start_cluster(**{**options, "relays": relays}, up_arguments=["--gateway"])
@@ -82,6 +83,11 @@ class Gateway:
 
     def wait_for_log(self, text):
         wait_until(lambda: text in self.node.log_path.read_text(), 30, f"{text!r} in the log")
+
+    def find_codec_pid(self, creator, command):
+        return wait_until(lambda: next(
+            (pid for pid in self.list_codec_pids(command)
+             if f"live/{creator}?".encode() in Path(f"/proc/{pid}/environ").read_bytes()), None))
 
     def list_codec_pids(self, command):
         """`command` is gateway-decode or gateway-encode. The oldest process is first."""

@@ -1,0 +1,99 @@
+"""A phone and a viewer that record when each frame of a CodedClip passes. ffmpeg speaks their protocols."""
+import contextlib
+import math
+import random
+import subprocess
+import threading
+import time
+
+from cluster import start_child
+from coded_clip import CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag, read_tags
+
+FFMPEG = ["ffmpeg", "-nostdin", "-v", "error", "-probesize", 32, "-analyzeduration", 1]
+# With these, ffmpeg passes FLV between a pipe and RTMP without parsing or delaying it.
+RAW_INPUT = ["-f", "data", "-raw_packet_size", 1 << 16, "-i"]
+RAW_OUTPUT = ["-map", 0, "-c", "copy", "-flush_packets", 1, "-f", "data"]
+
+
+class Phone:
+    """Sends the clip in real time, and after a disconnection connects again with its next key frame.
+
+    Frame numbers count from `start_time`, also while it is not connected.
+    """
+
+    def __init__(self, clip, url, start_time, log_path):
+        self.clip, self.url, self.start_time, self.log_path = clip, url, start_time, log_path
+        self.send_times = {}  # By frame number.
+        self.connection_times = []
+        self.stall_end_time = self.corruption_end_time = 0
+        self.is_stopped = False
+        self.process = None
+        self.thread = threading.Thread(target=self.run_connections, daemon=True)
+        self.thread.start()
+
+    def stop(self):
+        self.is_stopped = True
+        self.disconnect()
+        self.thread.join()
+
+    def disconnect(self):
+        if self.process:
+            self.process.kill()
+
+    def run_connections(self):
+        arguments = (["-f", "flv", "-i", "-", "-c", "copy", "-flush_packets", 1, "-max_interleave_delta", 1,
+                      "-pes_payload_size", 0, "-f", "mpegts"] if self.url.startswith("srt")
+                     else [*RAW_INPUT, "-", *RAW_OUTPUT])
+        while not self.is_stopped:
+            start_seconds = KEY_FRAME_SECONDS * math.ceil(
+                (time.monotonic() - self.start_time - 0.1) / KEY_FRAME_SECONDS)
+            time.sleep(max(0, self.start_time + start_seconds - time.monotonic()))
+            with self.log_path.open("a") as log, contextlib.suppress(BrokenPipeError), start_child(
+                    [*FFMPEG, *arguments, self.url], stdin=subprocess.PIPE, stderr=log) as self.process:
+                self.connection_times.append(time.monotonic())
+                self.send_tags(start_seconds)
+                self.process.kill()
+
+    def send_tags(self, start_seconds):
+        self.process.stdin.write(FLV_HEADER + b"".join(tag.encode() for tag in self.clip.header_tags))
+        cycle_seconds = start_seconds - start_seconds % CYCLE_SECONDS
+        while not self.is_stopped:
+            for tag in self.clip.tags:
+                seconds = cycle_seconds + tag.seconds
+                if seconds < start_seconds or self.is_stopped:
+                    continue
+                time.sleep(max(0, max(self.start_time + seconds, self.stall_end_time) - time.monotonic()))
+                if tag.type == VIDEO_TAG:
+                    self.send_times[round(seconds * self.clip.frame_rate)] = time.monotonic()
+                if time.monotonic() < self.corruption_end_time:
+                    prefix = tag.body[:random.Random(seconds).choice([2, 5, 10, 14])]
+                    tag = Tag(tag.type, tag.seconds, prefix + random.Random(seconds).randbytes(len(tag.body)))
+                self.process.stdin.write(tag.encode(cycle_seconds - start_seconds))
+                self.process.stdin.flush()
+            cycle_seconds += CYCLE_SECONDS
+
+
+class Viewer:
+    """Records an RTMP or RTMPS URL to the FLV file `path`. It never connects again."""
+
+    def __init__(self, url, path):
+        self.path = path
+        self.tags = []  # With the first two bytes of each body.
+        self.process = start_child([*FFMPEG, *RAW_INPUT, url, *RAW_OUTPUT, "-"], stdout=subprocess.PIPE)
+        self.thread = threading.Thread(target=self.record_tags, daemon=True)
+        self.thread.start()
+
+    def record_tags(self):
+        with self.path.open("wb") as file:
+            file.write(FLV_HEADER)
+            for tag in read_tags(self.process.stdout):
+                self.tags.append(Tag(tag.type, tag.seconds, tag.body[:2], time.monotonic()))
+                file.write(tag.encode())
+
+    def is_connected(self):
+        return self.thread.is_alive()
+
+    def stop(self):
+        self.process.kill()
+        self.thread.join()
+        self.process.wait()
