@@ -1,6 +1,6 @@
 #include "gateway/broadcast.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "content/detect/compressed_payload.h"
 
@@ -17,8 +17,15 @@ constexpr Duration kFlushTimeout = 3s;
 // Two candidates' embeddings take about 1 KiB.
 constexpr std::size_t kThumbnailHeaderBytes = 4096;
 
-std::string describe_error(const wire::Error& error) {
-  return fmt::format("{}: {}", wire::ErrorCode_Name(error.code()), error.description());
+std::string format_log_prefix(CreatorId creator) {
+  return fmt::format("creator {}: ", to_integer(creator));
+}
+
+// A stream whose phone has connected again, here or elsewhere, has not failed.
+std::string describe_failure(const std::optional<wire::Error>& error) {
+  return !error || error->code() == wire::STREAM_REPLACED
+             ? ""
+             : fmt::format("{}: {}", wire::ErrorCode_Name(error->code()), error->description());
 }
 
 }  // namespace
@@ -29,7 +36,7 @@ class Broadcast::PublisherEvents final : public PublisherHandler {
 
   void on_opened() override { broadcast_.handle_open(); }
   void on_finished(const std::optional<wire::Error>& error) override {
-    const std::string failure = error ? describe_error(*error) : "";
+    const std::string failure = describe_failure(error);
     broadcast_.publisher_.reset();
     broadcast_.end(failure);
   }
@@ -46,7 +53,7 @@ class Broadcast::SubscriptionEvents final : public SubscriptionHandler {
   // The subscription resumes from its cursor, and the frame is black if that takes too long.
   void on_protocol_violation(const OutputFrame& /*frame*/, SequenceNumber /*expected*/) override {}
   void on_finished(const std::optional<wire::Error>& error) override {
-    const std::string failure = error ? describe_error(*error) : "";
+    const std::string failure = describe_failure(error);
     broadcast_.subscription_.reset();
     broadcast_.end(failure);
   }
@@ -106,22 +113,25 @@ void Broadcast::handle_open() {
       *subscription_events_);
   try {
     // The process loads its libraries while the phone starts to send.
-    output_ = std::make_unique<OutputStage>(options_.output_url, context_.config.gateway.is_sound_enabled,
-                                            bind_to_loop(&Broadcast::handle_output_end));
+    output_ = std::make_unique<OutputStage>(
+        CodecEndpoint{options_.output_url, format_log_prefix(options_.creator)},
+        context_.config.gateway.is_sound_enabled, bind_to_loop(&Broadcast::handle_output_end));
     enter_phase(Phase::kAdmitted);
   } catch (const std::runtime_error& error) {
     end(error.what());
   }
 }
 
-void Broadcast::start_media() {
+void Broadcast::start_media(int input_descriptor) {
   try {
-    input_ = std::make_unique<InputStage>(context_.config,
-                                          InputOptions{options_.input_url, options_.clock_url,
-                                                       options_.policy, context_.loop.generate_random()},
-                                          context_.embedders,
-                                          InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
-                                                                bind_to_loop(&Broadcast::handle_input_end)});
+    input_ = std::make_unique<InputStage>(
+        context_.config,
+        InputOptions{{options_.input_url, format_log_prefix(options_.creator), input_descriptor},
+                     options_.policy,
+                     context_.loop.generate_random()},
+        context_.embedders,
+        InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
+                              bind_to_loop(&Broadcast::handle_input_end)});
     stall_timer_->arm_at(context_.loop.now() + kPictureTimeout);
     enter_phase(Phase::kReading);
   } catch (const std::runtime_error& error) {
@@ -149,6 +159,10 @@ void Broadcast::publish_frame(PreparedFrame frame) {
 void Broadcast::handle_answer(const OutputFrame& frame) {
   const TimePoint now = context_.loop.now();
   const std::optional<BoundMask> mask = frame.black_reason ? std::nullopt : decode_mask(frame.payload.view());
+  if (std::exchange(black_reason_, frame.black_reason) != frame.black_reason && frame.black_reason) {
+    spdlog::info("{}the relay answers black from frame {}: {}", format_log_prefix(options_.creator),
+                 to_integer(frame.sequence), get_name(*frame.black_reason));
+  }
   if (const std::optional<MaskGate::Resolution> resolution =
           gate_.value().resolve_frame(frame.sequence, mask, now)) {
     context_.mask_delay.Observe(to_seconds(resolution->delay));

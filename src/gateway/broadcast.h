@@ -10,7 +10,6 @@ struct BroadcastOptions {
   CreatorId creator{};
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
   std::string input_url;
-  std::string clock_url;  // That of DecoderOptions.
   std::string output_url;
 };
 
@@ -34,8 +33,9 @@ class Broadcast {
   Broadcast& operator=(const Broadcast&) = delete;
   ~Broadcast();
 
-  // Starts the decoder. Requires Phase::kAdmitted, and that the input's URL can be read.
-  void start_media();
+  // Starts the decoder, with `input_descriptor` as its standard input unless that is -1. Requires
+  // Phase::kAdmitted, and that the input's URL can be read.
+  void start_media(int input_descriptor);
   // Declares that the decoder reads the admitted connection, and not another phone with another policy.
   // Requires Phase::kConfirming.
   void confirm_input() { enter_phase(Phase::kLive); }
@@ -70,6 +70,7 @@ class Broadcast {
   Phase phase_ = Phase::kAdmitting;
   std::string failure_;
   StreamId stream_{};
+  std::optional<BlackReason> black_reason_;  // Of the latest answer.
   std::shared_ptr<Broadcast*> self_ = std::make_shared<Broadcast*>(this);
   std::optional<MaskGate> gate_;
   std::unique_ptr<Timer> deadline_timer_;

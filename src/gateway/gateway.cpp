@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "foundation/base/write_file.h"
 #include "foundation/process/core_count.h"
+#include "foundation/process/cpu_time.h"
 
 namespace privacy_relay::gateway {
 namespace {
 
+using ingest::Answer;
 using Phase = Broadcast::Phase;
 
 constexpr Duration kPollPeriod = 1s;
@@ -16,143 +19,172 @@ constexpr Duration kFastPollPeriod = 40ms;
 constexpr Duration kStartTimeout = 15s;
 // Viewers stay connected for this long after a stream, so that they see the phone's next one.
 constexpr Duration kViewerGrace = 30s;
-constexpr Duration kDrainTimeout = 5s;
+// For the encoders and the phones' server, after a drain has ended the streams.
+constexpr Duration kFlushTimeout = 5s;
+// What a frame is assumed to cost until its stream is measured: one core at 30 frames/s.
+constexpr double kInitialFrameSeconds = 1.0 / 30;
+constexpr const char* kDrainRefusal = "the gateway is draining";
 
 }  // namespace
 
 Gateway::Gateway(EventLoop& loop, const Config& config, const TokenAuthority& tokens, const Metrics& metrics)
     : context_(loop, config, tokens, metrics),
-      max_stream_count_(config.gateway.max_stream_count > 0 ? config.gateway.max_stream_count
-                                                            : count_usable_cores()),
+      capacity_(config.gateway.core_count > 0 ? config.gateway.core_count : count_usable_cores(),
+                kInitialFrameSeconds * config.gateway.max_frames_per_second),
       stream_gauge_(metrics.add_gauge("gateway_streams", "Phones that are admitted or await admission.")),
+      utilization_gauge_(metrics.add_gauge("gateway_utilization",
+                                           "The fraction of the gateway's cores that its streams need.")),
       refused_phones_(metrics.add_counter("gateway_refused_phones_total",
                                           "Phones with a valid token that were refused.")),
       failed_streams_(
           metrics.add_counter("gateway_failed_streams_total", "Admitted streams that ended with an error.")),
-      authorizer_(tokens, config),
       media_servers_(loop, config),
-      authorization_server_(loop, get_authorization_address(config.gateway)),
+      authorization_server_(loop, get_authorization_address(config.gateway, MediaSide::kPhones)),
+      ingest_(loop, config.gateway,
+              [this](const std::string& body, FileDescriptor socket) {
+                const auto input = std::make_shared<FileDescriptor>(std::move(socket));
+                handle_request(body, input, [input](const Answer& answer) { write_answer(*input, answer); });
+              }),
       poll_timer_(loop.create_timer([this] { poll_media_servers(); })) {
-  metrics.add_gauge("gateway_max_streams", "The most streams that this gateway admits.")
-      .Set(static_cast<double>(max_stream_count_));
-  for (const MediaSide side : {MediaSide::kPhones, MediaSide::kViewers}) {
-    authorization_server_.add_deferred_route("POST", fmt::format("/v1/authorize/{}", get_name(side)),
-                                             std::bind_front(&Gateway::handle_authorization, this, side));
-  }
+  write_private_file(get_encoder_secret_path(config), encoder_secret_);
+  authorization_server_.add_deferred_route(
+      "POST", std::string(kAuthorizationPath), [this](const HttpRequest& request, const HttpReply& reply) {
+        handle_request(request.body, nullptr, [reply](const Answer& answer) {
+          reply(answer.status == Answer::kAccepted ? HttpResponse{.body = "{}"}
+                                                   : make_error_response(answer.status, answer.text));
+        });
+      });
   poll_timer_->arm_at(loop.now());
 }
 
-void Gateway::start_drain(std::function<void()> on_drained) {
+void Gateway::start_drain(Duration timeout, std::function<void()> on_drained) {
   on_drained_ = std::move(on_drained);
-  drain_deadline_ = context_.loop.now() + kDrainTimeout;
-  for (const Session& session : sessions_) {
-    session.broadcast->end("");
-  }
+  drain_end_time_ = context_.loop.now() + timeout;
   poll_timer_->arm_at(context_.loop.now());
 }
 
-void Gateway::handle_authorization(MediaSide side, const HttpRequest& request, const HttpReply& reply) {
-  const MediaAuthorizer::Decision decision = authorizer_.authorize_request(side, request.body);
-  if (const auto* phone = std::get_if<PhoneRequest>(&decision)) {
-    admit_phone(*phone, reply);
-  } else if (const auto* denial = std::get_if<Denial>(&decision)) {
-    spdlog::warn("the {}' server refuses {}: {}", get_name(side), denial->client, denial->cause);
-    reply(make_error_response(401, denial->cause));
-  } else {
-    reply({.body = "{}"});
-  }
-}
-
-void Gateway::admit_phone(const PhoneRequest& phone, const HttpReply& reply) {
-  if (const std::optional<std::string> refusal = find_refusal(phone.creator)) {
-    refuse_phone(phone.creator, *refusal, reply);
+void Gateway::handle_request(const std::string& body, const SharedSocket& input, const Reply& reply) {
+  const Decision decision = authorize_phone_side(body, context_.tokens, context_.config, decoder_secret_);
+  if (const auto* denial = std::get_if<Denial>(&decision)) {
+    spdlog::warn("refused {}: {}", denial->client, denial->cause);
+    reply({Answer::kDenied, denial->cause});
     return;
   }
+  const auto* phone = std::get_if<PhoneRequest>(&decision);
   const auto is_predecessor = [&](const Session& other) {
-    return other.phone.creator == phone.creator && other.is_active();
+    return other.phone.creator == phone->creator && other.is_active();
   };
-  if (std::ranges::none_of(sessions_, is_predecessor)) {
-    start_session(phone, reply);
-    return;
+  if (phone == nullptr) {
+    reply({Answer::kAccepted});
+  } else if (const std::optional<std::string> refusal = find_refusal(phone->creator)) {
+    refuse_phone(phone->creator, *refusal, reply);
+  } else if (phone->connection_id.empty()) {
+    reply({Answer::kAccepted, phone->srt_passphrase});
+  } else if (!input && std::ranges::any_of(sessions_, is_predecessor)) {
+    // Its admission would end the live stream, although the connection may still fail.
+    successors_[phone->connection_id] = {*phone, context_.loop.now() + kStartTimeout};
+    poll_timer_->arm_at(context_.loop.now());
+    reply({Answer::kAccepted});
+  } else {
+    start_session(*phone, input, reply);
   }
-  // Its admission would end the live stream, although the server may still reject this connection.
-  successors_[phone.connection_id] = {phone, context_.loop.now() + kStartTimeout};
-  poll_timer_->arm_at(context_.loop.now());
-  reply({.body = "{}"});
 }
 
-void Gateway::start_session(const PhoneRequest& phone, const HttpReply& reply) {
-  const auto format_url = [&](MediaSide side) {
-    return format_codec_url(context_.config.gateway, side, phone.creator, authorizer_.get_secret(side));
-  };
-  const std::string clock_url = phone.has_common_clock
-                                    ? format_clock_url(context_.config.gateway, phone.creator,
-                                                       authorizer_.get_secret(MediaSide::kPhones))
-                                    : "";
-  Session& session = sessions_.emplace_back(Session{phone, context_.loop.now(), reply});
+void Gateway::start_session(const PhoneRequest& phone, const SharedSocket& input, const Reply& reply) {
+  const GatewayConfig& config = context_.config.gateway;
+  const std::string input_url =
+      !input ? format_codec_url(config, MediaSide::kPhones, phone.creator, decoder_secret_)
+      : phone.srt_passphrase.empty() ? std::string(kRtmpRecordInput)
+                                     : std::string(kTransportStreamInput);
+  Session& session = sessions_.emplace_back(Session{phone, !input, input, reply, context_.loop.now()});
   session.broadcast = std::make_unique<Broadcast>(
       context_,
-      BroadcastOptions{phone.creator, phone.policy, format_url(MediaSide::kPhones), clock_url,
-                       format_url(MediaSide::kViewers)},
+      BroadcastOptions{phone.creator, phone.policy, input_url,
+                       format_codec_url(config, MediaSide::kViewers, phone.creator, encoder_secret_)},
       [this, &session] { handle_phase_change(session); });
 }
 
-std::optional<std::string> Gateway::find_refusal(CreatorId creator) const {
+Gateway::StreamCounts Gateway::count_streams() const {
+  StreamCounts counts;
+  for (const Session& session : sessions_) {
+    if (session.is_active()) {
+      const bool is_measured =
+          session.live_time < context_.loop.now() - CapacityEstimator::kMeasurementDuration;
+      ++(is_measured ? counts.measured : counts.unmeasured);
+    }
+  }
+  return counts;
+}
+
+std::optional<std::string> Gateway::find_refusal(std::optional<CreatorId> creator) const {
   if (on_drained_) {
-    return "the gateway is draining";
+    return kDrainRefusal;
   }
   if (!is_ready()) {
     return media_error_;
   }
-  // A phone that reconnects replaces its own stream.
-  std::set<CreatorId> creators = {creator};
+  bool is_live_here = false;
   for (const Session& session : sessions_) {
     if (session.phone.creator == creator && session.reply) {
       return "an earlier connection of the creator awaits its admission";
     }
-    if (session.is_active()) {
-      creators.insert(session.phone.creator);
-    }
+    is_live_here |= session.phone.creator == creator && session.is_active();
   }
-  for (const auto& [id, successor] : successors_) {
-    creators.insert(successor.phone.creator);
+  // A phone that reconnects replaces its own stream.
+  if (is_live_here) {
+    return std::nullopt;
   }
-  if (creators.size() > max_stream_count_) {
-    return fmt::format("the gateway carries gateway.max_stream_count = {} streams", max_stream_count_);
+  const StreamCounts counts = count_streams();
+  const std::uint32_t max_count = context_.config.gateway.max_stream_count;
+  if (max_count > 0 && counts.measured + counts.unmeasured >= max_count) {
+    return fmt::format("the gateway is full: it carries gateway.max_stream_count = {} streams", max_count);
   }
-  return std::nullopt;
+  return capacity_.find_refusal(counts.measured, counts.unmeasured + 1);
 }
 
-void Gateway::refuse_phone(CreatorId creator, const std::string& cause, const HttpReply& reply) {
+void Gateway::refuse_phone(CreatorId creator, const std::string& cause, const Reply& reply) {
   refused_phones_.Increment();
   spdlog::warn("refused the phone of creator {}: {}", to_integer(creator), cause);
-  reply(make_error_response(503, cause));
+  reply({Answer::kUnavailable, cause});
 }
 
 void Gateway::handle_phase_change(Session& session) {
-  const Broadcast& broadcast = *session.broadcast;
+  Broadcast& broadcast = *session.broadcast;
+  const Phase phase = broadcast.get_phase();
   const std::string name = fmt::format("stream {} of creator {}", to_integer(broadcast.get_stream()),
                                        to_integer(session.phone.creator));
-  if (broadcast.get_phase() == Phase::kAdmitted) {
+  if (phase == Phase::kAdmitted) {
     for (const Session& other : sessions_) {
       if (&other != &session && other.phone.creator == session.phone.creator) {
         other.broadcast->end("");
         // If it has not sent yet, it could still take the path from this one.
-        media_servers_.disconnect_phone({other.phone.connection_id, other.phone.connection_type});
+        if (other.is_whip) {
+          media_servers_.disconnect_phone(other.phone.connection_id);
+        }
       }
     }
     spdlog::info("admitted {}", name);
-    std::exchange(session.reply, nullptr)({.body = "{}"});
-  } else if (broadcast.get_phase() == Phase::kLive) {
+    std::exchange(session.reply, nullptr)({Answer::kAccepted});
+  } else if (phase == Phase::kConfirming && !session.is_whip) {
+    broadcast.confirm_input();  // The decoder reads the connection itself.
+  } else if (phase == Phase::kLive) {
+    session.live_time = context_.loop.now();
     spdlog::info("{} is live", name);
-  } else if (broadcast.get_phase() == Phase::kEnding && session.reply) {
-    refuse_phone(session.phone.creator, on_drained_ ? "the gateway is draining" : broadcast.get_failure(),
+  } else if (phase == Phase::kEnding && session.reply) {
+    const std::string& failure = broadcast.get_failure();
+    refuse_phone(session.phone.creator,
+                 on_drained_       ? kDrainRefusal
+                 : failure.empty() ? "another connection of the creator has replaced this one"
+                                   : failure,
                  std::exchange(session.reply, nullptr));
-  } else if (broadcast.get_phase() == Phase::kEnding && broadcast.get_failure().empty()) {
+  } else if (phase == Phase::kEnding && broadcast.get_failure().empty()) {
     spdlog::info("{} has ended", name);
-  } else if (broadcast.get_phase() == Phase::kEnding) {
+  } else if (phase == Phase::kEnding) {
     failed_streams_.Increment();
     spdlog::error("{} has failed: {}", name, broadcast.get_failure());
+  }
+  if (phase > Phase::kAdmitted) {
+    session.input.reset();
   }
   poll_timer_->arm_at(context_.loop.now());
 }
@@ -160,7 +192,7 @@ void Gateway::handle_phase_change(Session& session) {
 void Gateway::poll_media_servers() {
   std::erase_if(sessions_,
                 [](const Session& session) { return session.broadcast->get_phase() == Phase::kEnded; });
-  stream_gauge_.Set(static_cast<double>(std::ranges::count_if(sessions_, &Session::is_active)));
+  measure_load();
   if (std::exchange(is_polling_, true)) {
     return;
   }
@@ -176,32 +208,53 @@ void Gateway::poll_media_servers() {
       reconcile_phones(*state);
       reconcile_viewer_paths(*state);
     }
-    const TimePoint now = context_.loop.now();
-    if (on_drained_ && (now >= drain_deadline_ || (sessions_.empty() && (!state || state->phones.empty())))) {
-      on_drained_();
+    if (on_drained_) {
+      advance_drain(state && !state->phones.empty());
     }
     const auto is_live = [](const Session& session) {
       return session.broadcast->get_phase() == Phase::kLive;
     };
-    const bool is_steady =
-        state && !on_drained_ && successors_.empty() && std::ranges::all_of(sessions_, is_live);
-    poll_timer_->arm_at(now + (is_steady ? kPollPeriod : kFastPollPeriod));
+    const bool is_steady = state && successors_.empty() && std::ranges::all_of(sessions_, is_live);
+    poll_timer_->arm_at(context_.loop.now() + (is_steady ? kPollPeriod : kFastPollPeriod));
   });
 }
 
+void Gateway::measure_load() {
+  const auto is_live = [](const Session& session) { return session.broadcast->get_phase() == Phase::kLive; };
+  if (capacity_.is_sample_due(context_.loop.now())) {
+    capacity_.record_sample(context_.loop.now(), read_cpu_time_with_children(),
+                            std::ranges::count_if(sessions_, is_live));
+  }
+  const StreamCounts counts = count_streams();
+  stream_gauge_.Set(static_cast<double>(counts.measured + counts.unmeasured));
+  utilization_gauge_.Set(capacity_.estimate_utilization(counts.measured, counts.unmeasured));
+}
+
+void Gateway::advance_drain(bool has_whip_phones) {
+  const TimePoint now = context_.loop.now();
+  if ((sessions_.empty() && !has_whip_phones) || now >= drain_end_time_ + kFlushTimeout) {
+    on_drained_();
+  } else if (now >= drain_end_time_) {
+    for (const Session& session : sessions_) {
+      session.broadcast->end("");
+    }
+  }
+}
+
 void Gateway::reconcile_phones(const MediaServerState& state) {
-  for (const auto& [creator, phone] : state.phones) {
-    if (const auto successor = successors_.extract(phone.id); successor && !on_drained_) {
-      start_session(successor.mapped().phone, [](const HttpResponse& /*response*/) {});
+  for (const auto& [creator, connection_id] : state.phones) {
+    if (const auto successor = successors_.extract(connection_id); successor && !find_refusal(creator)) {
+      start_session(successor.mapped().phone, nullptr, [](const Answer& /*answer*/) {});
     }
   }
   std::erase_if(successors_, [&](const auto& entry) { return context_.loop.now() > entry.second.expiry; });
-  std::map<CreatorId, PhoneConnection> orphans = state.phones;
+  std::map<CreatorId, std::string> orphans = state.phones;
   const TimePoint now = context_.loop.now();
   for (const Session& session : sessions_) {
     const CreatorId creator = session.phone.creator;
     const auto phone = state.phones.find(creator);
-    const bool is_sending = phone != state.phones.end() && phone->second.id == session.phone.connection_id;
+    const bool is_sending =
+        session.is_whip && phone != state.phones.end() && phone->second == session.phone.connection_id;
     if (is_sending && session.is_active()) {
       orphans.erase(creator);
     }
@@ -217,15 +270,15 @@ void Gateway::reconcile_phones(const MediaServerState& state) {
     if (session.broadcast->get_phase() != Phase::kAdmitted) {
       continue;
     }
-    if (is_sending && state.viewer_paths.contains(creator)) {
-      session.broadcast->start_media();
+    if ((is_sending || !session.is_whip) && state.viewer_paths.contains(creator)) {
+      session.broadcast->start_media(session.input ? session.input->get() : -1);
     } else if (now > session.start_time + kStartTimeout) {
       session.broadcast->end(fmt::format("the phone has sent no video within {} s", kStartTimeout / 1s));
     }
   }
   // Their streams have ended, or an earlier process of the gateway admitted them.
-  for (const auto& [creator, phone] : orphans) {
-    media_servers_.disconnect_phone(phone);
+  for (const auto& [creator, connection_id] : orphans) {
+    media_servers_.disconnect_phone(connection_id);
   }
 }
 

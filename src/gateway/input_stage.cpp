@@ -49,7 +49,7 @@ InputStage::InputStage(const Config& config, InputOptions options, EmbedderPool&
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
       decoder_(CodecProcess::start_gateway_decoder(
-          options_.url, options_.clock_url, static_cast<int>(config.gateway.max_height),
+          options_.endpoint, static_cast<int>(config.gateway.max_height),
           config.gateway.max_frames_per_second, config.gateway.is_sound_enabled)),
       thread_([this, &embedders] {
         try {

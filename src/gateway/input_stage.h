@@ -11,8 +11,7 @@
 namespace privacy_relay::gateway {
 
 struct InputOptions {
-  std::string url;
-  std::string clock_url;  // That of DecoderOptions.
+  CodecEndpoint endpoint;
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
   std::uint64_t decoy_secret = 0;
 };

@@ -8,6 +8,8 @@
 
 #include "foundation/http/router.h"
 #include "foundation/security/openssl_support.h"
+#include "gateway/srt_credential.h"
+#include "media/ingest/control_socket.h"
 #include "protocol/stream_token.h"
 
 namespace privacy_relay::gateway {
@@ -15,79 +17,99 @@ namespace {
 
 constexpr int kSecretBytes = 16;
 constexpr std::size_t kMaxQuotedBytes = 64;
+constexpr const char* kPathDenial = "the path must be live/CREATOR_ID";
 
-std::string generate_secret() {
+struct MediaRequest {
+  explicit MediaRequest(std::string_view body) : json(nlohmann::json::parse(body, nullptr, false)) {}
+
+  [[nodiscard]] std::string get_field(const char* key) const {
+    return json.contains(key) && json[key].is_string() ? json[key].get<std::string>() : "";
+  }
+
+  // HTTP also has a bearer token.
+  [[nodiscard]] std::string get_token() const {
+    return query.contains("token") ? query.at("token") : get_field("token");
+  }
+
+  [[nodiscard]] bool has_secret(const std::string& secret) const {
+    return !secret.empty() && is_same_stream_token(secret, get_token());
+  }
+
+  // An invalid path may contain the token.
+  [[nodiscard]] Denial create_denial(std::string cause) const {
+    return {fmt::format("{:?} from {:?}{}", get_field("protocol").substr(0, kMaxQuotedBytes),
+                        get_field("ip").substr(0, kMaxQuotedBytes),
+                        creator ? fmt::format(" for creator {}", to_integer(*creator)) : ""),
+            std::move(cause)};
+  }
+
+  nlohmann::json json;
+  std::map<std::string, std::string> query = parse_query(get_field("query"));
+  std::optional<CreatorId> creator = parse_media_path(get_field("path"));
+};
+
+}  // namespace
+
+std::string generate_codec_secret() {
   std::string secret(kSecretBytes, '\0');
   check_openssl(RAND_priv_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1,
                 "generate a secret");
   return absl::BytesToHexString(secret);
 }
 
-std::string read_string(const nlohmann::json& request, const char* key) {
-  return request.contains(key) && request[key].is_string() ? request[key].get<std::string>() : "";
+Decision authorize_phone_side(std::string_view body, const TokenAuthority& tokens, const Config& config,
+                              const std::string& decoder_secret) {
+  MediaRequest request(body);
+  if (!request.creator) {
+    return request.create_denial(kPathDenial);
+  }
+  if (request.get_field("action") != "publish") {
+    return request.get_field("action") == "read" && request.has_secret(decoder_secret)
+               ? Decision(Permission{})
+               : request.create_denial("only the gateway may read from the phones' server");
+  }
+  const bool is_srt = request.get_field("protocol") == ingest::kSrtProtocol;
+  const std::optional<std::string> token =
+      is_srt ? recover_token(tokens, request.get_token()) : request.get_token();
+  if (!token) {
+    return request.create_denial("the stream ID is not derived from a publish token of this cluster");
+  }
+  if (auto denial = tokens.find_denial(*token, Action::kPublish, *request.creator)) {
+    return request.create_denial(std::move(*denial));
+  }
+  const std::string& policy = request.query["policy"];
+  if (policy == "strangers" && config.video.policy != MaskingPolicy::kStrangers) {
+    return request.create_denial(
+        R"(policy=strangers is not permitted, because video.policy is "creator_only")");
+  }
+  if (!policy.empty() && policy != "creator_only" && policy != "strangers") {
+    return request.create_denial("the query parameter policy must be creator_only or strangers");
+  }
+  // The decoder does not get the sequence numbers of SRT, so it cannot see all of its losses.
+  return PhoneRequest{
+      .creator = *request.creator,
+      .policy = policy == "creator_only" || is_srt ? MaskingPolicy::kCreatorOnly : config.video.policy,
+      .connection_id = request.get_field("id"),
+      .srt_passphrase = is_srt ? derive_srt_credential(*token).passphrase : ""};
 }
 
-}  // namespace
-
-MediaAuthorizer::MediaAuthorizer(const Authorizer& tokens, const Config& config)
-    : tokens_(tokens), config_(config), secrets_{generate_secret(), generate_secret()} {}
-
-MediaAuthorizer::Decision MediaAuthorizer::authorize_request(MediaSide side, std::string_view body) const {
-  const nlohmann::json request = nlohmann::json::parse(body, nullptr, false);
-  const std::string path = read_string(request, "path");
-  const std::string protocol = read_string(request, "protocol");
-  const std::string action = read_string(request, "action");
-  std::map<std::string, std::string> query = parse_query(read_string(request, "query"));
-  // RTMP has only the query, HTTP has a bearer token, and SRT has a password.
-  std::string token = query["token"];
-  for (const char* key : {"token", "password"}) {
-    token = token.empty() ? read_string(request, key) : token;
+Decision authorize_viewer_side(std::string_view body, const Authorizer& tokens, const Config& config,
+                               const std::function<std::string()>& get_encoder_secret) {
+  const MediaRequest request(body);
+  if (!request.creator) {
+    return request.create_denial(kPathDenial);
   }
-  const std::optional<CreatorId> creator = parse_media_path(path);
-  const auto deny = [&](std::string cause) {
-    // An invalid path may contain the token.
-    return Denial{fmt::format("{:?} from {:?}{}", protocol.substr(0, kMaxQuotedBytes),
-                              read_string(request, "ip").substr(0, kMaxQuotedBytes),
-                              creator ? fmt::format(" for creator {}", to_integer(*creator)) : ""),
-                  std::move(cause)};
-  };
-  if (!creator) {
-    return deny("the path must be live/CREATOR_ID");
+  if (request.get_field("action") != "read") {
+    return request.get_field("action") == "publish" && request.has_secret(get_encoder_secret())
+               ? Decision(Permission{})
+               : request.create_denial("only the gateway may publish to the viewers' server");
   }
-  const bool is_phone_side = side == MediaSide::kPhones;
-  if (action != (is_phone_side ? "publish" : "read")) {
-    if (action == (is_phone_side ? "read" : "publish") && is_same_stream_token(get_secret(side), token)) {
-      return Permission{};
-    }
-    return deny(is_phone_side ? "only the gateway may read from the phones' server"
-                              : "only the gateway may publish to the viewers' server");
+  if (auto denial = config.gateway.are_streams_public
+                        ? std::nullopt
+                        : tokens.find_denial(request.get_token(), Action::kSubscribe, *request.creator)) {
+    return request.create_denial(std::move(*denial));
   }
-  if (!is_phone_side && config_.gateway.are_streams_public) {
-    return Permission{};
-  }
-  if (auto denial =
-          tokens_.find_denial(token, is_phone_side ? Action::kPublish : Action::kSubscribe, *creator)) {
-    return deny(std::move(*denial));
-  }
-  if (!is_phone_side) {
-    return Permission{};
-  }
-  PhoneRequest phone{*creator, read_string(request, "id"), config_.video.policy, protocol != "webrtc",
-                     protocol == "webrtc" ? "webRTCSession"
-                     : protocol == "srt"  ? "srtConn"
-                                          : "rtmpsConn"};
-  if (query["policy"] == "strangers" && phone.policy != MaskingPolicy::kStrangers) {
-    return deny(R"(policy=strangers is not permitted, because video.policy is "creator_only")");
-  }
-  if (!query["policy"].empty() && query["policy"] != "creator_only" && query["policy"] != "strangers") {
-    return deny("the query parameter policy must be creator_only or strangers");
-  }
-  // The server numbers the packets of an SRT source afresh, so the decoder cannot see all of its losses.
-  if (query["policy"] == "creator_only" || protocol == "srt") {
-    phone.policy = MaskingPolicy::kCreatorOnly;
-  }
-  // WHIP asks about requests that publish nothing, before it has a session.
-  return phone.connection_id.empty() ? Decision(Permission{}) : phone;
+  return Permission{};
 }
 
 }  // namespace privacy_relay::gateway

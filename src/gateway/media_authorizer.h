@@ -1,8 +1,11 @@
+// Answers the question of a media server or of the ingest process whether a client may publish or read. Each
+// `body` is the JSON of MediaMTX's authHTTPAddress.
 #pragma once
 
+#include <functional>
 #include <variant>
 
-#include "foundation/security/authorizer.h"
+#include "foundation/security/tokens.h"
 #include "gateway/media_server_config.h"
 
 namespace privacy_relay::gateway {
@@ -10,10 +13,10 @@ namespace privacy_relay::gateway {
 // A phone with a valid token, which admission may still refuse.
 struct PhoneRequest {
   CreatorId creator{};
-  std::string connection_id;  // The media server's.
   MaskingPolicy policy = MaskingPolicy::kCreatorOnly;
-  bool has_common_clock = false;  // Its protocol stamps sound and pictures on one timeline.
-  std::string connection_type;    // That of PhoneConnection.
+  // Empty if the request starts no stream: WHIP's preflight, and SRT's handshake.
+  std::string connection_id;
+  std::string srt_passphrase;
 };
 
 struct Permission {};
@@ -23,23 +26,17 @@ struct Denial {
   std::string cause;
 };
 
-// Answers a media server's question whether a client may publish or read.
-class MediaAuthorizer {
- public:
-  using Decision = std::variant<Permission, Denial, PhoneRequest>;
+using Decision = std::variant<Permission, Denial, PhoneRequest>;
 
-  // `tokens` and `config` must outlive this object.
-  MediaAuthorizer(const Authorizer& tokens, const Config& config);
+// Lets the gateway's own codec processes read phones, or write for viewers.
+[[nodiscard]] std::string generate_codec_secret();
 
-  // `body` is the JSON of MediaMTX's authHTTPAddress.
-  [[nodiscard]] Decision authorize_request(MediaSide side, std::string_view body) const;
-  // Lets the gateway's own codec processes read phones, or write for viewers. Each process has new ones.
-  [[nodiscard]] const std::string& get_secret(MediaSide side) const { return secrets_.at(to_integer(side)); }
-
- private:
-  const Authorizer& tokens_;
-  const Config& config_;
-  std::array<std::string, 2> secrets_;
-};
+// Only `decoder_secret` permits reading.
+[[nodiscard]] Decision authorize_phone_side(std::string_view body, const TokenAuthority& tokens,
+                                            const Config& config, const std::string& decoder_secret);
+// Only the result of `get_encoder_secret` permits publishing, unless it is empty.
+[[nodiscard]] Decision authorize_viewer_side(std::string_view body, const Authorizer& tokens,
+                                             const Config& config,
+                                             const std::function<std::string()>& get_encoder_secret);
 
 }  // namespace privacy_relay::gateway

@@ -1,6 +1,5 @@
 #include "gateway/media_server_client.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -46,7 +45,7 @@ void MediaServerClient::read_state(StateCallback on_state) {
     std::string error =
         visit_paths(MediaSide::kPhones, phones, [&](CreatorId creator, const nlohmann::json& path) {
           if (path.at("ready").get<bool>()) {
-            state.phones[creator] = {path.at("source").at("id"), path.at("source").at("type")};
+            state.phones[creator] = path.at("source").at("id");
           }
         });
     if (error.empty()) {
@@ -63,10 +62,8 @@ void MediaServerClient::read_state(StateCallback on_state) {
   });
 }
 
-void MediaServerClient::disconnect_phone(const PhoneConnection& phone) {
-  send_call(MediaSide::kPhones,
-            {.method = "POST",
-             .target = fmt::format("/v3/{}s/kick/{}", absl::AsciiStrToLower(phone.type), phone.id)});
+void MediaServerClient::disconnect_phone(const std::string& connection_id) {
+  send_call(MediaSide::kPhones, {.method = "POST", .target = "/v3/webrtcsessions/kick/" + connection_id});
 }
 
 void MediaServerClient::add_viewer_path(CreatorId creator) {

@@ -9,13 +9,8 @@
 
 namespace privacy_relay::gateway {
 
-struct PhoneConnection {
-  std::string id;
-  std::string type;  // MediaMTX's name, such as "rtmpsConn".
-};
-
 struct MediaServerState {
-  std::map<CreatorId, PhoneConnection> phones;  // Those whose streams can be read.
+  std::map<CreatorId, std::string> phones;  // The connection ID of each whose stream can be read.
   std::set<CreatorId> viewer_paths;
 };
 
@@ -28,7 +23,7 @@ class MediaServerClient {
   MediaServerClient(EventLoop& loop, const Config& config);
 
   void read_state(StateCallback on_state);
-  void disconnect_phone(const PhoneConnection& phone);
+  void disconnect_phone(const std::string& connection_id);
   void add_viewer_path(CreatorId creator);
   // It disconnects the path's viewers.
   void remove_viewer_path(CreatorId creator);

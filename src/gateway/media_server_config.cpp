@@ -14,18 +14,13 @@ namespace {
 
 constexpr std::string_view kPathPrefix = "live/";
 
-// The first loopback port is that of get_authorization_address().
+// It precedes those of get_authorization_address().
 std::string get_codec_address(const GatewayConfig& config, MediaSide side) {
-  return fmt::format("127.0.0.1:{}", config.loopback_port + 1 + to_integer(side));
+  return fmt::format("127.0.0.1:{}", config.loopback_port + to_integer(side));
 }
 
 bool is_wildcard(const std::string& host) {
   return host == "0.0.0.0" || host == "::";
-}
-
-// Without a passphrase only the gateway uses SRT.
-std::string get_srt_host(const GatewayConfig& config) {
-  return config.srt_passphrase.empty() ? "127.0.0.1" : config.listen_host;
 }
 
 }  // namespace
@@ -41,8 +36,21 @@ std::string get_socket_name(MediaSide side) {
   return fmt::format("{}.sock", get_name(side));
 }
 
-std::string get_authorization_address(const GatewayConfig& config) {
-  return fmt::format("127.0.0.1:{}", config.loopback_port);
+std::filesystem::path get_encoder_secret_path(const Config& config) {
+  return create_media_directory(config) / "encoder.secret";
+}
+
+const std::filesystem::path& get_certificate_path(const GatewayConfig& config) {
+  if (config.certificate_path.empty()) {
+    throw std::runtime_error(
+        "gateway.certificate_path is not set; it names a certificate that phones and viewers trust, beside a "
+        ".key file of the same name");
+  }
+  return config.certificate_path;
+}
+
+std::string get_authorization_address(const GatewayConfig& config, MediaSide side) {
+  return fmt::format("127.0.0.1:{}", config.loopback_port + 2 + to_integer(side));
 }
 
 std::string get_media_path(CreatorId creator) {
@@ -64,19 +72,7 @@ std::string format_codec_url(const GatewayConfig& config, MediaSide side, Creato
                      secret);
 }
 
-std::string format_clock_url(const GatewayConfig& config, CreatorId creator, const std::string& secret) {
-  const std::string host = get_srt_host(config);
-  return fmt::format("srt://{}?streamid=read:{}:gateway:{}",
-                     format_address({is_wildcard(host) ? "127.0.0.1" : host, config.phone_srt_port}),
-                     get_media_path(creator), secret);
-}
-
 std::string format_media_server_config(const GatewayConfig& config, MediaSide side) {
-  if (config.certificate_path.empty()) {
-    throw std::runtime_error(
-        "gateway.certificate_path is not set; it names a certificate that phones and viewers trust, beside a "
-        ".key file of the same name");
-  }
   const auto get_public_address = [&](std::uint16_t port) {
     return format_address({config.listen_host, port});
   };
@@ -91,17 +87,17 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
   nlohmann::json settings = {
       {"authMethod", "http"},
       {"authHTTPAddress",
-       fmt::format("https://{}/v1/authorize/{}", get_authorization_address(config), get_name(side))},
+       fmt::format("https://{}{}", get_authorization_address(config, side), kAuthorizationPath)},
       {"authHTTPExclude", nlohmann::json::array({{{"action", "api"}}})},
       {"api", true},
       {"apiAddress", "unix://" + get_socket_name(side)},
       {"rtspAddress", get_codec_address(config, side)},
       {"rtspTransports", {"tcp"}},
-      {"rtmpEncryption", "strict"},
-      {"rtmpsAddress",
-       get_public_address(is_phone_side ? config.phone_rtmps_port : config.viewer_rtmps_port)},
-      {"srt", is_phone_side && (config.is_sound_enabled || !config.srt_passphrase.empty())},
-      {"srtAddress", format_address({get_srt_host(config), config.phone_srt_port})},
+      {"rtmp", !is_phone_side},
+      {"rtmpEncryption", config.viewer_rtmp_port != 0 ? "optional" : "strict"},
+      {"rtmpAddress", get_public_address(config.viewer_rtmp_port)},
+      {"rtmpsAddress", get_public_address(config.viewer_rtmps_port)},
+      {"srt", false},
       {"hls", !is_phone_side},
       {"hlsEncryption", true},
       {"hlsAddress", get_public_address(config.viewer_hls_port)},
@@ -116,12 +112,12 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       // The server would packetize a phone's larger payloads again, which hides lost packets.
       {"udpMaxPayloadSize", 1472}};
   for (const std::string protocol : {"rtmp", "hls", "webrtc"}) {
-    settings[protocol + "ServerCert"] = config.certificate_path;
+    settings[protocol + "ServerCert"] = get_certificate_path(config);
     settings[protocol + "ServerKey"] = get_key_path(config.certificate_path);
   }
   // The gateway adds the viewers' paths.
   if (is_phone_side) {
-    settings["paths"]["all_others"]["srtPublishPassphrase"] = config.srt_passphrase;
+    settings["paths"]["all_others"] = nlohmann::json::object();
   }
   return settings.dump(2);
 }

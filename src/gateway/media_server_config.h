@@ -19,17 +19,20 @@ enum class MediaSide : std::uint8_t { kPhones, kViewers };
 // Within that directory.
 [[nodiscard]] std::string get_socket_name(MediaSide side);
 
-// Where the servers ask the gateway, at the path /v1/authorize/SIDE.
-[[nodiscard]] std::string get_authorization_address(const GatewayConfig& config);
+// Where the gateway leaves the secret of its encoders for the viewers' authorizer.
+[[nodiscard]] std::filesystem::path get_encoder_secret_path(const Config& config);
+// Throws std::runtime_error if it is not set.
+[[nodiscard]] const std::filesystem::path& get_certificate_path(const GatewayConfig& config);
+
+// The phones' server asks the gateway there, and the viewers' server its authorizer.
+[[nodiscard]] std::string get_authorization_address(const GatewayConfig& config, MediaSide side);
+inline constexpr std::string_view kAuthorizationPath = "/v1/authorize";
 // The servers' name for a creator's stream.
 [[nodiscard]] std::string get_media_path(CreatorId creator);
 // Returns nullopt for anything but a result of get_media_path().
 [[nodiscard]] std::optional<CreatorId> parse_media_path(std::string_view path);
 // Where the gateway reads a phone, or writes for viewers.
 [[nodiscard]] std::string format_codec_url(const GatewayConfig& config, MediaSide side, CreatorId creator,
-                                           const std::string& secret);
-// Where the gateway reads a phone's own timestamps, which RTSP replaces for each track.
-[[nodiscard]] std::string format_clock_url(const GatewayConfig& config, CreatorId creator,
                                            const std::string& secret);
 
 // For a server whose working directory is that of create_media_directory(). Throws std::runtime_error if

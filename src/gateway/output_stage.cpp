@@ -10,8 +10,9 @@ constexpr std::size_t kMaxQueuedFrameCount = 90;
 
 }  // namespace
 
-OutputStage::OutputStage(const std::string& url, bool has_sound, std::function<void(std::string)> on_end)
-    : encoder_(CodecProcess::start_gateway_encoder(url, has_sound)),
+OutputStage::OutputStage(const CodecEndpoint& endpoint, bool has_sound,
+                         std::function<void(std::string)> on_end)
+    : encoder_(CodecProcess::start_gateway_encoder(endpoint, has_sound)),
       thread_([this, on_end = std::move(on_end)] {
         for (std::optional<EncoderInput> frame = pop_frame();
              frame && frame->write_to_encoder(encoder_->get_descriptor(), read_boot_clock());) {

@@ -15,7 +15,7 @@ class OutputStage {
  public:
   // `on_end` runs on the stage's thread, and gets the cause of a failure or an empty string. Throws
   // std::runtime_error if the process cannot be started.
-  OutputStage(const std::string& url, bool has_sound, std::function<void(std::string)> on_end);
+  OutputStage(const CodecEndpoint& endpoint, bool has_sound, std::function<void(std::string)> on_end);
   ~OutputStage() { stop(); }
 
   // Returns false, and discards `frame`, if the encoder is several seconds behind.

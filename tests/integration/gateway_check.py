@@ -300,9 +300,9 @@ class Check:
             self.violations.append("P5: a full gateway has admitted a phone")
 
 
-def start_gateway(start_cluster, frame_rate, policy="creator_only", settings=""):
+def start_gateway(start_cluster, frame_rate, policy="creator_only"):
     """It uses SFace if PRIVACY_RELAY_MODEL_DIRECTORY is set, and otherwise dlib."""
-    return Gateway(start_cluster, f"sound = true\nmax_stream_count = {len(CREATORS)}\n{settings}",
+    return Gateway(start_cluster, f"sound = true\nmax_stream_count = {len(CREATORS)}\ncore_count = 64",
                    relays=RELAY_COUNT, frame_rate=frame_rate, policy=policy,
                    model_directory=YUNET_DIRECTORY or MODEL_DIRECTORY,
                    detector="sface" if YUNET_DIRECTORY else "dlib")

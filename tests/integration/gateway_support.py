@@ -1,4 +1,5 @@
 """A cluster with a gateway, ffmpeg as its phones and viewers, and the analysis of what a viewer receives."""
+import hashlib
 import subprocess
 import tomllib
 from dataclasses import dataclass
@@ -17,7 +18,6 @@ import exposure
 requires_mediamtx = pytest.mark.skipif(not MEDIAMTX.exists(), reason="run `make build/video`")
 FRAME_RATE = 5
 SAMPLE_RATE = 48_000
-SRT_PASSPHRASE = "a-long-passphrase"
 # The clip alternates between these two moments of its scene, so that a mask of another frame exposes a face.
 ACTORS, SCENE_SECONDS = clip.SCENES["close"], (0, 3)
 
@@ -47,9 +47,12 @@ class Gateway:
         port = self.config[f"viewer_{protocol}_port"]
         return f"{scheme}://127.0.0.1:{port}/live/{creator}{suffix}?token={token}"
 
-    def format_srt_url(self, passphrase=SRT_PASSPHRASE):
-        return (f"srt://127.0.0.1:{self.config['phone_srt_port']}?pkt_size=1316&passphrase={passphrase}"
-                f"&streamid=publish:live/42:phone:{self.cluster.issue_token('publish', 42)}")
+    def format_srt_url(self, creator=42, passphrase=None):
+        token = self.cluster.issue_token("publish", creator)
+        digest = hashlib.sha256(token.encode()).hexdigest()
+        return (f"srt://127.0.0.1:{self.config['phone_srt_port']}?pkt_size=1316"
+                f"&streamid=live/{creator}:{token.rpartition('.')[0]}.{digest[:32]}"
+                f"&passphrase={digest[32:] if passphrase is None else passphrase}")
 
     def format_page_url(self, side, page=""):
         """`side` is phone or viewer. These are MediaMTX's own pages for WHIP and WebRTC."""
@@ -57,14 +60,22 @@ class Gateway:
         token = self.cluster.issue_token("publish" if side == "phone" else "subscribe", 42)
         return f"https://127.0.0.1:{port}/live/42/{page}?token={token}"
 
-    def start_ffmpeg(self, *arguments):
-        process = start_child(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *arguments])
+    def start_ffmpeg(self, *arguments, **options):
+        process = start_child(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *arguments], **options)
         self.cluster.processes.append(process)
         return process
 
-    def start_phone(self, clip_path, url=None, container="flv"):
-        return self.start_ffmpeg("-re", "-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", container,
-                                 url or self.format_push_url())
+    def start_phone(self, clip_path, url=None, container="flv", **options):
+        return self.start_ffmpeg("-v", "error" if options else "fatal", "-re", "-stream_loop", -1, "-i",
+                                 clip_path, "-c", "copy", "-f", container, url or self.format_push_url(),
+                                 **options)
+
+    def read_refusal(self, clip_path, url, container="flv"):
+        """Return what ffmpeg prints when it cannot open `url`."""
+        phone = self.start_phone(clip_path, url, container, stderr=subprocess.PIPE, text=True)
+        message = phone.communicate(timeout=30)[1]
+        assert phone.returncode != 0 and "av_interleaved_write_frame" not in message, message
+        return message
 
     def start_viewer(self, name, url=None):
         """Return once the viewer records to the file `name` in the cluster's directory."""
@@ -81,13 +92,13 @@ class Gateway:
         expected_count = self.count_frames(outcome) + count
         wait_until(lambda: self.count_frames(outcome) >= expected_count, 30, f"{count} {outcome} frames")
 
-    def wait_for_log(self, text):
-        wait_until(lambda: text in self.node.log_path.read_text(), 30, f"{text!r} in the log")
+    def wait_for_log(self, text, node_name=None):
+        node = self.cluster.get_node(node_name) if node_name else self.node
+        wait_until(lambda: text in node.log_path.read_text(), 30, f"{text!r} in the log")
 
     def find_codec_pid(self, creator, command):
-        return wait_until(lambda: next(
-            (pid for pid in self.list_codec_pids(command)
-             if f"live/{creator}?".encode() in Path(f"/proc/{pid}/environ").read_bytes()), None))
+        return next(pid for pid in self.list_codec_pids(command)
+                    if f"=creator {creator}: ".encode() in Path(f"/proc/{pid}/environ").read_bytes())
 
     def list_codec_pids(self, command):
         """`command` is gateway-decode or gateway-encode. The oldest process is first."""

@@ -1,14 +1,16 @@
 """From a phone through MediaMTX and the gateway to a viewer, whose recording is decoded and judged."""
 import os
+import re
 import signal
 import time
+from pathlib import Path
 
 import numpy
 import pytest
 
 from cluster import wait_until
-from gateway_support import (FRAME_RATE, SRT_PASSPHRASE, Gateway, read_loud_times, read_pictures,
-                             requires_mediamtx, write_scene_clip)
+from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
+                             write_scene_clip)
 from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, probe_video, requires_yunet,
                            run_ffmpeg)
 
@@ -21,6 +23,10 @@ def clip_path(tmp_path_factory):
     path = tmp_path_factory.mktemp("clip") / "clip.mp4"
     write_scene_clip(path)
     return path
+
+
+def count_seccomp_filters(status_path):
+    return int(re.search(r"Seccomp_filters:\s*(\d+)", status_path.read_text())[1])
 
 
 def start_broadcast(gateway, clip_path):
@@ -83,7 +89,7 @@ def test_sound_is_in_sync_and_stops_with_the_masks(start_cluster, tmp_path, prot
                f"drawbox=color=white:thickness=fill:enable='not(mod(n,{FRAME_RATE}))'",
                "-f", "lavfi", "-i", "aevalsrc='0.5*sin(2*PI*880*t)*lt(mod(t,1),0.1)':duration=120",
                "-tune", "zerolatency", "-g", FRAME_RATE, tmp_path / "flashes.mp4")
-    gateway = Gateway(start_cluster, f'sound = true\nsrt_passphrase = "{SRT_PASSPHRASE}"')
+    gateway = Gateway(start_cluster, "sound = true")
     destination = (gateway.format_srt_url(), "mpegts") if protocol == "srt" else ()
     phone = gateway.start_phone(tmp_path / "flashes.mp4", *destination)
     gateway.wait_for_frames(3 * FRAME_RATE)
@@ -125,24 +131,35 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
     gateway.start_phone(clip_path)
     gateway.wait_for_frames(1)
     publish_token, subscribe_token = (cluster.issue_token(action, 42) for action in ("publish", "subscribe"))
+    for cause, url in {"max_stream_count = 1 streams": gateway.format_push_url(43),
+                       "not valid for creator 44": gateway.format_push_url(44, publish_token),
+                       "key for the action publish": gateway.format_push_url(42, subscribe_token),
+                       "is not permitted": gateway.format_push_url(query="&policy=strangers")}.items():
+        assert cause in gateway.read_refusal(clip_path, url)
+        gateway.wait_for_log(cause)
+    for url in (gateway.format_srt_url(43), gateway.format_srt_url(passphrase=""),
+                gateway.format_srt_url(passphrase="another-passphrase")):
+        gateway.read_refusal(clip_path, url, "mpegts")
+    assert gateway.node.get_metric("gateway_refused_phones_total") == 2
+    assert gateway.node.send_request("GET", "/v1/admission").status == 503
+
     phones_url, viewers_url = (f"rtsp://127.0.0.1:{gateway.config['loopback_port'] + offset}/live/42?token="
-                               for offset in (1, 2))
-    push_urls = {"max_stream_count = 1 streams": gateway.format_push_url(43),
-                 "not valid for creator 44": gateway.format_push_url(44, publish_token),
-                 "key for the action publish": gateway.format_push_url(42, subscribe_token),
-                 "is not permitted": gateway.format_push_url(query="&policy=strangers"),
-                 "only the gateway may publish": gateway.format_watch_url(42, publish_token)}
+                               for offset in (0, 1))
     read_urls = {"only the gateway may read": phones_url + subscribe_token,
                  "key for the action subscribe": viewers_url + publish_token,
                  "the token is missing": gateway.format_watch_url(token="")}
-    refusals = {cause: gateway.start_phone(clip_path, url) for cause, url in push_urls.items()} | {
-        cause: gateway.start_ffmpeg("-i", url, "-f", "null", "-") for cause, url in read_urls.items()}
+    refusals = {cause: gateway.start_ffmpeg("-i", url, "-f", "null", "-") for cause, url in read_urls.items()}
+    refusals["only the gateway may publish"] = gateway.start_phone(
+        clip_path, gateway.format_watch_url(42, publish_token))
     for cause, client in refusals.items():
         assert client.wait(30) != 0, cause
-        gateway.wait_for_log(cause)
-    log = gateway.node.log_path.read_text()
+        gateway.wait_for_log(cause, "gateway-0" if "may read" in cause else "viewer-authorizer-0")
+    log = gateway.node.log_path.read_text() + cluster.get_node("viewer-authorizer-0").log_path.read_text()
     assert log.count("admitted stream") == 1 and publish_token not in log and subscribe_token not in log
-    assert cluster.get_node("phones-0").log_path.read_text().count("is publishing") == 1
+    assert " has ended" not in log and " has failed" not in log
+    for command in ("privacy-relay-ingest", "gateway-decode", "gateway-encode"):
+        for status_path in Path(f"/proc/{gateway.list_codec_pids(command)[0]}/task").glob("*/status"):
+            assert count_seccomp_filters(status_path) > count_seccomp_filters(Path("/proc/self/status"))
     gateway.wait_for_frames(1)
 
     # Codecs that hang do not keep the gateway's only stream.
@@ -155,12 +172,12 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
 
 
 def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, clip_path):
-    gateway = Gateway(start_cluster, model_directory=MODEL_DIRECTORY)
+    gateway = Gateway(start_cluster, "drain_seconds = 0\ncore_count = 64", model_directory=MODEL_DIRECTORY)
     phone, viewer = start_broadcast(gateway, clip_path)
     other_phone = gateway.start_phone(clip_path, gateway.format_push_url(43))
     wait_until(lambda: len(gateway.list_codec_pids("gateway-decode")) == 2)
 
-    os.kill(gateway.list_codec_pids("gateway-decode")[1], signal.SIGKILL)
+    os.kill(gateway.find_codec_pid(43, "gateway-decode"), signal.SIGKILL)
     gateway.wait_for_log("of creator 43 has failed: the decoder was ended by signal 9")
     assert other_phone.wait(20) != 0 and phone.poll() is None
     gateway.wait_for_frames(FRAME_RATE)
@@ -180,8 +197,10 @@ def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, cl
     phone = gateway.start_phone(clip_path)
     gateway.wait_for_frames(FRAME_RATE)
     gateway.node.kill()
-    gateway.node.start()
     assert phone.wait(20) != 0
+    gateway.start_viewer("hls.ts", gateway.format_watch_url(protocol="hls")).stop()
+    gateway.node.start()
+    gateway.node.wait_until_ready()
     phone = gateway.start_phone(clip_path)
     gateway.wait_for_frames(2 * FRAME_RATE)
     viewer.stop()

@@ -6,8 +6,8 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
 
 from cluster import wait_until
-from gateway_support import (FRAME_RATE, SRT_PASSPHRASE, Gateway, read_loud_times, read_pictures,
-                             requires_mediamtx, write_scene_clip)
+from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
+                             write_scene_clip)
 from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, run_ffmpeg
 
 pytestmark = [pytest.mark.cpu_intensive, requires_mediamtx]
@@ -41,11 +41,12 @@ def assert_viewer_gets_creator_and_sound(gateway, protocol):
 
 def test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase(start_cluster, tmp_path):
     write_scene_clip(tmp_path / "clip.mp4", "libx265")
-    gateway = start_gateway(start_cluster, f'srt_passphrase = "{SRT_PASSPHRASE}"')
+    gateway = start_gateway(start_cluster, "")
     gateway.start_phone(tmp_path / "clip.mp4", gateway.format_srt_url(), "mpegts")
     gateway.wait_for_frames(1)
-    # The server rejects this connection after the gateway has permitted it.
-    assert gateway.start_phone(tmp_path / "clip.mp4", gateway.format_srt_url(""), "mpegts").wait(20) != 0
+    # libsrt rejects this connection after the gateway has permitted its handshake.
+    url = gateway.format_srt_url(passphrase="")
+    assert gateway.start_phone(tmp_path / "clip.mp4", url, "mpegts").wait(20) != 0
     assert_viewer_gets_creator_and_sound(gateway, "hls")
 
 

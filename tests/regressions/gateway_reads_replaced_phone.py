@@ -7,6 +7,7 @@ server's path, which the decoder then reads. No picture of the SRT phone may sho
 """
 
 import contextlib
+import hashlib
 import os
 import signal
 import subprocess
@@ -28,7 +29,6 @@ from harness.video_cluster import start_video_cluster
 
 VARIANTS = [Variant(seconds=50, core_count=4, min_core_count=4)]
 MEDIAMTX = SOURCE_DIRECTORY / "build/video/bin/mediamtx"
-PASSPHRASE = "0123456789abc"
 SRT_LUMA, RTMP_LUMA = 180, 90
 
 
@@ -84,17 +84,18 @@ def main():
     start_video_cluster(
         "strangers", "sface", up_options=("--cores", 24, "--gateway"),
         extra_settings=f'video.detection_height = 180\nworker.slot_count = 2\n[gateway]\n'
-        f'mediamtx_path = "{MEDIAMTX}"\nsrt_passphrase = "{PASSPHRASE}"',
+        f'mediamtx_path = "{MEDIAMTX}"',
     )
     ports = tomllib.loads((WORK_DIRECTORY / "cluster/privacy-relay.toml").read_text())["gateway"]
     publish_token, subscribe_token = (
         run_program(BINARY, "token", "--action", action, "--creator", 1).decode().strip()
         for action in ("publish", "subscribe")
     )
+    digest = hashlib.sha256(publish_token.encode()).hexdigest()
     srt_phone_arguments = (
         write_checkerboard("srt.ts", SRT_LUMA), "mpegts",
-        f"srt://127.0.0.1:{ports['phone_srt_port']}?passphrase={PASSPHRASE}"
-        f"&streamid=publish:live/1:phone:{publish_token}",
+        f"srt://127.0.0.1:{ports['phone_srt_port']}?passphrase={digest[32:]}"
+        f"&streamid=live/1:{publish_token.rpartition('.')[0]}.{digest[:32]}",
     )
     rtmp_phone_arguments = (
         write_checkerboard("rtmp.flv", RTMP_LUMA), "flv",

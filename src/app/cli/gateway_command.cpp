@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -7,6 +8,7 @@
 #include "app/cli/command.h"
 #include "app/node/node.h"
 #include "app/node/node_flags.h"
+#include "foundation/base/read_file.h"
 #include "foundation/base/write_file.h"
 #include "foundation/process/core_dumps.h"
 #include "foundation/security/keys.h"
@@ -36,10 +38,45 @@ void run_gateway(const GatewayNodeFlags& flags) {
              .http_listen_address = flags.http_listen_address,
              .is_fault_injection_enabled = flags.is_fault_injection_enabled});
   TokenAuthority tokens(config.key_directory, {Action::kPublish, Action::kSubscribe});
-  node.set_secret_reload([&] { tokens.reload_keys(); });
   gateway::Gateway gateway(node.get_loop(), config, tokens, node.get_metrics());
+  node.set_secret_reload([&] {
+    tokens.reload_keys();
+    gateway.reload_certificate();
+  });
   node.set_readiness_check([&] { return gateway.is_ready(); });
-  node.run([&] { gateway.start_drain([&] { node.stop(); }); });
+  node.get_http_server().add_route("GET", "/v1/admission", [&](const HttpRequest& /*request*/) {
+    const std::optional<std::string> refusal = gateway.find_refusal(std::nullopt);
+    return refusal ? make_error_response(503, *refusal) : HttpResponse{.body = "{}"};
+  });
+  node.run([&] {
+    gateway.start_drain(std::chrono::seconds(node.is_interrupted() ? 0 : config.gateway.drain_seconds),
+                        [&] { node.stop(); });
+  });
+}
+
+// MediaMTX asks for each request of an HLS viewer. In the gateway, that would delay frames and fail with it.
+void run_viewer_authorizer(const std::filesystem::path& config_path) {
+  constexpr std::size_t kMaxSecretBytes = 64;
+  const Config config = load_video_config(config_path);
+  Node node({.role = Role::kGateway,
+             .name = "viewer-authorizer",
+             .key_directory = config.key_directory,
+             .http_listen_address = gateway::get_authorization_address(config.gateway, MediaSide::kViewers)});
+  TokenAuthority tokens(config.key_directory, {Action::kSubscribe});
+  node.set_secret_reload([&] { tokens.reload_keys(); });
+  node.set_readiness_check([] { return true; });
+  node.get_http_server().add_route(
+      "POST", std::string(gateway::kAuthorizationPath), [&](const HttpRequest& request) {
+        const gateway::Decision decision = gateway::authorize_viewer_side(request.body, tokens, config, [&] {
+          return read_file(gateway::get_encoder_secret_path(config), kMaxSecretBytes);
+        });
+        if (const auto* denial = std::get_if<gateway::Denial>(&decision)) {
+          spdlog::warn("refused {}: {}", denial->client, denial->cause);
+          return make_error_response(401, denial->cause);
+        }
+        return HttpResponse{.body = "{}"};
+      });
+  node.run();
 }
 
 // Replaces this process, so that the server outlasts the gateway and gets a supervisor's signals.
@@ -77,7 +114,7 @@ void add_media_server_command(CLI::App& app) {
   const auto config_path = std::make_shared<std::filesystem::path>();
   const auto side = std::make_shared<std::string>();
   CLI::App* command =
-      app.add_subcommand("media-server", "Run MediaMTX for the phones or the viewers of a gateway");
+      app.add_subcommand("media-server", "Run MediaMTX for the WHIP phones or the viewers of a gateway");
   add_config_flag(*command, *config_path);
   command->add_option("--side", *side, "Whom it serves")
       ->required()
@@ -87,6 +124,14 @@ void add_media_server_command(CLI::App& app) {
   });
 }
 
+void add_viewer_authorizer_command(CLI::App& app) {
+  const auto config_path = std::make_shared<std::filesystem::path>();
+  CLI::App* command = app.add_subcommand("viewer-authorizer", "Check the tokens of a gateway's viewers");
+  add_config_flag(*command, *config_path);
+  command->callback([config_path] { run_viewer_authorizer(*config_path); });
+}
+
+const CommandRegistration kAuthorizerRegistration("viewer-authorizer", add_viewer_authorizer_command);
 const CommandRegistration kRegistration("gateway", add_gateway_command);
 const CommandRegistration kMediaServerRegistration("media-server", add_media_server_command);
 

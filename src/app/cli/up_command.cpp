@@ -16,6 +16,7 @@
 #include "foundation/security/keys.h"
 #include "foundation/security/tokens.h"
 #include "gateway/media_server_config.h"
+#include "gateway/srt_credential.h"
 
 namespace privacy_relay {
 namespace {
@@ -104,6 +105,8 @@ void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
 
 Config create_video_settings(const UpFlags& flags) {
   Config config = parse_settings(R"(verifier = "regions")", flags.cluster.directory / "settings.toml");
+  config.gateway.viewer_rtmp_port = 1;  // It listens only on the loopback interface, and gets a free port.
+  config.gateway.drain_seconds = 0;
   if (!flags.model_directory.empty()) {
     config.video.model_directory = std::filesystem::absolute(flags.model_directory);
     if (std::filesystem::exists(flags.model_directory / kSfaceFile.name)) {
@@ -122,6 +125,11 @@ void print_gateway_urls(const Config& config) {
                        gateway::get_media_path(kExampleCreator), suffix,
                        tokens.issue_token(action, kExampleCreator, kExampleTokenLifetime));
   };
+  const gateway::SrtCredential srt = gateway::derive_srt_credential(
+      tokens.issue_token(Action::kPublish, kExampleCreator, kExampleTokenLifetime));
+  fmt::print("push with SRT: srt://{}?streamid={}:{}&passphrase={}\n",
+             format_address({gateway.listen_host, gateway.phone_srt_port}),
+             gateway::get_media_path(kExampleCreator), srt.identifier, srt.passphrase);
   fmt::print("push: {}\nwatch: {}\nwatch in a browser: {}\n",
              format_url("rtmps", gateway.phone_rtmps_port, "", Action::kPublish),
              format_url("rtmps", gateway.viewer_rtmps_port, "", Action::kSubscribe),

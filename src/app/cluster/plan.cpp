@@ -87,6 +87,9 @@ class PlanBuilder {
           &gateway.viewer_rtmps_port, &gateway.viewer_hls_port, &gateway.viewer_webrtc_port}) {
       *port = allocate_port();
     }
+    if (gateway.viewer_rtmp_port != 0) {
+      gateway.viewer_rtmp_port = allocate_port();
+    }
     gateway.loopback_port = allocate_port(GatewayConfig::kLoopbackPortCount);
     plan_.issues_media_certificate = gateway.certificate_path.empty();
     if (plan_.issues_media_certificate) {
@@ -106,6 +109,10 @@ class PlanBuilder {
     for (const std::string side : {"phones", "viewers"}) {
       add_process(side + "-0", {"media-server", "--side", side});
     }
+    node.http_address =
+        format_address({"127.0.0.1", static_cast<std::uint16_t>(gateway.loopback_port +
+                                                                GatewayConfig::kLoopbackPortCount - 1)});
+    add_process("viewer-authorizer-0", {"viewer-authorizer"});
   }
 
   void configure_node(NodePlan& node) {

@@ -69,6 +69,8 @@ void visit_config(auto& root, auto& config) {
   root.visit_table("gateway", [&gateway = config.gateway](auto& table) {
     table.visit_boolean("sound", gateway.is_sound_enabled);
     table.visit_boolean("public_streams", gateway.are_streams_public);
+    table.visit_number("core_count", gateway.core_count, 0, 65'535);
+    table.visit_number("drain_seconds", gateway.drain_seconds, 0, 86'400);
     table.visit_number("max_stream_count", gateway.max_stream_count, 0, 10'000);
     table.visit_number("max_height", gateway.max_height, 18, 1080);
     table.visit_number("max_frames_per_second", gateway.max_frames_per_second, 1, 60);
@@ -78,7 +80,7 @@ void visit_config(auto& root, auto& config) {
     table.visit_number("phone_rtmps_port", gateway.phone_rtmps_port, 1, 65'535);
     table.visit_number("phone_whip_port", gateway.phone_whip_port, 1, 65'535);
     table.visit_number("phone_srt_port", gateway.phone_srt_port, 1, 65'535);
-    table.visit_string("srt_passphrase", gateway.srt_passphrase);
+    table.visit_number("viewer_rtmp_port", gateway.viewer_rtmp_port, 0, 65'535);
     table.visit_number("viewer_rtmps_port", gateway.viewer_rtmps_port, 1, 65'535);
     table.visit_number("viewer_hls_port", gateway.viewer_hls_port, 1, 65'535);
     table.visit_number("viewer_webrtc_port", gateway.viewer_webrtc_port, 1, 65'535);
@@ -148,9 +150,6 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
       transform = directory / transform;
     }
-  }
-  if (const std::size_t size = config.gateway.srt_passphrase.size(); size != 0 && (size < 10 || size > 79)) {
-    root.fail("gateway.srt_passphrase", fmt::format("has {} bytes, and SRT requires 10 to 79", size));
   }
   if (config.worker.service_p99 < config.worker.service_median) {
     root.fail("worker.service_median_ms", "must not exceed worker.service_p99_ms");

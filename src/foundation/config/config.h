@@ -91,12 +91,14 @@ struct VideoConfig {
 
 // [gateway], for a gateway and its two media servers.
 struct GatewayConfig {
-  static constexpr int kLoopbackPortCount = 3;
+  static constexpr int kLoopbackPortCount = 4;
 
   bool is_sound_enabled = false;       // sound
   bool are_streams_public = false;     // public_streams: viewers need no token.
-  std::uint32_t max_stream_count = 0;  // 0 is one for each core.
-  std::uint32_t max_height = 720;      // That of limit_picture_size().
+  double core_count = 0;               // 0 is every core that the process may use.
+  std::uint32_t max_stream_count = 0;  // 0 leaves it to the measured load.
+  std::uint32_t drain_seconds = 20;
+  std::uint32_t max_height = 720;  // That of limit_picture_size().
   double max_frames_per_second = 30;
   std::filesystem::path mediamtx_path;  // Empty searches PATH.
   // For phones and viewers. Its private key is the .key file of the same name.
@@ -105,7 +107,7 @@ struct GatewayConfig {
   std::uint16_t phone_rtmps_port = 1937;
   std::uint16_t phone_whip_port = 8887;  // TCP and UDP.
   std::uint16_t phone_srt_port = 8890;
-  std::string srt_passphrase;  // Empty turns SRT off.
+  std::uint16_t viewer_rtmp_port = 0;  // 0 turns it off, because it sends the token unencrypted.
   std::uint16_t viewer_rtmps_port = 1936;
   std::uint16_t viewer_hls_port = 8888;
   std::uint16_t viewer_webrtc_port = 8889;  // TCP and UDP.

@@ -33,13 +33,19 @@ bool has_compact_form(std::string_view token) {
          token.size() - token.rfind('.') == kSignatureCharacters + 1;
 }
 
+// It is empty after an error.
+std::string compute_signature(const std::string& content, const std::string& key) {
+  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key, content);
+  std::string signature = jwt::base64_encode(digest.data(), error ? 0 : digest.size());
+  signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
+  return signature;
+}
+
 // Compares in constant time, and before any JSON is parsed; jwt::decode() does neither.
 bool has_valid_signature(const std::string& token, const std::string& key) {
   const std::size_t separator = token.rfind('.');
-  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key, token.substr(0, separator));
-  std::string expected = jwt::base64_encode(digest.data(), digest.size());
-  expected.resize(jwt::base64_uri_encode(expected.data(), expected.size()));
-  return !error && expected.size() == kSignatureCharacters &&
+  const std::string expected = compute_signature(token.substr(0, separator), key);
+  return expected.size() == kSignatureCharacters &&
          CRYPTO_memcmp(expected.data(), &token[separator + 1], kSignatureCharacters) == 0;
 }
 
@@ -129,6 +135,10 @@ std::string TokenAuthority::issue_token(Action action, std::optional<CreatorId> 
       .add_claim("action", action_name)
       .add_claim("exp", get_unix_time() + lifetime.count());
   return token.signature();
+}
+
+std::string TokenAuthority::append_signature(Action action, const std::string& content) const {
+  return content + "." + compute_signature(content, find_key(action).value());
 }
 
 std::optional<std::string> TokenAuthority::find_denial(std::string_view token, Action action,

@@ -32,6 +32,10 @@ class TokenAuthority : public Authorizer {
   [[nodiscard]] std::string issue_token(Action action, std::optional<CreatorId> creator,
                                         std::chrono::seconds lifetime = std::chrono::hours(1)) const;
 
+  // Returns the token with the header and the claims of `content`, which it does not check. Requires the key
+  // of `action`.
+  [[nodiscard]] std::string append_signature(Action action, const std::string& content) const;
+
   [[nodiscard]] std::optional<std::string> find_denial(std::string_view token, Action action,
                                                        CreatorId creator) const override;
 

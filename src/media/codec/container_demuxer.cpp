@@ -24,10 +24,9 @@ int seek_to(AVIOContext* stream, std::int64_t position) {
 
 }  // namespace
 
-ContainerDemuxer::ContainerDemuxer(const std::string& url, const std::string& ca_path,
-                                   const std::stop_token& stop_token)
+ContainerDemuxer::ContainerDemuxer(const std::string& url, const std::string& ca_path)
     : url_(url),
-      endpoint_(url, ca_path, stop_token),
+      endpoint_(url, ca_path),
       bytes_(*endpoint_.open_stream(AVIO_FLAG_READ)),
       has_known_size_(avio_size(&bytes_) > 0),
       observer_(bytes_, std::bind_front(&ContainerDemuxer::observe_bytes, this)) {

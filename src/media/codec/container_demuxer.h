@@ -12,8 +12,7 @@ namespace privacy_relay {
 class ContainerDemuxer final : public Demuxer {
  public:
   // The arguments are those of Endpoint.
-  ContainerDemuxer(const std::string& url, const std::string& ca_path,
-                   const std::stop_token& stop_token = {});
+  ContainerDemuxer(const std::string& url, const std::string& ca_path);
 
   // Use it only in place of read_header().
   [[nodiscard]] AVIOContext& get_byte_stream() const { return bytes_; }

@@ -11,7 +11,6 @@
 #include "media/codec/libav_log.h"
 #include "media/codec/photograph.h"
 #include "media/codec/rtp_demuxer.h"
-#include "media/codec/track_aligner.h"
 #include "media/codec/video_decoder.h"
 
 namespace privacy_relay {
@@ -55,27 +54,16 @@ class PictureDecoder {
         duration_(get_frame_duration(rate)),
         timeline_(duration_, get_frame_duration(options.max_frames_per_second)),
         decoder_(demuxer.get_stream(), first_packet, demuxer.is_recording()),
-        converter_(options.max_height) {
-    if (options.on_audio_packet && !options.clock_url.empty()) {
-      aligner_.emplace(options.clock_url);
-    }
-  }
+        converter_(options.max_height) {}
 
   // An empty packet flushes the decoder.
   void decode_packet(AVPacket& packet) {
-    if (aligner_) {
-      aligner_->add_packet(demuxer_.get_stream(), packet);
-    }
     decoder_.decode_packet(packet, [this](const DecodedFrame& frame) { emit_frame(frame); });
   }
 
   void emit_audio_packet(const AVStream& stream, const AVPacket& packet) {
-    if (aligner_) {
-      aligner_->add_packet(stream, packet);
-    }
     if (const std::optional<Time> time = to_input_time(packet.pts, stream); time && time_offset_) {
-      options_.on_audio_packet(
-          stream, packet, *time + *time_offset_ + (aligner_ ? aligner_->get_audio_correction() : Time()));
+      options_.on_audio_packet(stream, packet, *time + *time_offset_);
     }
   }
 
@@ -101,7 +89,7 @@ class PictureDecoder {
                       to_seconds(*timestamp)));
     }
     const bool may_hide_loss = can_hide_loss();
-    if (may_hide_loss && !std::exchange(has_logged_hidden_loss_, true)) {
+    if (may_hide_loss && !options_.is_creator_only && !std::exchange(has_logged_hidden_loss_, true)) {
       write_log_line(
           "this input can lose video without a trace, so its policy is creator_only; `strangers` needs RTSP, "
           "RTP, "
@@ -165,7 +153,6 @@ class PictureDecoder {
   InputTimeline timeline_;
   VideoDecoder decoder_;
   FrameConverter converter_;
-  std::optional<TrackAligner> aligner_;
   std::optional<InputPacing> pacing_;  // From the first frame on.
   std::optional<Time> time_offset_;    // From the input's times to those of the pictures.
   double untimed_seconds_ = 0;
@@ -220,10 +207,14 @@ void decode_packets(const DecoderOptions& options, Demuxer& demuxer, double rate
 
 }  // namespace
 
+void decode_video(const DecoderOptions& options, Demuxer& demuxer, const PictureHandler& on_picture) {
+  decode_packets(options, demuxer, options.max_frames_per_second, on_picture);
+}
+
 void decode_video(const DecoderOptions& options, const PictureHandler& on_picture) {
   if (is_rtp_url(options.url)) {
     RtpDemuxer demuxer(options.url, options.on_audio_packet != nullptr);
-    decode_packets(options, demuxer, options.max_frames_per_second, on_picture);
+    decode_video(options, demuxer, on_picture);
     return;
   }
   ContainerDemuxer demuxer(options.url, options.ca_path);

@@ -6,7 +6,7 @@
 
 #include "content/picture/input_pacing.h"
 #include "foundation/base/buffer.h"
-#include "media/codec/libav.h"
+#include "media/codec/demuxer.h"
 
 namespace privacy_relay {
 
@@ -22,14 +22,14 @@ struct DecoderOptions {
   // If set, it receives the packets of the first audio stream that follow the first picture. `timestamp` is
   // on the timeline of the pictures.
   std::function<void(const AVStream&, const AVPacket&, std::chrono::microseconds timestamp)> on_audio_packet;
-  // If set, the same stream as `url` in a container, from which the audio gets its exact timing. See
-  // TrackAligner.
-  std::string clock_url;
 };
 
 // Passes each picture of the input's video stream to `on_picture`, until the input ends. Subtitles and
 // metadata are discarded, damaged pictures are obscured, and those of an input that can hide a loss are
 // marked as creator_only. Throws std::runtime_error if the input cannot be read.
 void decode_video(const DecoderOptions& options, const std::function<void(const Buffer&)>& on_picture);
+// The same for a live input that is already open.
+void decode_video(const DecoderOptions& options, Demuxer& demuxer,
+                  const std::function<void(const Buffer&)>& on_picture);
 
 }  // namespace privacy_relay

@@ -12,10 +12,9 @@ bool can_verify_hosts() {
 
 }  // namespace
 
-Endpoint::Endpoint(std::string url, std::string ca_path, std::stop_token stop_token)
+Endpoint::Endpoint(std::string url, std::string ca_path)
     : url_(std::move(url)),
       ca_path_(std::move(ca_path)),
-      stop_token_(std::move(stop_token)),
       interrupt_callback_{is_network_url(url_) ? check_timeout : nullptr, this} {
   install_log_handler(url_);
   if (!can_verify_hosts() &&
@@ -91,7 +90,7 @@ int Endpoint::check_timeout(void* endpoint) {
     self.received_byte_count_ = self.stream_->bytes_read;
     self.deadline_ = Clock::now() + kTimeout;
   }
-  self.has_timed_out_ |= Clock::now() > self.deadline_ || self.stop_token_.stop_requested();
+  self.has_timed_out_ |= Clock::now() > self.deadline_;
   return self.has_timed_out_ ? 1 : 0;
 }
 

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <optional>
-#include <stop_token>
 #include <string>
 #include <utility>
 
@@ -19,8 +18,8 @@ class Endpoint {
   static constexpr std::chrono::seconds kTimeout{10};
 
   // An empty `ca_path` selects the system's certificate authorities. Throws std::runtime_error for a URL
-  // whose certificate libav cannot verify. `stop_token` ends a wait for a network peer like a timeout.
-  Endpoint(std::string url, std::string ca_path, std::stop_token stop_token = {});
+  // whose certificate libav cannot verify.
+  Endpoint(std::string url, std::string ca_path);
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
   ~Endpoint() { close_stream(); }
@@ -59,7 +58,6 @@ class Endpoint {
 
   std::string url_;
   std::string ca_path_;
-  std::stop_token stop_token_;
   AVIOInterruptCB interrupt_callback_;
   AVIOContext* stream_ = nullptr;
   std::optional<SrtConnection> srt_;

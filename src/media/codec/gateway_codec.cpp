@@ -6,8 +6,12 @@ extern "C" {
 
 #include "content/picture/drawing.h"
 #include "foundation/base/system_clock.h"
+#include "media/codec/container_demuxer.h"
 #include "media/codec/encoder.h"
+#include "media/codec/flv_demuxer.h"
 #include "media/codec/libav_log.h"
+#include "media/codec/rtp_demuxer.h"
+#include "media/sandbox/sandbox.h"
 
 namespace privacy_relay {
 namespace {
@@ -71,14 +75,34 @@ class SoundDecoder {
   bool has_failed_ = false;
 };
 
+// Enters the sandbox before it reads any of the phone's media.
+std::unique_ptr<Demuxer> open_input(const std::string& url, bool has_sound) {
+  if (is_rtp_url(url)) {
+    auto demuxer = std::make_unique<RtpDemuxer>(url, has_sound);
+    enter_sandbox(SandboxProfile::kCodec);
+    return demuxer;
+  }
+  enter_sandbox(SandboxProfile::kCodec);
+  if (url == kRtmpRecordInput) {
+    install_log_handler("pipe:0");
+    return std::make_unique<FlvDemuxer>(STDIN_FILENO);
+  }
+  auto demuxer = std::make_unique<ContainerDemuxer>(url, "");
+  demuxer->read_header();
+  return demuxer;
+}
+
 }  // namespace
 
 void decode_to_records(DecoderOptions options, bool has_sound) {
+  // The ingest process does not pass on the sequence numbers of SRT.
+  options.is_creator_only = options.url == kTransportStreamInput;
   SoundDecoder sound;
   if (has_sound) {
     options.on_audio_packet = std::bind_front(&SoundDecoder::decode_packet, &sound);
   }
-  decode_video(options, [](const Buffer& picture) { write_record({}, picture.view()); });
+  decode_video(options, *open_input(options.url, has_sound),
+               [](const Buffer& picture) { write_record({}, picture.view()); });
 }
 
 void encode_from_records(const std::string& url, bool has_sound) {
@@ -92,6 +116,7 @@ void encode_from_records(const std::string& url, bool has_sound) {
     const PictureHeader header = parse_picture_header(record->bytes).value();
     if (!encoder) {
       encoder.emplace(url, header, "", has_sound ? AudioTracks::kAacAndOpus : AudioTracks::kNone);
+      enter_sandbox(SandboxProfile::kCodec);
     }
     // This process may have been paused or slow, and a force-black may have been acknowledged meanwhile.
     if (TimePoint(read_clock(CLOCK_BOOTTIME)) > record->header.expiry) {

@@ -79,7 +79,8 @@ bool is_last_chunk_outstanding() {
 void write_log_line(std::string_view line, std::chrono::milliseconds timeout) {
   pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
   if (poll(&request, 1, static_cast<int>(timeout.count())) == 1) {
-    std::fputs(fmt::format("{}\n", line).c_str(), stderr);
+    const char* prefix = std::getenv("PRIVACY_RELAY_LOG_PREFIX");  // NOLINT(concurrency-mt-unsafe)
+    std::fputs(fmt::format("{}{}\n", prefix != nullptr ? prefix : "", line).c_str(), stderr);
   }
 }
 

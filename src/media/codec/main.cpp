@@ -4,7 +4,7 @@
 //                                                           writes pictures to standard output
 //   decode-paced, with the same arguments                   writes the byte of an InputPacing before them
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
-//   gateway-decode URL SOUND MAX_HEIGHT MAX_FRAMES_PER_SECOND CLOCK_URL, and gateway-encode URL SOUND
+//   gateway-decode URL SOUND MAX_HEIGHT MAX_FRAMES_PER_SECOND, and gateway-encode URL SOUND
 //                                                           do the same with the records of codec_record.h
 // URL may be env:NAME.
 #include <poll.h>
@@ -95,11 +95,10 @@ void run_command(std::vector<std::string> arguments) {
   } else if (arguments.size() > 2 && arguments[0] == "encode") {
     encode_video(resolve_environment_reference(arguments[1]), arguments[2],
                  arguments.size() > 3 && arguments[3] == "no-audio");
-  } else if (arguments.size() > 6 && arguments[0] == "gateway-decode") {
+  } else if (arguments.size() > 5 && arguments[0] == "gateway-decode") {
     decode_to_records({.url = resolve_environment_reference(arguments[1]),
                        .max_height = std::stoi(arguments[3]),
-                       .max_frames_per_second = std::stod(arguments[4]),
-                       .clock_url = arguments[5].empty() ? "" : resolve_environment_reference(arguments[5])},
+                       .max_frames_per_second = std::stod(arguments[4])},
                       arguments[2] == "sound");
   } else if (arguments.size() > 3 && arguments[0] == "gateway-encode") {
     encode_from_records(resolve_environment_reference(arguments[1]), arguments[2] == "sound");

@@ -22,7 +22,7 @@ constexpr int kPhotographHeight = 1080;
 std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url,
                                                           const VideoInputOptions& options) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process(url,
+  codec->start_process({url},
                        {"decode-paced", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(options.max_height),
                         std::to_string(options.max_frames_per_second), options.ca_path,
                         options.is_creator_only ? "creator-only" : ""},
@@ -34,27 +34,25 @@ std::unique_ptr<CodecProcess> CodecProcess::start_encoder(const std::string& url
                                                           bool is_audio_omitted) {
   auto codec = std::make_unique<CodecProcess>();
   codec->start_process(
-      url, {"encode", "env:PRIVACY_RELAY_CODEC_URL", ca_path, is_audio_omitted ? "no-audio" : ""}, false);
+      {url}, {"encode", "env:PRIVACY_RELAY_CODEC_URL", ca_path, is_audio_omitted ? "no-audio" : ""}, false);
   return codec;
 }
 
-std::unique_ptr<CodecProcess> CodecProcess::start_gateway_decoder(const std::string& url,
-                                                                  const std::string& clock_url,
-                                                                  int max_height,
+std::unique_ptr<CodecProcess> CodecProcess::start_gateway_decoder(const CodecEndpoint& input, int max_height,
                                                                   double max_frames_per_second,
                                                                   bool has_sound) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process(
-      url,
-      {"gateway-decode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : "", std::to_string(max_height),
-       std::to_string(max_frames_per_second), clock_url.empty() ? "" : "env:PRIVACY_RELAY_CLOCK_URL"},
-      true, clock_url);
+  codec->start_process(input,
+                       {"gateway-decode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : "",
+                        std::to_string(max_height), std::to_string(max_frames_per_second)},
+                       true);
   return codec;
 }
 
-std::unique_ptr<CodecProcess> CodecProcess::start_gateway_encoder(const std::string& url, bool has_sound) {
+std::unique_ptr<CodecProcess> CodecProcess::start_gateway_encoder(const CodecEndpoint& output,
+                                                                  bool has_sound) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process(url, {"gateway-encode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : ""},
+  codec->start_process(output, {"gateway-encode", "env:PRIVACY_RELAY_CODEC_URL", has_sound ? "sound" : ""},
                        false);
   return codec;
 }
@@ -73,8 +71,8 @@ std::string CodecProcess::describe_failure(std::string_view name) {
                             : fmt::format("the {} has failed, and has logged the cause", name);
 }
 
-void CodecProcess::start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder,
-                                 const std::string& clock_url) {
+void CodecProcess::start_process(const CodecEndpoint& endpoint, std::vector<std::string> arguments,
+                                 bool is_decoder) {
   Pipe pipe;
   // A smaller pipe still works, so a failure is ignored.
   fcntl(pipe.reader.get(), F_SETPIPE_SZ, kPipeBytes);
@@ -83,10 +81,10 @@ void CodecProcess::start_process(const std::string& url, std::vector<std::string
       .arguments = std::move(arguments),
       .output_descriptor = is_decoder ? pipe.writer.get() : -1,
       .is_error_output_inherited = true,
-      .input_descriptor = is_decoder ? STDIN_FILENO : pipe.reader.get(),
+      .input_descriptor = is_decoder ? endpoint.descriptor : pipe.reader.get(),
       // libavfilter links OpenBLAS, which would start a thread for each core.
-      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + url,
-                                 "PRIVACY_RELAY_CLOCK_URL=" + clock_url}});
+      .additional_environment = {"OPENBLAS_NUM_THREADS=1", "PRIVACY_RELAY_CODEC_URL=" + endpoint.url,
+                                 "PRIVACY_RELAY_LOG_PREFIX=" + endpoint.log_prefix}});
   descriptor_ = std::move(is_decoder ? pipe.reader : pipe.writer);
 }
 

@@ -25,6 +25,13 @@ struct VideoInputOptions {
   bool is_creator_only = false;
 };
 
+// What a codec process reads or writes.
+struct CodecEndpoint {
+  std::string url;                // It may hold a password, so it is passed in the environment.
+  std::string log_prefix;         // For each line that the process logs.
+  int descriptor = STDIN_FILENO;  // A decoder's standard input. -1 is /dev/null.
+};
+
 // A privacy-relay-codec process, and a pipe that carries its pictures. It prints its own errors.
 class CodecProcess {
  public:
@@ -36,13 +43,12 @@ class CodecProcess {
                                                                    const std::string& ca_path,
                                                                    bool is_audio_omitted);
 
-  // The pipes of these two carry the records of codec_record.h. `clock_url` is that of DecoderOptions.
-  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_decoder(const std::string& url,
-                                                                           const std::string& clock_url,
+  // The pipes of these two carry the records of codec_record.h.
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_decoder(const CodecEndpoint& input,
                                                                            int max_height,
                                                                            double max_frames_per_second,
                                                                            bool has_sound);
-  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_encoder(const std::string& url,
+  [[nodiscard]] static std::unique_ptr<CodecProcess> start_gateway_encoder(const CodecEndpoint& output,
                                                                            bool has_sound);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
@@ -57,9 +63,7 @@ class CodecProcess {
   [[nodiscard]] bool finish();
 
  private:
-  // `url` may hold a password, so it is passed in the environment.
-  void start_process(const std::string& url, std::vector<std::string> arguments, bool is_decoder,
-                     const std::string& clock_url = {});
+  void start_process(const CodecEndpoint& endpoint, std::vector<std::string> arguments, bool is_decoder);
 
   FileDescriptor descriptor_;
   std::optional<ChildProcess> process_;

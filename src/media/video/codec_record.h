@@ -17,6 +17,10 @@ namespace privacy_relay {
 inline constexpr int kSoundSampleRate = 48'000;
 inline constexpr int kSoundChannelCount = 2;
 
+// The URLs of a decoder whose standard input has a phone's RTMP messages as records, or its MPEG-TS.
+inline constexpr std::string_view kRtmpRecordInput = "rtmp-records:";
+inline constexpr std::string_view kTransportStreamInput = "pipe:0";
+
 enum class CodecRecordKind : std::uint32_t { kPicture, kSound };
 
 struct CodecRecordHeader {

@@ -1,0 +1,146 @@
+#include "media/ingest/process/rtmps_listener.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "foundation/net/event_loop.h"
+#include "foundation/net/socket.h"
+#include "foundation/security/openssl_support.h"
+#include "media/ingest/control_socket.h"
+#include "media/ingest/rtmp_connection.h"
+#include "media/video/codec_record.h"
+
+namespace privacy_relay::ingest {
+namespace {
+
+// From a connection to its admission, and for a silent phone.
+constexpr std::chrono::seconds kTimeout = 10s;
+// Beyond it the oldest is closed, so that idle connections cannot keep a phone out.
+constexpr std::size_t kMaxAnonymousConnectionCount = 1024;
+
+struct Disconnection : std::exception {};
+
+RtmpConnection::Transport create_transport(SSL* session) {
+  return {[session](std::span<char> bytes) {
+            for (std::size_t count = 0; !bytes.empty(); bytes = bytes.subspan(count)) {
+              if (SSL_read_ex(session, bytes.data(), bytes.size(), &count) != 1) {
+                throw Disconnection();
+              }
+            }
+          },
+          [session](std::string_view bytes) {
+            if (SSL_write(session, bytes.data(), static_cast<int>(bytes.size())) <= 0) {
+              throw Disconnection();
+            }
+          }};
+}
+
+// `anonymous_token` shares the ownership of `socket`.
+void serve_phone(SSL_CTX* context, const FileDescriptor& socket, const std::string& address,
+                 std::shared_ptr<FileDescriptor>& anonymous_token) {
+  const timeval timeout{.tv_sec = kTimeout.count()};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    setsockopt(socket.get(), SOL_SOCKET, option, &timeout, sizeof(timeout));
+  }
+  const Owned<SSL, SSL_free> session(SSL_new(context));
+  check_openssl(session && SSL_set_fd(session.get(), socket.get()) == 1, "create a TLS session");
+  if (SSL_accept(session.get()) != 1) {
+    // A load balancer's health check closes its connection without an error.
+    check_openssl(ERR_peek_error() == 0, "complete the TLS handshake");
+    return;
+  }
+  RtmpConnection connection(create_transport(session.get()));
+  const RtmpTarget target = connection.read_target();
+  const GatewayRequest request("rtmp", address, target.path, target.query);
+  if (request.answer.status != Answer::kAccepted) {
+    connection.refuse_publisher(request.answer.text);
+    SSL_shutdown(session.get());
+    return;
+  }
+  anonymous_token.reset();
+  connection.accept_publisher();
+  while (const std::optional<RtmpMessage> message = connection.read_media()) {
+    const CodecRecordHeader header{.kind = message->type == RtmpMessageType::kVideo
+                                               ? CodecRecordKind::kPicture
+                                               : CodecRecordKind::kSound,
+                                   .timestamp = std::chrono::milliseconds(message->timestamp)};
+    if (!write_codec_record(request.socket.get(), header, to_bytes(message->body))) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+RtmpsListener::RtmpsListener(const std::string& address) : socket_(create_listening_socket(address)) {}
+
+void RtmpsListener::set_certificate(const std::string& pem) {
+  const auto open_pem = [&pem] {
+    return Owned<BIO, BIO_free>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  };
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  const auto certificates = open_pem();
+  const auto read_certificate = [&] {
+    return CertificatePointer(PEM_read_bio_X509(certificates.get(), nullptr, nullptr, nullptr));
+  };
+  check_openssl(SSL_CTX_use_certificate(context.get(), read_certificate().get()) == 1,
+                "use gateway.certificate_path");
+  while (const CertificatePointer issuer = read_certificate()) {
+    SSL_CTX_add1_chain_cert(context.get(), issuer.get());
+  }
+  ERR_clear_error();
+  const PrivateKeyPointer key(
+      PEM_read_bio_PrivateKey(open_pem().get(), nullptr, nullptr, const_cast<char*>("")));
+  check_openssl(
+      SSL_CTX_use_PrivateKey(context.get(), key.get()) == 1 && SSL_CTX_check_private_key(context.get()) == 1,
+      "use the key of gateway.certificate_path");
+  const std::lock_guard lock(mutex_);
+  context_ = context;
+}
+
+void RtmpsListener::accept_connections() {
+  while (true) {
+    pollfd request{.fd = socket_.get(), .events = POLLIN};
+    poll(&request, 1, 1000);
+    close_anonymous_connections();
+    SocketAddress peer{};
+    socklen_t peer_bytes = sizeof(peer);
+    auto socket =
+        std::make_shared<FileDescriptor>(accept4(socket_.get(), &peer.generic, &peer_bytes, SOCK_CLOEXEC));
+    if (!*socket) {
+      continue;
+    }
+    std::shared_ptr<FileDescriptor> token(socket.get(),
+                                          [socket](FileDescriptor* /*same*/) mutable { socket = {}; });
+    anonymous_connections_.push_back({read_boot_clock() + kTimeout, token});
+    const std::lock_guard lock(mutex_);
+    std::thread([context = context_, socket, address = format_socket_address(peer),
+                 token = std::move(token)]() mutable {
+      try {
+        serve_phone(context.get(), *socket, address, token);
+      } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): the gateway logs the stream's end.
+      } catch (const std::exception& error) {
+        spdlog::warn("closed the RTMPS connection of {}: {}", address, error.what());
+      }
+    }).detach();
+  }
+}
+
+void RtmpsListener::close_anonymous_connections() {
+  std::erase_if(anonymous_connections_, [](const auto& connection) { return connection.socket.expired(); });
+  while (!anonymous_connections_.empty() && (anonymous_connections_.size() > kMaxAnonymousConnectionCount ||
+                                             anonymous_connections_.front().deadline < read_boot_clock())) {
+    if (const std::shared_ptr<FileDescriptor> socket = anonymous_connections_.front().socket.lock()) {
+      shutdown(socket->get(), SHUT_RDWR);
+    }
+    anonymous_connections_.pop_front();
+  }
+}
+
+}  // namespace privacy_relay::ingest
