@@ -41,8 +41,8 @@ class Tag:
     def is_frame(self):
         return self.type in (AUDIO_TAG, VIDEO_TAG) and self.body[1] == 1
 
-    def encode(self, offset_seconds=0):
-        timestamp = round(1000 * (self.seconds + offset_seconds)).to_bytes(4, "big")
+    def encode(self):
+        timestamp = round(1000 * self.seconds).to_bytes(4, "big")
         return (bytes([self.type]) + len(self.body).to_bytes(3, "big") + timestamp[1:] + timestamp[:1]
                 + bytes(3) + self.body + (11 + len(self.body)).to_bytes(4, "big"))
 
@@ -97,7 +97,6 @@ class CodedClip:
         self.tags = [tag for tag in video if tag.is_frame()] + [
             Tag(AUDIO_TAG, index * AAC_FRAME_SECONDS, tag.body)
             for index, tag in enumerate(audio[2 + audio_count:][:audio_count])]
-        self.tags.sort(key=lambda tag: tag.seconds)
 
     @staticmethod
     def encode_tags(directory, *arguments):

@@ -5,6 +5,7 @@ It exits with 1 after a violation, and then keeps the logs and the recordings.
 """
 import argparse
 import contextlib
+import dataclasses
 import json
 import os
 import random
@@ -18,12 +19,13 @@ from pathlib import Path
 
 from cluster import Cluster, wait_until
 from coded_clip import KEY_FRAME_SECONDS, CodedClip, decode_sounds
+from gateway_browser import BrowserPhone, BrowserViewer
 from gateway_clients import Phone, Viewer
-from gateway_history import History, Interval, judge_history
+from gateway_history import History, Interval, judge_history, judge_playback
 from gateway_support import Gateway
 from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY
 
-CREATORS = (42, 43)
+FIRST_CREATOR = 42
 RELAY_COUNT, WORKER_COUNT = 2, 3
 QUARANTINE_LIMIT_SECONDS = 2
 FAULT_SECONDS = (0.3, 1, 3)
@@ -31,13 +33,24 @@ FAULT_SECONDS = (0.3, 1, 3)
 RECONNECTION_SECONDS = 2 * KEY_FRAME_SECONDS + 1
 
 
+@dataclasses.dataclass
+class Options:
+    seed: int = 1
+    creator_count: int = 2
+    protocol: str = "rtmps"
+    sound_lag_seconds: float = 0  # That of Phone.
+    has_browser_viewer: bool = False
+
+
 class Check:
     """Each method inject_NAME(creator, seconds) is a fault, and returns once it has been repaired."""
 
-    def __init__(self, gateway, clip, seed, protocol="rtmps"):
-        self.gateway, self.cluster, self.clip, self.protocol = gateway, gateway.cluster, clip, protocol
-        self.random = random.Random(seed)
-        self.histories = {creator: History(clip.frame_rate) for creator in CREATORS}
+    def __init__(self, gateway, clip, options):
+        self.gateway, self.cluster, self.clip, self.options = gateway, gateway.cluster, clip, options
+        self.random = random.Random(options.seed)
+        self.creators = range(FIRST_CREATOR, FIRST_CREATOR + options.creator_count)
+        self.histories = {creator: History(clip.frame_rate) for creator in self.creators}
+        self.browser_viewer = None
         self.phones, self.viewers, self.violations, self.quarantine_seconds = {}, {}, [], []
         self.is_finished = threading.Event()
         self.start_time = time.monotonic()
@@ -50,16 +63,16 @@ class Check:
         """`faults` yields names. Return the violations and the figures."""
         hls_viewer = threading.Thread(target=self.poll_playlist)
         try:
-            with self.record_interval("outages", CREATORS, "start"):
+            with self.record_interval("outages", self.creators, "start"):
                 self.start_clients()
             hls_viewer.start()
             for name in faults:
                 self.wait_until_healthy()
                 time.sleep(idle_seconds)
-                creator, seconds = self.random.choice(CREATORS), self.random.choice(FAULT_SECONDS)
+                creator, seconds = self.random.choice(self.creators), self.random.choice(FAULT_SECONDS)
                 print(f"{time.monotonic() - self.start_time:7.2f} s: {name}, "
                       f"creator {creator}, {seconds} s", flush=True)
-                with self.record_interval("faults", CREATORS, name):
+                with self.record_interval("faults", self.creators, name):
                     getattr(self, f"inject_{name}")(creator, seconds)
             time.sleep(idle_seconds + 2)
             self.violations += [f"the viewer of creator {creator} was disconnected"
@@ -68,29 +81,36 @@ class Check:
             self.is_finished.set()
             for history in self.histories.values():
                 history.outages.append(Interval("end", time.monotonic()))
-            for client in (*self.viewers.values(), *self.phones.values()):
+            for client in filter(None, (*self.viewers.values(), self.browser_viewer, *self.phones.values())):
                 client.stop()
         hls_viewer.join()
         return self.judge_histories()
 
     def start_clients(self):
-        for creator in CREATORS:
+        for creator in self.creators:
             self.register_face(creator)
-        for creator in CREATORS:
-            url = (self.gateway.format_srt_url if self.protocol == "srt" else self.gateway.format_push_url)
-            self.phones[creator] = self.start_phone(url(creator))
+        for creator in self.creators:
+            self.phones[creator] = self.start_phone(creator)
             self.wait_for_stream(creator, 0)
             self.viewers[creator] = Viewer(self.gateway.format_watch_url(creator),
                                            self.cluster.directory / f"viewer-{creator}.flv")
         wait_until(lambda: all(len(viewer.tags) > 10 for viewer in self.viewers.values()))
+        if self.options.has_browser_viewer:
+            self.browser_viewer = BrowserViewer(self.gateway.format_page_url("viewer"),
+                                                self.cluster.directory / "viewer-profile")
 
-    def start_phone(self, url):
-        return Phone(self.clip, url, self.start_time, self.cluster.directory / "phones.log")
+    def start_phone(self, creator):
+        if self.options.protocol == "whip":
+            return BrowserPhone(self.clip, self.gateway.format_page_url("phone", "publish", creator),
+                                self.cluster.directory / f"phone-profile-{creator}")
+        format_url = self.gateway.format_srt_url if self.options.protocol == "srt" else self.gateway.format_push_url
+        return Phone(self.clip, format_url(creator), self.start_time, self.cluster.directory / "phones.log",
+                     self.options.sound_lag_seconds)
 
     def poll_playlist(self):
         """An HLS viewer has no connection, and gives up if its requests fail."""
         address = f"127.0.0.1:{self.gateway.config['viewer_hls_port']}"
-        path = f"/live/{CREATORS[0]}/index.m3u8?token={self.cluster.issue_token('subscribe', CREATORS[0])}"
+        path = f"/live/{FIRST_CREATOR}/index.m3u8?token={self.cluster.issue_token('subscribe', FIRST_CREATOR)}"
         while not self.is_finished.wait(0.5):
             if (status := self.cluster.send_request(address, "GET", path, timeout=30).status) == 401:
                 self.violations.append(f"an HLS viewer got the status {status}")
@@ -106,6 +126,12 @@ class Check:
             verdict = judge_history(history)
             self.violations += [f"creator {creator}, {violation}" for violation in verdict.violations]
             figures[f"creator {creator}"] = verdict.figures
+        if self.browser_viewer:
+            verdict = judge_playback(dataclasses.replace(
+                self.histories[FIRST_CREATOR], pictures=self.browser_viewer.pictures,
+                sounds=self.browser_viewer.sounds))
+            self.violations += [f"browser, {violation}" for violation in verdict.violations]
+            figures["browser"] = verdict.figures
         return self.violations, figures
 
     @contextlib.contextmanager
@@ -192,7 +218,7 @@ class Check:
         worker.set_fault("none")
 
     def inject_lying_workers(self, creator, seconds):
-        with self.expect_outage(CREATORS):
+        with self.expect_outage(self.creators):
             mode = self.random.choice(["echo", "stale", "no_model", "skip_face"])
             for worker in self.cluster.workers:
                 worker.set_fault(mode)
@@ -220,14 +246,14 @@ class Check:
             relay.set_partitioned(False)
 
     def inject_gateway_kill(self, creator, seconds):
-        with self.expect_reconnection(CREATORS):
+        with self.expect_reconnection(self.creators):
             self.gateway.node.kill()
             time.sleep(seconds)
             self.gateway.node.start()
             self.gateway.node.wait_until_ready()
 
     def inject_gateway_pause(self, creator, seconds):
-        with self.expect_outage(CREATORS):
+        with self.expect_outage(self.creators):
             self.gateway.node.pause()
             with self.force_black(creator):
                 time.sleep(seconds)
@@ -235,7 +261,7 @@ class Check:
                 time.sleep(1)
 
     def inject_gateway_partition(self, creator, seconds):
-        with self.expect_outage(CREATORS):
+        with self.expect_outage(self.creators):
             self.gateway.node.set_partitioned(True)
             with self.force_black(creator):
                 time.sleep(seconds)
@@ -293,16 +319,16 @@ class Check:
 
     def inject_excess_phone(self, creator, seconds):
         """P5: the gateway is full."""
-        phone = self.start_phone(self.gateway.format_push_url(99))
+        phone = self.start_phone(99)
         wait_until(lambda: len(phone.connection_times) > 1 or self.count_streams(99))
         phone.stop()
         if self.count_streams(99):
             self.violations.append("P5: a full gateway has admitted a phone")
 
 
-def start_gateway(start_cluster, frame_rate, policy="creator_only"):
+def start_gateway(start_cluster, frame_rate, stream_count, policy="creator_only"):
     """It uses SFace if PRIVACY_RELAY_MODEL_DIRECTORY is set, and otherwise dlib."""
-    return Gateway(start_cluster, f"sound = true\nmax_stream_count = {len(CREATORS)}\ncore_count = 64",
+    return Gateway(start_cluster, f"sound = true\nmax_stream_count = {stream_count}\ncore_count = 64",
                    relays=RELAY_COUNT, frame_rate=frame_rate, policy=policy,
                    model_directory=YUNET_DIRECTORY or MODEL_DIRECTORY,
                    detector="sface" if YUNET_DIRECTORY else "dlib")
@@ -327,7 +353,12 @@ def main():
     parser.add_argument("--fps", type=int, choices=[10, 15, 25, 30], default=15)
     parser.add_argument("--height", type=int, choices=[360, 720], default=360)
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
-    parser.add_argument("--protocol", choices=["rtmps", "srt"], default="rtmps")
+    parser.add_argument("--protocol", choices=["rtmps", "srt", "whip"], default="rtmps",
+                        help="whip uses Chromium, and supports no fault of the phone")
+    parser.add_argument("--creators", type=int, default=2)
+    parser.add_argument("--sound-lag-ms", type=float, default=0,
+                        help="by which the phones send sound after its picture; it may be negative")
+    parser.add_argument("--browser", action="store_true", help="also watch with WebRTC in Chromium")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="gateway-check-"))
     print(f"directory: {directory}", flush=True)
@@ -340,8 +371,9 @@ def main():
             return cluster
         clip = CodedClip(directory, arguments.fps, arguments.height)
         clip.raw_path.unlink()
-        check = Check(start_gateway(start_cluster, arguments.fps, arguments.policy), clip, arguments.seed,
-                      arguments.protocol)
+        gateway = start_gateway(start_cluster, arguments.fps, arguments.creators, arguments.policy)
+        check = Check(gateway, clip, Options(arguments.seed, arguments.creators, arguments.protocol,
+                                             arguments.sound_lag_ms / 1000, arguments.browser))
         violations, figures = check.run_faults(
             generate_faults(arguments.faults, arguments.seed, arguments.seconds), arguments.idle_seconds)
     print(*violations, json.dumps(figures), f"{len(violations)} violations", sep="\n")

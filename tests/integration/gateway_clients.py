@@ -1,5 +1,7 @@
 """A phone and a viewer that record when each frame of a CodedClip passes. ffmpeg speaks their protocols."""
 import contextlib
+import heapq
+import itertools
 import math
 import random
 import subprocess
@@ -7,7 +9,7 @@ import threading
 import time
 
 from cluster import start_child
-from coded_clip import CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag, read_tags
+from coded_clip import AUDIO_TAG, CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag, read_tags
 
 FFMPEG = ["ffmpeg", "-nostdin", "-v", "error", "-probesize", 32, "-analyzeduration", 1]
 # With these, ffmpeg passes FLV between a pipe and RTMP without parsing or delaying it.
@@ -18,11 +20,13 @@ RAW_OUTPUT = ["-map", 0, "-c", "copy", "-flush_packets", 1, "-f", "data"]
 class Phone:
     """Sends the clip in real time, and after a disconnection connects again with its next key frame.
 
-    Frame numbers count from `start_time`, also while it is not connected.
+    Frame numbers count from `start_time`, also while it is not connected. `sound_lag_seconds` delays the
+    sending of the sound, or if negative of the pictures, as a phone's encoders do. It changes no timestamp.
     """
 
-    def __init__(self, clip, url, start_time, log_path):
+    def __init__(self, clip, url, start_time, log_path, sound_lag_seconds=0):
         self.clip, self.url, self.start_time, self.log_path = clip, url, start_time, log_path
+        self.lags = {AUDIO_TAG: max(0, sound_lag_seconds), VIDEO_TAG: max(0, -sound_lag_seconds)}
         self.send_times = {}  # By frame number.
         self.connection_times = []
         self.stall_end_time = self.corruption_end_time = 0
@@ -54,23 +58,28 @@ class Phone:
                 self.send_tags(start_seconds)
                 self.process.kill()
 
+    def generate_tags(self, tag_type, start_seconds):
+        """Yield the scheduled time of sending, the time since frame 0, and the tag."""
+        for cycle in itertools.count(start_seconds // CYCLE_SECONDS):
+            for tag in self.clip.tags:
+                if tag.type == tag_type and (seconds := cycle * CYCLE_SECONDS + tag.seconds) >= start_seconds:
+                    yield self.start_time + seconds + self.lags[tag_type], seconds, tag
+
     def send_tags(self, start_seconds):
         self.process.stdin.write(FLV_HEADER + b"".join(tag.encode() for tag in self.clip.header_tags))
-        cycle_seconds = start_seconds - start_seconds % CYCLE_SECONDS
-        while not self.is_stopped:
-            for tag in self.clip.tags:
-                seconds = cycle_seconds + tag.seconds
-                if seconds < start_seconds or self.is_stopped:
-                    continue
-                time.sleep(max(0, max(self.start_time + seconds, self.stall_end_time) - time.monotonic()))
-                if tag.type == VIDEO_TAG:
-                    self.send_times[round(seconds * self.clip.frame_rate)] = time.monotonic()
-                if time.monotonic() < self.corruption_end_time:
-                    prefix = tag.body[:random.Random(seconds).choice([2, 5, 10, 14])]
-                    tag = Tag(tag.type, tag.seconds, prefix + random.Random(seconds).randbytes(len(tag.body)))
-                self.process.stdin.write(tag.encode(cycle_seconds - start_seconds))
-                self.process.stdin.flush()
-            cycle_seconds += CYCLE_SECONDS
+        tracks = (self.generate_tags(tag_type, start_seconds) for tag_type in (VIDEO_TAG, AUDIO_TAG))
+        for send_time, seconds, tag in heapq.merge(*tracks, key=lambda entry: entry[0]):
+            time.sleep(max(0, max(send_time, self.stall_end_time) - time.monotonic()))
+            if self.is_stopped:
+                return
+            if tag.type == VIDEO_TAG:
+                self.send_times[round(seconds * self.clip.frame_rate)] = time.monotonic()
+            body = tag.body
+            if time.monotonic() < self.corruption_end_time:
+                generator = random.Random(seconds)
+                body = body[:generator.choice([2, 5, 10, 14])] + generator.randbytes(len(body))
+            self.process.stdin.write(Tag(tag.type, seconds - start_seconds, body).encode())
+            self.process.stdin.flush()
 
 
 class Viewer:

@@ -16,6 +16,7 @@ MAX_SOUND_OFFSET_SECONDS = 0.045
 SOUND_RESOLUTION_SECONDS = 0.045
 MAX_RECOVERY_SECONDS = 3
 MAX_LOST_FRACTION = 0.001
+PLAYBACK_SETTLING_SECONDS = 5
 
 
 @dataclass
@@ -148,6 +149,27 @@ def measure_recoveries(history, pairs):
     return recoveries
 
 
+def compute_percentiles(seconds, percentages):
+    return [round(1000 * value) for value in numpy.percentile(seconds, percentages)] if seconds else []
+
+
+def judge_playback(history):
+    """For a browser, whose jitter buffers make single offsets vary, and which needs seconds to align them."""
+    pairs = [(number, picture) for number, picture in identify_pictures(history)
+             if not find_interval(history.outages, picture.arrival_time, 0, PLAYBACK_SETTLING_SECONDS)]
+    windows = collections.defaultdict(list)
+    for time, offset in measure_sound_offsets(history, pairs):
+        windows[(time - history.start_time) // 2 * 2].append(offset)
+    offsets = {seconds: numpy.median(window) for seconds, window in windows.items()}
+    print([(k, round(1000 * v)) for k, v in offsets.items()])  # DEBUG
+    violations = [f"{seconds:.2f} s: sound: {1000 * offset:.0f} ms after its picture"
+                  for seconds, offset in offsets.items() if abs(offset) > MAX_SOUND_OFFSET_SECONDS]
+    delays = [picture.arrival_time - history.send_times[number] for number, picture in pairs]
+    return Verdict(violations if offsets else ["coverage: the browser played no picture with sound"], {
+        "pictures": len(pairs), "delay in ms (p50, p99, max)": compute_percentiles(delays, [50, 99, 100]),
+        "sound offset in ms (min, p50, max)": compute_percentiles(list(offsets.values()), [0, 50, 100])})
+
+
 def judge_history(history):
     pairs = identify_pictures(history)
     violations = [*check_privacy(history, pairs), *check_order(history, pairs)]
@@ -165,9 +187,6 @@ def judge_history(history):
         violations.append((history.start_time, "coverage: the viewer lacks the creator or the sound"))
     delays = [pictures_by_number[number].arrival_time - history.send_times[number]
               for number in required_numbers if number in pictures_by_number]
-
-    def compute_percentiles(values, percentages):
-        return [round(1000 * value) for value in numpy.percentile(values, percentages)] if values else []
     return Verdict([f"{time - history.start_time:.2f} s: {text}" for time, text in sorted(violations)], {
         "pictures": len(history.pictures), "required frames": len(required_numbers),
         "lost frames": dict(collections.Counter(cause for _, cause in losses)),

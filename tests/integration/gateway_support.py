@@ -54,11 +54,11 @@ class Gateway:
                 f"&streamid=live/{creator}:{token.rpartition('.')[0]}.{digest[:32]}"
                 f"&passphrase={digest[32:] if passphrase is None else passphrase}")
 
-    def format_page_url(self, side, page=""):
+    def format_page_url(self, side, page="", creator=42):
         """`side` is phone or viewer. These are MediaMTX's own pages for WHIP and WebRTC."""
         port = self.config["phone_whip_port" if side == "phone" else "viewer_webrtc_port"]
-        token = self.cluster.issue_token("publish" if side == "phone" else "subscribe", 42)
-        return f"https://127.0.0.1:{port}/live/42/{page}?token={token}"
+        token = self.cluster.issue_token("publish" if side == "phone" else "subscribe", creator)
+        return f"https://127.0.0.1:{port}/live/{creator}/{page}?token={token}"
 
     def start_ffmpeg(self, *arguments, **options):
         process = start_child(["ffmpeg", "-nostdin", "-v", "fatal", "-y", *arguments], **options)

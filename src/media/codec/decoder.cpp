@@ -62,8 +62,8 @@ class PictureDecoder {
   }
 
   void emit_audio_packet(const AVStream& stream, const AVPacket& packet) {
-    if (const std::optional<Time> time = to_input_time(packet.pts, stream); time && time_offset_) {
-      options_.on_audio_packet(stream, packet, *time + *time_offset_);
+    if (const std::optional<Time> time = to_input_time(packet.pts, stream); time_offset_) {
+      options_.on_audio_packet(stream, packet, time ? std::optional(*time + *time_offset_) : std::nullopt);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "content/picture/input_pacing.h"
@@ -20,8 +21,9 @@ struct DecoderOptions {
   // If set, it is called before the first picture.
   std::function<void(InputPacing)> on_start;
   // If set, it receives the packets of the first audio stream that follow the first picture. `timestamp` is
-  // on the timeline of the pictures.
-  std::function<void(const AVStream&, const AVPacket&, std::chrono::microseconds timestamp)> on_audio_packet;
+  // on the timeline of the pictures. In MPEG-TS, only the first packet of a batch has one.
+  std::function<void(const AVStream&, const AVPacket&, std::optional<std::chrono::microseconds> timestamp)>
+      on_audio_packet;
 };
 
 // Passes each picture of the input's video stream to `on_picture`, until the input ends. Subtitles and

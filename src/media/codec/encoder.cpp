@@ -13,7 +13,9 @@ constexpr int kMaxBitRatePerPixel = 4;
 constexpr int kMinBitRateLimit = 1'000'000;
 constexpr int kAacBitRate = 128'000;
 constexpr int kOpusBitRate = 64'000;
-constexpr auto kInitialSilence = 110ms;
+// What an encoder and the RTP muxer need before they send the first packet.
+constexpr auto kInitialAacSilence = 110ms;
+constexpr auto kInitialOpusSilence = 27ms;
 
 // Null selects the container by the file name's extension.
 const char* get_container_name(const std::string& url) {
@@ -105,9 +107,8 @@ void Encoder::add_audio_track(AVCodecID codec, std::chrono::microseconds start_t
   open_track(track, {{"aac_coder", "fast"}, {"compression_level", is_aac ? nullptr : "5"}});
   // The first packet then has the timestamp of the first picture.
   track.sound = SoundBuffer(SoundBuffer::to_position(start_time) + encoder.initial_padding);
-  // An RTSP server aligns the tracks by the arrival of their first packets. The encoder and the muxer each
-  // hold one back, so this silence sends the first one together with the first picture.
-  track.sound.advance_to_picture(start_time + kInitialSilence);
+  // An RTSP server aligns the tracks by the arrival of their first packets, so those must leave together.
+  track.sound.advance_to_picture(start_time + (is_aac ? kInitialAacSilence : kInitialOpusSilence));
 }
 
 void Encoder::add_sound(std::chrono::microseconds timestamp, std::span<const std::int16_t> samples) {
@@ -155,6 +156,7 @@ void Encoder::encode_picture(ByteView picture) {
     track.sound.advance_to_picture(header.timestamp);
     encode_sound(track);
   }
+  write_packets();
 }
 
 void Encoder::encode_sound(AudioTrack& track) {
@@ -175,6 +177,7 @@ void Encoder::encode_sound(AudioTrack& track) {
 
 void Encoder::finish() {
   encode_frame(video_, nullptr);
+  write_packets();
   check_status(endpoint_.call_with_timeout(av_write_trailer, output_.get()), "finish the output");
   endpoint_.finish_output();
 }
@@ -189,10 +192,16 @@ void Encoder::encode_frame(const Track& track, const AVFrame* frame) {
     }
     packet_->stream_index = track.stream->index;
     av_packet_rescale_ts(packet_.get(), encoder->time_base, track.stream->time_base);
-    check_status(endpoint_.call_with_timeout(av_write_frame, output_.get(), packet_.get()),
-                 "write the output");
+    av_packet_move_ref(encoded_packets_.emplace_back(av_packet_alloc()).get(), packet_.get());
   }
   check_status(status == AVERROR(EAGAIN) || status == AVERROR_EOF ? 0 : status, "encode a frame");
+}
+
+void Encoder::write_packets() {
+  for (const LibavPacket& packet : std::exchange(encoded_packets_, {})) {
+    check_status(endpoint_.call_with_timeout(av_write_frame, output_.get(), packet.get()),
+                 "write the output");
+  }
 }
 
 }  // namespace privacy_relay

@@ -47,6 +47,7 @@ class Encoder {
   void encode_sound(AudioTrack& track);
   // Null flushes the encoder.
   void encode_frame(const Track& track, const AVFrame* frame);
+  void write_packets();
 
   Endpoint endpoint_;
   std::unique_ptr<AVFormatContext, void (*)(AVFormatContext*)> output_{nullptr, avformat_free_context};
@@ -54,6 +55,7 @@ class Encoder {
   std::vector<AudioTrack> audio_tracks_;
   std::chrono::microseconds next_key_frame_time_{};
   LibavPacket packet_{av_packet_alloc()};
+  std::vector<LibavPacket> encoded_packets_;
 };
 
 }  // namespace privacy_relay

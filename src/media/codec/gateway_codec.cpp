@@ -11,6 +11,7 @@ extern "C" {
 #include "media/codec/flv_demuxer.h"
 #include "media/codec/libav_log.h"
 #include "media/codec/rtp_demuxer.h"
+#include "media/codec/track_interleaver.h"
 #include "media/sandbox/sandbox.h"
 
 namespace privacy_relay {
@@ -25,17 +26,28 @@ void write_record(const CodecRecordHeader& header, ByteView bytes) {
 // Converts the packets of one audio stream to the samples of codec_record.h.
 class SoundDecoder {
  public:
+  explicit SoundDecoder(TrackInterleaver& output) : output_(output) {}
+
   // A packet that cannot be decoded becomes silence, and only the first is logged.
-  void decode_packet(const AVStream& stream, const AVPacket& packet, std::chrono::microseconds timestamp) {
+  void decode_packet(const AVStream& stream, const AVPacket& packet,
+                     std::optional<std::chrono::microseconds> packet_time) {
+    next_timestamp_ = packet_time ? packet_time : next_timestamp_;
+    if (!next_timestamp_) {
+      return;
+    }
+    std::chrono::microseconds& timestamp = *next_timestamp_;
     try {
       if (!decoder_) {
         open_decoder(stream);
       }
       check_status(avcodec_send_packet(decoder_.get(), &packet), "decode the input's sound");
       while (avcodec_receive_frame(decoder_.get(), frame_.get()) >= 0) {
-        write_frame(timestamp);
-        timestamp +=
-            std::chrono::microseconds(av_rescale(frame_->nb_samples, 1'000'000, frame_->sample_rate));
+        const std::chrono::microseconds duration(
+            av_rescale(frame_->nb_samples, 1'000'000, frame_->sample_rate));
+        output_.add_sound(timestamp, duration, [timestamp, samples = resample_frame()] {
+          write_record({.kind = CodecRecordKind::kSound, .timestamp = timestamp}, samples.view());
+        });
+        timestamp += duration;
       }
     } catch (const std::runtime_error& error) {
       if (!std::exchange(has_failed_, true)) {
@@ -55,7 +67,7 @@ class SoundDecoder {
     decoder_ = std::move(decoder);
   }
 
-  void write_frame(std::chrono::microseconds timestamp) {
+  Buffer resample_frame() {
     const LibavFrame output(av_frame_alloc());
     av_channel_layout_default(&output->ch_layout, kSoundChannelCount);
     output->sample_rate = kSoundSampleRate;
@@ -65,10 +77,12 @@ class SoundDecoder {
       swr_close(resampler_.get());  // The next frame configures it again, as after a change of the rate.
     }
     check_status(status, "resample the input's sound");
-    write_record({.kind = CodecRecordKind::kSound, .timestamp = timestamp},
-                 {output->data[0], sizeof(std::int16_t) * kSoundChannelCount * output->nb_samples});
+    return Buffer::copy_from(
+        {output->data[0], sizeof(std::int16_t) * kSoundChannelCount * output->nb_samples});
   }
 
+  TrackInterleaver& output_;
+  std::optional<std::chrono::microseconds> next_timestamp_;
   CodecContext decoder_;
   LibavFrame frame_{av_frame_alloc()};
   std::unique_ptr<SwrContext, LibavDeleter<swr_free>> resampler_{swr_alloc()};
@@ -97,12 +111,16 @@ std::unique_ptr<Demuxer> open_input(const std::string& url, bool has_sound) {
 void decode_to_records(DecoderOptions options, bool has_sound) {
   // The ingest process does not pass on the sequence numbers of SRT.
   options.is_creator_only = options.url == kTransportStreamInput;
-  SoundDecoder sound;
+  TrackInterleaver output;
+  SoundDecoder sound(output);
   if (has_sound) {
     options.on_audio_packet = std::bind_front(&SoundDecoder::decode_packet, &sound);
   }
-  decode_video(options, *open_input(options.url, has_sound),
-               [](const Buffer& picture) { write_record({}, picture.view()); });
+  decode_video(options, *open_input(options.url, has_sound), [&output](const Buffer& picture) {
+    output.add_picture(parse_picture_header(picture.view()).value().timestamp,
+                       [picture] { write_record({}, picture.view()); });
+  });
+  output.finish();
 }
 
 void encode_from_records(const std::string& url, bool has_sound) {

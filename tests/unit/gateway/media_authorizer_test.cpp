@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/srt_credential.h"
-#include "support/temporary_directory.h"
+#include "support/loopback.h"
 
 namespace privacy_relay::gateway {
 namespace {
