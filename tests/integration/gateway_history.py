@@ -161,7 +161,6 @@ def judge_playback(history):
     for time, offset in measure_sound_offsets(history, pairs):
         windows[(time - history.start_time) // 2 * 2].append(offset)
     offsets = {seconds: numpy.median(window) for seconds, window in windows.items()}
-    print([(k, round(1000 * v)) for k, v in offsets.items()])  # DEBUG
     violations = [f"{seconds:.2f} s: sound: {1000 * offset:.0f} ms after its picture"
                   for seconds, offset in offsets.items() if abs(offset) > MAX_SOUND_OFFSET_SECONDS]
     delays = [picture.arrival_time - history.send_times[number] for number, picture in pairs]
