@@ -119,7 +119,8 @@ def list_lost_frames(history, pictures_by_number, required_numbers):
                                not find_interval(history.deleted_face, time, 2, 2))
         if not picture or (is_creator_expected and not picture.shows_creator):
             fault = find_interval(history.faults, time, 0.2, 0.5)
-            losses.append((time, f"{'hidden' if picture else 'blank'}, {fault.name if fault else 'no fault'}"))
+            outcome = "hidden" if picture else "blank"
+            losses.append((time, f"{outcome}, {fault.name if fault else 'no fault'}"))
     return losses
 
 
@@ -190,5 +191,5 @@ def judge_history(history):
         "pictures": len(history.pictures), "required frames": len(required_numbers),
         "lost frames": dict(collections.Counter(cause for _, cause in losses)),
         "delay in ms (p50, p99, max)": compute_percentiles(delays, [50, 99, 100]),
-        "sound offset in ms (min, p50, max)": compute_percentiles([pair[1] for pair in offsets], [0, 50, 100]),
+        "sound offset in ms (min, p50, max)": compute_percentiles([*dict(offsets).values()], [0, 50, 100]),
         "recoveries in s": [round(seconds, 2) for _, seconds in recoveries]})
