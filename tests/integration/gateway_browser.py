@@ -51,11 +51,13 @@ PUBLISH_CLIP = """
     const [clip, url, done] = arguments, audio = new AudioContext();
     const scenes = await Promise.all(clip.scenes.map(
         async text => createImageBitmap(new Blob([Uint8Array.fromBase64(text)]))));
-    const canvas = Object.assign(document.createElement("canvas"), clip.size), context = canvas.getContext("2d");
+    const canvas = Object.assign(document.createElement("canvas"), clip.size);
+    const context = canvas.getContext("2d");
     const buffer = audio.createBuffer(1, clip.cycle * audio.sampleRate, audio.sampleRate);
     buffer.getChannelData(0).forEach((_, index, samples) => {
         const time = index / audio.sampleRate;
-        samples[index] = clip.amplitude * Math.sin(2 * Math.PI * time * (clip.frequency + clip.slope / 2 * time));
+        const phase = 2 * Math.PI * time * (clip.frequency + clip.slope / 2 * time);
+        samples[index] = clip.amplitude * Math.sin(phase);
     });
     const source = new AudioBufferSourceNode(audio, {buffer, loop: true});
     const stream = source.connect(audio.createMediaStreamDestination()).stream;
@@ -142,5 +144,6 @@ class BrowserPhone:
 
     def stop(self):
         with self.browser:
-            self.send_times = {number: seconds for seconds, number in read_records(self.browser, "sentFrames")}
-        self.start_time = min(seconds - number / self.frame_rate for number, seconds in self.send_times.items())
+            records = read_records(self.browser, "sentFrames")
+        self.send_times = {number: seconds for seconds, number in records}
+        self.start_time = min(seconds - number / self.frame_rate for seconds, number in records)

@@ -103,14 +103,15 @@ class Check:
         if self.options.protocol == "whip":
             return BrowserPhone(self.clip, self.gateway.format_page_url("phone", "publish", creator),
                                 self.cluster.directory / f"phone-profile-{creator}")
-        format_url = self.gateway.format_srt_url if self.options.protocol == "srt" else self.gateway.format_push_url
-        return Phone(self.clip, format_url(creator), self.start_time, self.cluster.directory / "phones.log",
+        is_srt = self.options.protocol == "srt"
+        url = self.gateway.format_srt_url(creator) if is_srt else self.gateway.format_push_url(creator)
+        return Phone(self.clip, url, self.start_time, self.cluster.directory / "phones.log",
                      self.options.sound_lag_seconds)
 
     def poll_playlist(self):
         """An HLS viewer has no connection, and gives up if its requests fail."""
         address = f"127.0.0.1:{self.gateway.config['viewer_hls_port']}"
-        path = f"/live/{FIRST_CREATOR}/index.m3u8?token={self.cluster.issue_token('subscribe', FIRST_CREATOR)}"
+        path = self.gateway.format_watch_url(FIRST_CREATOR, protocol="hls").partition(address)[2]
         while not self.is_finished.wait(0.5):
             if (status := self.cluster.send_request(address, "GET", path, timeout=30).status) == 401:
                 self.violations.append(f"an HLS viewer got the status {status}")

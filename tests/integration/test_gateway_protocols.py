@@ -1,11 +1,10 @@
 """The gateway's protocols other than RTMPS: SRT with H.265 and HLS with ffmpeg, and WebRTC with Chromium."""
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
 
 from cluster import wait_until
+from gateway_browser import start_browser
 from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
                              write_scene_clip)
 from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, run_ffmpeg
@@ -54,19 +53,8 @@ def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_
     write_scene_clip(tmp_path / "clip.mp4")
     run_ffmpeg("-i", tmp_path / "clip.mp4", tmp_path / "camera.y4m", tmp_path / "microphone.wav")
     gateway = start_gateway(start_cluster, "")
-    options = webdriver.ChromeOptions()
-    options.accept_insecure_certs = True
-    # Chromium's sandbox does not start as root. It resolves no name, so it reaches only the cluster.
-    for argument in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--no-proxy-server",
-                     "--disable-background-networking", f"--user-data-dir={tmp_path / 'profile'}",
-                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                     "--allow-loopback-in-peer-connection", "--disable-features=WebRtcHideLocalIpsWithMdns",
-                     "--autoplay-policy=no-user-gesture-required", "--use-fake-ui-for-media-stream",
-                     "--use-fake-device-for-media-stream",
-                     f"--use-file-for-fake-video-capture={tmp_path / 'camera.y4m'}",
-                     f"--use-file-for-fake-audio-capture={tmp_path / 'microphone.wav'}"):
-        options.add_argument(argument)
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
+    with start_browser(tmp_path / "profile", f"--use-file-for-fake-video-capture={tmp_path / 'camera.y4m'}",
+                       f"--use-file-for-fake-audio-capture={tmp_path / 'microphone.wav'}") as browser:
         browser.get(gateway.format_page_url("phone", "publish"))
         wait_until(browser.find_element(By.ID, "publish-button").is_displayed)
         Select(browser.find_element(By.ID, "video-codec")).select_by_value("h264/90000")
