@@ -1,31 +1,27 @@
 #!/usr/bin/python3
-"""The measurements of docs/video-accuracy.md, from the decoded output of a local cluster.
+"""The measurements of docs/video-accuracy.md, from the decoded output of replay.cpp.
 
 They need python3-opencv, and the models of sface in PRIVACY_RELAY_MODEL_DIRECTORY.
 """
 import argparse
 import collections
-import contextlib
+import json
 import subprocess
-import sys
-import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import cv2
 import numpy
 
 from footage_labels import (HEIGHT, WIDTH, Face, Labels, prepare_photographs, prepare_video, read_frames,
                             write_frames)
-from local_cluster import SOURCE_DIRECTORY, LocalCluster, Stream, start_cluster
-
-sys.path.append(str(SOURCE_DIRECTORY / "bench"))
-from processes import read_cpu_seconds  # noqa: E402
+from local_cluster import BINARY, MODEL_DIRECTORY, SOURCE_DIRECTORY
 
 OBSCURED_FRAME_COUNT = 10  # The first frames of a stream do not show the scene.
-ADMISSION_ATTEMPT_COUNT = 30
 MIN_FACE_WIDTH = 32
-MAX_PIXEL_ERROR = 12  # Of a visible pixel, after smoothing. It allows for the output's H.264.
+# The output has stripes with an amplitude of 75 in place of the picture. The limit allows for its H.264.
+STRIPE_PERIOD, MAX_HIDDEN_AMPLITUDE = 8, 8
 MAX_HIDDEN_SHARE = 0.1  # Of the pixels in a face's ellipse.
 MIN_VISIBLE_SHARE, FEATURE_SCALE = 0.8, 0.6  # Of the central ellipse, which holds eyes, nose and mouth.
 HEAD_SCALE = 1.8
@@ -41,8 +37,8 @@ def draw_ellipse(face: Face, scale: float = 1) -> numpy.ndarray:
 class RelayedFrame:
     def __init__(self, faces: list[Face], source: numpy.ndarray, output: numpy.ndarray) -> None:
         self.faces, self.images = faces, (source, output)
-        error = cv2.absdiff(cv2.blur(source, (5, 5)), cv2.blur(output, (5, 5)))
-        self.is_visible = cv2.inRange(error, (0,) * 3, (MAX_PIXEL_ERROR,) * 3) > 0  # By pixel.
+        luma = output[..., 1]
+        self.is_visible = cv2.absdiff(luma, cv2.blur(luma, (STRIPE_PERIOD, 1))) > MAX_HIDDEN_AMPLITUDE
 
     def crop_face(self, face: Face, scale: float) -> list[numpy.ndarray]:
         side = round(scale * max(face.width, face.height))
@@ -50,10 +46,7 @@ class RelayedFrame:
                 for image in self.images]
 
     def is_recognizable(self, face: Face) -> bool:
-        """A dim face can have the colors of the obscured scene, so the output also needs its contrast."""
-        source, output = (crop[..., 1].std() for crop in self.crop_face(face, FEATURE_SCALE))
-        visible_share = self.is_visible[draw_ellipse(face, FEATURE_SCALE)].mean()
-        return bool(visible_share >= MIN_VISIBLE_SHARE and output >= MIN_VISIBLE_SHARE * source)
+        return bool(self.is_visible[draw_ellipse(face, FEATURE_SCALE)].mean() >= MIN_VISIBLE_SHARE)
 
 
 class Tally:
@@ -79,21 +72,22 @@ class Tally:
                                                    for index in range(0, len(cells), 12)]))
 
 
-def relay_clip(cluster: LocalCluster, creator: int, clip_path: Path,
+def replay_clip(policy: str, clip_path: Path, photograph: Path | None) -> list[dict[str, Any]]:
+    """Write the output beside the clip, and return what replay.cpp prints for each frame."""
+    command = [BINARY.parent / "video_replay", "sface", MODEL_DIRECTORY, policy, clip_path, "stripes",
+               clip_path.with_suffix(".output.mp4"), *([photograph] if photograph else [])]
+    return list(map(json.loads, subprocess.check_output(list(map(str, command))).splitlines()))
+
+
+def relay_clip(policy: str, photograph: Path | None, clip_path: Path,
                labels: Labels) -> Iterator[RelayedFrame]:
     """Yield each labelled frame that is not black. The labelled frames must be equally spaced."""
     output_path = clip_path.with_suffix(".output.mp4")
-    pids = [node["pid"] for node in cluster.list_nodes("worker")]
-    for _ in range(ADMISSION_ATTEMPT_COUNT):
-        if not (stream := Stream(cluster, creator, clip_path, output_path)).refusal:
-            break
-        print(stream.refusal)
-        time.sleep(2)
-    start_seconds = sum(map(read_cpu_seconds, pids))
-    records = stream.wait_for_end()
-    cores = (sum(map(read_cpu_seconds, pids)) - start_seconds) / (time.monotonic() - stream.start_time)
-    black_indices = {record["sequence"] for record in records if "reason" in record}
-    print(f"{clip_path.stem}: {len(records)} frames, {len(black_indices)} black, {cores:.2f} worker cores")
+    records = replay_clip(policy, clip_path, photograph)
+    black_indices = {index for index, record in enumerate(records) if record["is_black"]}
+    times = ", ".join(f"{stage} {numpy.mean([record['cpu_ms'][stage] for record in records]):.1f} ms"
+                      for stage in records[0]["cpu_ms"])
+    print(f"{clip_path.stem}: {len(records)} frames, {len(black_indices)} black; {times}")
     first_index, second_index, *_ = labels
     frames = (read_frames(path, first_index, second_index - first_index) for path in (clip_path, output_path))
     for index, source, output in zip(labels, *frames, strict=True):
@@ -101,14 +95,14 @@ def relay_clip(cluster: LocalCluster, creator: int, clip_path: Path,
             yield RelayedFrame(labels[index], source, output)
 
 
-def measure_strangers(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def measure_strangers(arguments: argparse.Namespace) -> None:
     clips = ([prepare_photographs(arguments.inputs, arguments.annotations, arguments.directory)]
              if arguments.annotations else
              [prepare_video(path, arguments.centerface, arguments.directory) for path in arguments.inputs])
     for clip_path, labels in clips:
         tally, visible_shares = Tally(), []
         labels = {index: faces for index, faces in labels.items() if index >= OBSCURED_FRAME_COUNT}
-        for frame in relay_clip(cluster, 1, clip_path, labels):
+        for frame in relay_clip(arguments.policy, None, clip_path, labels):
             is_scenery = numpy.ones_like(frame.is_visible)
             for face in frame.faces:
                 (x, y), radii = face.center, (face.width * HEAD_SCALE / 2, face.height * HEAD_SCALE / 2)
@@ -123,13 +117,12 @@ def measure_strangers(cluster: LocalCluster, arguments: argparse.Namespace) -> N
         print(f"  visible outside heads: {numpy.mean(visible_shares):.1%} in {len(visible_shares)} frames")
 
 
-def measure_creator(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def measure_creator(arguments: argparse.Namespace) -> None:
     """The thumbnails of visible faces show whether each is the creator's, if the clip also has strangers."""
-    cluster.run_command("face", "register", "--creator", 2, arguments.photograph)
     for path in arguments.inputs:
         clip_path, labels = prepare_video(path, arguments.centerface, arguments.directory)
         hidden, visible = Tally(), Tally()
-        for frame in relay_clip(cluster, 2, clip_path, labels):
+        for frame in relay_clip(arguments.policy, arguments.photograph, clip_path, labels):
             for face in frame.faces:
                 groups = [f"{face.pose} on the {'left' if face.center[0] < WIDTH / 2 else 'right'}"]
                 hidden.add_case(groups, not frame.is_recognizable(face), frame, face)
@@ -138,12 +131,9 @@ def measure_creator(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
         visible.print_report("  visible", clip_path.with_suffix(".visible.png"))
 
 
-def register_first_photograph(cluster: LocalCluster, creator: int, paths: list[Path]) -> Path | None:
-    for path in paths:
-        with contextlib.suppress(subprocess.CalledProcessError):
-            cluster.run_command("face", "register", "--creator", creator, path)
-            return path
-    return None
+def can_enroll(photograph: Path) -> bool:
+    command = [BINARY.parent / "video_recognition", "sface", MODEL_DIRECTORY, "embed", 0, photograph]
+    return json.loads(subprocess.check_output(list(map(str, command))))["enrolled"] is not None
 
 
 def draw_lfw_face(frame: numpy.ndarray, path: Path, center_x: float, scale: float, is_cut_out: bool) -> Face:
@@ -155,20 +145,19 @@ def draw_lfw_face(frame: numpy.ndarray, path: Path, center_x: float, scale: floa
     return face
 
 
-def list_lfw_creators(cluster: LocalCluster,
-                      arguments: argparse.Namespace) -> Iterator[tuple[int, list[Path]]]:
-    """Register people with several photographs, and yield each one's ID and other photographs."""
+def list_lfw_creators(arguments: argparse.Namespace) -> Iterator[tuple[Path, list[Path]]]:
+    """Yield the registered photograph and the other ones of people who have several."""
     people = [sorted(person.glob("*.jpg")) for person in arguments.inputs]
-    for creator, paths in enumerate([paths for paths in people if len(paths) >= 4][:arguments.count], 100):
-        if registered_path := register_first_photograph(cluster, creator, paths[:3]):
-            yield creator, [path for path in paths if path != registered_path]
+    for paths in [paths for paths in people if len(paths) >= 4][:arguments.count]:
+        if photograph := next(filter(can_enroll, paths[:3]), None):
+            yield photograph, [path for path in paths if path != photograph]
 
 
-def measure_pairs(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def measure_pairs(arguments: argparse.Namespace) -> None:
     """Each creator's stream shows other photographs of them, and then strangers, two in each frame."""
     random = numpy.random.default_rng(1)
     false_matches, misses = Tally(), Tally()
-    for creator, own_paths in list_lfw_creators(cluster, arguments):
+    for photograph, own_paths in list_lfw_creators(arguments):
         people = random.permutation([person for person in arguments.inputs if person != own_paths[0].parent])
         rows = [[path] for path in own_paths[:10]]
         rows += [[min(person.glob("*.jpg")) for person in pair] for pair in people[:200].reshape(-1, 2)]
@@ -177,7 +166,7 @@ def measure_pairs(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
                           for path, x in zip(row, (WIDTH / 4, WIDTH * 3 / 4))]
                   for index, row in enumerate(rows)}
         write_frames(arguments.directory / "pairs.mp4", frames)
-        for frame in relay_clip(cluster, creator, arguments.directory / "pairs.mp4", labels):
+        for frame in relay_clip(arguments.policy, photograph, arguments.directory / "pairs.mp4", labels):
             for face in frame.faces:
                 tally, is_expected = (misses, True) if len(frame.faces) == 1 else (false_matches, False)
                 tally.add_case([], frame.is_recognizable(face) != is_expected, frame, face)
@@ -185,11 +174,11 @@ def measure_pairs(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     misses.print_report("hidden creators", arguments.directory / "pairs.hidden.png")
 
 
-def measure_crossing(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def measure_crossing(arguments: argparse.Namespace) -> None:
     """A stranger's head passes in front of the creator's, and returns behind it."""
     random = numpy.random.default_rng(1)
     exposed, hidden = Tally(), Tally()
-    for creator, own_paths in list_lfw_creators(cluster, arguments):
+    for photograph, own_paths in list_lfw_creators(arguments):
         person = random.choice([person for person in arguments.inputs if person != own_paths[0].parent])
         scale = random.uniform(1.2, 2.4)
         labels: Labels = {}
@@ -202,7 +191,7 @@ def measure_crossing(cluster: LocalCluster, arguments: argparse.Namespace) -> No
             labels[index] = [back, front] if is_in_front else [front, back]
             labels[index][1].pose = "in front" if is_in_front else "behind"
         write_frames(arguments.directory / "crossing.mp4", frames)
-        for frame in relay_clip(cluster, creator, arguments.directory / "crossing.mp4", labels):
+        for frame in relay_clip(arguments.policy, photograph, arguments.directory / "crossing.mp4", labels):
             own, other = frame.faces
             stranger = draw_ellipse(other)
             is_exposed = frame.is_visible & stranger & (other.pose == "in front" or ~draw_ellipse(own, 1.3))
@@ -230,8 +219,7 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     cv2.setNumThreads(1)
-    with start_cluster(arguments.policy) as cluster:
-        measurements[arguments.measurement](cluster, arguments)
+    measurements[arguments.measurement](arguments)
 
 
 if __name__ == "__main__":

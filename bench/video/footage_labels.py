@@ -37,8 +37,9 @@ Labels = dict[int, list[Face]]  # By frame index.
 
 
 def read_frames(path: Path, first_index: int = 0, interval: int = 1) -> Iterator[numpy.ndarray]:
-    """Yield every `interval`-th frame of a 720p clip as BGR. Requires first_index < interval."""
-    command = [*FFMPEG, "-i", str(path), "-vf", f"select='eq(mod(n,{interval}),{first_index})'",
+    """Yield every `interval`-th frame of a 720p clip as BGR, starting at `first_index`."""
+    selection = f"select='gte(n,{first_index})*not(mod(n-{first_index},{interval}))'"
+    command = [*FFMPEG, "-i", str(path), "-vf", selection,
                "-fps_mode", "passthrough", "-pix_fmt", "bgr24", "-f", "rawvideo", "-"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as decoder:
         assert decoder.stdout
