@@ -19,7 +19,8 @@ FaceHint create_face_hint(const BoundMask& mask, PictureSize size) {
   const FrameMask& regions = mask.regions;
   const std::optional<Box> creator =
       regions.creator_face.get_area() > 0 ? std::optional(regions.creator_face) : std::nullopt;
-  return {size, select_candidate_faces(regions.mask.strangers, creator), mask.model_id};
+  return {size, select_candidate_faces(regions.mask.strangers, creator), mask.model_id,
+          regions.mask.creator_outlines.size()};
 }
 
 std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint) {
@@ -37,38 +38,50 @@ std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy po
       create_payload(get_canvas_size(size, detection_height_), header.decoy_pattern,
                      select_search_mode(!header.is_creator_only),
                      [&](const MutablePictureView& canvas) { scale_picture(input, canvas.crop(scene_box)); });
-  const PictureView scene = view_picture(payload.view()).crop(scene_box);
-  update_trackers(picture, hint);
-  for (const FaceTracker& tracker : trackers_) {
-    FaceDescription candidate = tracker.get_description();
-    candidate.face = scale_box(candidate.face, size, scene.get_size());
-    candidate.outline = scale_box(candidate.outline, size, scene.get_size());
-    // Two windows can find one face, and two matching candidates would hide the creator.
-    if (is_outline_on_face(candidate) && is_face_identifiable(candidate.outline, scene) &&
-        std::ranges::none_of(header.candidates, std::bind_front(is_same_face, candidate.face),
-                             &FaceDescription::face)) {
-      header.candidates.push_back(std::move(candidate));
-    }
+  if (std::exchange(model_id_, hint.model_id) != hint.model_id || hint.size != size) {
+    trackers_.clear();
+    schedule_ = {};
+  }
+  const FaceModel* model = embedder_.get_detector().get_model().find_model(hint.model_id);
+  if (hint.size == size && model != nullptr && embedder_.has_model(hint.model_id)) {
+    update_trackers(picture, hint);
+    header.candidates = list_candidates(input, {scene_box.width, scene_box.height});
+    schedule_.finish_picture(*model, header.candidates);
   }
   return encode_thumbnail(header, compress_payload(payload.view()).view());
 }
 
+std::vector<FaceDescription> ThumbnailBuilder::list_candidates(const PictureView& picture,
+                                                               PictureSize scene_size) const {
+  std::vector<FaceDescription> candidates;
+  for (const FaceTracker& tracker : trackers_) {
+    FaceDescription candidate = tracker.get_description();
+    candidate.face = scale_box(candidate.face, picture.get_size(), scene_size);
+    candidate.outline = scale_box(candidate.outline, picture.get_size(), scene_size);
+    // Two windows can find one face, and two matching candidates would hide the creator.
+    if (is_outline_on_face(candidate) && is_face_identifiable(tracker.get_description().outline, picture) &&
+        std::ranges::none_of(candidates, std::bind_front(is_same_face, candidate.face),
+                             &FaceDescription::face)) {
+      candidates.push_back(std::move(candidate));
+    }
+  }
+  return candidates;
+}
+
 void ThumbnailBuilder::update_trackers(ByteView input, const FaceHint& hint) {
   const PictureView picture = view_picture(input);
+  schedule_.start_picture(parse_picture_header(input).value().timestamp,
+                          std::span(hint.faces).first(std::min(hint.shown_count, hint.faces.size())));
   std::vector<FaceTracker> previous = std::exchange(trackers_, {});
-  if (std::exchange(model_id_, hint.model_id) != hint.model_id) {
-    previous.clear();
-  }
-  if (hint.size != picture.get_size() || !embedder_.has_model(hint.model_id)) {
-    return;
-  }
   for (const Box& face : hint.faces) {
     const auto tracker = std::ranges::find_if(
         previous, [&](const FaceTracker& other) { return is_same_face(face, other.get_description().face); });
     if (tracker != previous.end() && tracker->follow_face(picture)) {
       trackers_.push_back(std::move(*tracker));
       previous.erase(tracker);
-    } else if (std::optional<FaceDescription> description = describe_face_near(input, face, hint.model_id)) {
+    } else if (std::optional<FaceDescription> description =
+                   schedule_.needs_embedding(face) ? describe_face_near(input, face, hint.model_id)
+                                                   : std::nullopt) {
       trackers_.emplace_back(picture, std::move(*description));
     }
   }

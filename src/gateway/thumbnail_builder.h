@@ -3,6 +3,7 @@
 #include "content/detect/face_embedder.h"
 #include "content/thumbnail/thumbnail.h"
 #include "foundation/config/config.h"
+#include "gateway/embedding_schedule.h"
 #include "gateway/face_tracker.h"
 
 namespace privacy_relay::gateway {
@@ -12,6 +13,7 @@ struct FaceHint {
   PictureSize size;
   std::vector<Box> faces;  // At most kMaxCandidateCount.
   RecognitionModelId model_id{};
+  std::size_t shown_count = 0;  // The mask reveals that many of the first `faces`.
 };
 
 // Selects the creator's face, and then the largest other ones.
@@ -30,6 +32,9 @@ class ThumbnailBuilder {
  private:
   // Afterwards trackers_ has the faces of `hint` that the picture `input` still shows.
   void update_trackers(ByteView input, const FaceHint& hint);
+  // Returns the faces of trackers_ that can match, in the pixels of a scene of `scene_size`.
+  [[nodiscard]] std::vector<FaceDescription> list_candidates(const PictureView& picture,
+                                                             PictureSize scene_size) const;
   // Returns the face that is now nearest to `previous_face`, in the pixels of the picture `input`.
   [[nodiscard]] std::optional<FaceDescription> describe_face_near(ByteView input, const Box& previous_face,
                                                                   RecognitionModelId model_id);
@@ -39,7 +44,8 @@ class ThumbnailBuilder {
   std::uint64_t decoy_secret_;
   std::uint64_t thumbnail_count_ = 0;
   std::vector<FaceTracker> trackers_;
-  RecognitionModelId model_id_{};  // Of their embeddings.
+  EmbeddingSchedule schedule_;
+  RecognitionModelId model_id_{};  // Of the trackers' embeddings.
 };
 
 }  // namespace privacy_relay::gateway
