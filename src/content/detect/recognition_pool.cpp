@@ -16,25 +16,26 @@ std::shared_ptr<const RecognitionJob> RecognitionPool::start_job(ByteView pictur
   job->picture.assign(picture.begin(), picture.end());
   job->faces = std::move(faces);
   job->model_id = model_id;
+  job->results.resize(job->faces.size());
   const std::lock_guard lock(mutex_);
-  jobs_.push_back(job);
-  has_job_.notify_one();
+  for (std::size_t index = 0; index < job->faces.size(); ++index) {
+    jobs_.emplace_back(job, index);
+    has_job_.notify_one();
+  }
   return job;
 }
 
 void RecognitionPool::run_jobs(const std::stop_token& stop_token, FaceEmbedder& embedder) {
   std::unique_lock lock(mutex_);
   while (has_job_.wait(lock, stop_token, [this] { return !jobs_.empty(); }) && !stop_token.stop_requested()) {
-    const std::shared_ptr<RecognitionJob> job = jobs_.front().lock();
+    const std::shared_ptr<RecognitionJob> job = jobs_.front().first.lock();
+    const std::size_t index = jobs_.front().second;
     jobs_.pop_front();
     if (job) {
       lock.unlock();
-      for (const Box& face : job->faces) {
-        if (std::optional<FaceDescription> result = embedder.embed_face(job->picture, face, job->model_id)) {
-          job->results.push_back(std::move(*result));
-        }
-      }
-      job->is_done = true;
+      job->results[index] =
+          embedder.embed_face(job->picture, job->faces[index], job->model_id).value_or(FaceDescription());
+      ++job->finished_count;
       lock.lock();
     }
   }

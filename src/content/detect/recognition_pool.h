@@ -14,11 +14,14 @@ struct RecognitionJob {
   std::vector<std::uint8_t> picture;
   std::vector<Box> faces;
   RecognitionModelId model_id{};
-  std::vector<FaceDescription> results;  // Read it only once is_done is true.
-  std::atomic<bool> is_done = false;
+  // One for each face, with an empty outline if it has no embedding. Read them only once is_done() is true.
+  std::vector<FaceDescription> results;
+  std::atomic<std::size_t> finished_count = 0;
+
+  [[nodiscard]] bool is_done() const { return finished_count == faces.size(); }
 };
 
-// Runs FaceEmbedder::embed_face() outside of a relay's event loop.
+// Runs FaceEmbedder::embed_face() outside of a relay's event loop, for a picture's faces in parallel.
 class RecognitionPool {
  public:
   // Throws std::runtime_error if the plugin cannot load its models or a thread cannot be started.
@@ -34,7 +37,7 @@ class RecognitionPool {
 
   std::mutex mutex_;
   std::condition_variable_any has_job_;
-  std::deque<std::weak_ptr<RecognitionJob>> jobs_;
+  std::deque<std::pair<std::weak_ptr<RecognitionJob>, std::size_t>> jobs_;  // With the index of a face.
   std::vector<std::jthread> threads_;
 };
 

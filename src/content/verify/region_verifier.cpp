@@ -19,7 +19,7 @@ struct PictureState {
 namespace {
 
 constexpr std::uint32_t kQuorumSize = 2;
-// For the 200 pictures a second that an event loop admits, at up to two embeddings each.
+// For the raw pictures that an event loop admits, at up to two embeddings each.
 constexpr std::size_t kRecognitionThreadCount = 4;
 
 bool is_canary(const Verification& verification) {
@@ -70,6 +70,7 @@ RegionVerifier::RegionVerifier(Detector& detector, const VideoConfig& config,
       version_(model_.get_version()),
       policy_(config.policy),
       detection_height_(static_cast<int>(config.detection_height)),
+      compresses_canaries_(model_.get_id() == get_sface_model().get_id()),
       history_(std::move(history)),
       recognition_pool_(detector.get_plugin(), config.model_directory,
                         model_.embedding_length > 0 ? kRecognitionThreadCount : 0) {
@@ -130,9 +131,10 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
   }
   verification.votes.push_back({.source = result.source, .output = result.output});
   const bool is_raw_picture = !is_canary(verification) && !verification.picture->thumbnail;
-  if (is_raw_picture && has_quorum(verification) && !verification.recognition) {
+  if (is_raw_picture) {
     start_recognition(verification);
-  } else if (is_raw_picture && !has_quorum(verification)) {
+  }
+  if (is_raw_picture && !has_quorum(verification)) {
     const PayloadLayout& layout = verification.picture->layout;
     history_->record_first_faces(verification.binding.stream, verification.binding.sequence,
                                  layout.picture_size,
@@ -153,7 +155,7 @@ std::optional<VerifiedFrame> RegionVerifier::release_frame(const Verification& v
 std::optional<VerifiedFrame> RegionVerifier::release_picture(const Verification& verification,
                                                              bool is_near_deadline) {
   // Near the deadline, an unfinished recognition only hides the creator.
-  if (verification.recognition && !verification.recognition->is_done && !is_near_deadline) {
+  if (verification.recognition && !verification.recognition->is_done() && !is_near_deadline) {
     return std::nullopt;
   }
   const StreamId stream = verification.binding.stream;
@@ -255,15 +257,18 @@ void RegionVerifier::start_recognition(Verification& verification) {
   for (const Regions& regions : list_results(verification)) {
     faces.insert(faces.end(), regions.faces.begin(), regions.faces.end());
   }
-  if (reference && !faces.empty() && model_.embedding_length > 0) {
-    verification.recognition = recognition_pool_.start_job(
-        verification.payload.view(), select_candidate_faces(std::move(faces)), reference->model_id);
+  faces = select_candidate_faces(std::move(faces));
+  const bool is_started = verification.recognition &&
+                          std::ranges::is_permutation(verification.recognition->faces, faces, is_same_face);
+  if (reference && !faces.empty() && model_.embedding_length > 0 && !is_started) {
+    verification.recognition =
+        recognition_pool_.start_job(verification.payload.view(), std::move(faces), reference->model_id);
   }
 }
 
 std::optional<CreatorMatch> RegionVerifier::match_own_recognition(const Verification& verification) const {
   const RecognitionJob* job = verification.recognition.get();
-  const FaceModel* model = job != nullptr && job->is_done ? model_.find_model(job->model_id) : nullptr;
+  const FaceModel* model = job != nullptr && job->is_done() ? model_.find_model(job->model_id) : nullptr;
   if (model == nullptr) {
     return std::nullopt;
   }

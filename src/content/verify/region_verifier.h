@@ -47,7 +47,8 @@ class RegionVerifier final : public Verifier {
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;
   [[nodiscard]] std::vector<Regions> list_results(const Verification& verification) const;
-  // Starts the embeddings of a raw picture's candidates. Requires a quorum.
+  // Starts the embeddings of a raw picture's candidates, while the second worker still searches. It starts
+  // again if a further result has other candidates.
   void start_recognition(Verification& verification);
   // Returns nullopt until they are done.
   [[nodiscard]] std::optional<CreatorMatch> match_own_recognition(const Verification& verification) const;
@@ -65,8 +66,8 @@ class RegionVerifier final : public Verifier {
   MaskingPolicy policy_;
   int detection_height_;
   std::optional<std::uint64_t> decoy_secret_;  // The secret_seed of the first frame.
-  // Set by the first thumbnail. Workers of a release without gateways cannot read JPEG.
-  bool compresses_canaries_ = false;
+  // Workers of commit 02fe6bb cannot read JPEG. None has SFace, and a thumbnail shows that none is left.
+  bool compresses_canaries_;
   std::shared_ptr<RegionHistory> history_;
   RecognitionPool recognition_pool_;
 };

@@ -15,8 +15,8 @@ constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
 // Six streams of 720p at 30 frames/s, which take about two thirds of a core. See journal/media.md.
 constexpr double kPictureIngressBytesPerSecond = 250e6;
-// What an event loop's recognition threads can process, whatever the size of the pictures.
-constexpr double kPictureFramesPerSecond = 200;
+// 25 streams of a gateway's thumbnails. See journal/gateway-cost.md.
+constexpr double kPictureFramesPerSecond = 750;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 // Every key and its range, for both reading and writing. docs/configuration.md describes them.

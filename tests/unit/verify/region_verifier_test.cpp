@@ -93,7 +93,7 @@ class RegionVerifierTest : public testing::Test {
   Verdict submit_result(const Regions& regions, const ResultSource& source) {
     Verdict verdict = verifier->verify_result(
         verification, {verification.binding, Buffer::copy_from(to_bytes(encode_regions(regions))), source});
-    while (verification.recognition && !verification.recognition->is_done) {
+    while (verification.recognition && !verification.recognition->is_done()) {
       std::this_thread::yield();
     }
     if (verification.recognition && !verdict.frame && verdict.wrong_worker_incarnations.empty()) {
@@ -249,11 +249,20 @@ TEST_F(RegionVerifierTest, CreatorOnlyPictureObscuresItsSceneAndThoseOfTheNextTe
 TEST_F(RegionVerifierTest, LateRecognitionHidesTheCreatorInsteadOfBlankingTheFrame) {
   EXPECT_TRUE(submit_results(find_correct_regions(), find_correct_regions()));
   const auto unfinished_job = std::make_shared<RecognitionJob>();
+  unfinished_job->faces = verification.recognition->faces;
   unfinished_job->results = verification.recognition->results;
   verification.recognition = unfinished_job;
   EXPECT_FALSE(verifier->release_frame(verification, {}, false));
   EXPECT_THAT(emit_frame(verifier->release_frame(verification, {}, true).value()),
               ElementsAre(false, false, false));
+}
+
+TEST_F(RegionVerifierTest, RecognitionStartsAtTheFirstResultAndServesAnEqualSecondOne) {
+  EXPECT_FALSE(submit_result(find_correct_regions(), kFirstSource).frame);
+  const std::shared_ptr<const RecognitionJob> job = verification.recognition;
+  ASSERT_TRUE(job);
+  EXPECT_TRUE(submit_result(find_correct_regions(), kSecondSource).frame);
+  EXPECT_EQ(verification.recognition, job);
 }
 
 TEST_F(RegionVerifierTest, WorkersReceiveOnlyTheReducedSceneAndTheBand) {
