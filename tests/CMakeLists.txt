@@ -33,6 +33,7 @@ file(GLOB unit_directories CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR
 foreach(directory ${unit_directories})
   add_test_directory(${directory}_test unit/${directory})
 endforeach()
+target_link_libraries(inference_test PRIVATE streamed_network)
 add_subdirectory(simulation)
 
 add_subdirectory(fuzz)

@@ -15,6 +15,7 @@ namespace privacy_relay {
 namespace {
 
 constexpr int kEnrollmentDetectionHeight = 360;
+constexpr int kDistantFaceWidth = 22;
 
 // OpenBLAS and OpenMP read these when they are loaded, and otherwise start a thread for each core. A detector
 // has one core. It runs before main(), because setenv() is not thread-safe.
@@ -196,15 +197,28 @@ Embedding Detector::enroll_face(ByteView picture) {
   if (!model_.compares_directions()) {
     return std::move(face.embedding);
   }
+  // The mean of four copies has less noise, and is closer to the same face at a distance or out of focus.
   const PictureView photograph = view_picture(picture);
-  const Buffer mirrored =
-      create_picture({.size = photograph.get_size()}, std::bind_front(mirror_picture, photograph));
-  Box box = face.face;
-  box.left = photograph.get_size().width - box.get_right();
-  const std::optional<FaceDescription> other = describe_face(mirrored.view(), box);
-  return other && other->outline.get_area() > 0
-             ? compute_mean_direction(std::array{face.embedding, other->embedding})
-             : face.embedding;
+  const PictureSize size = photograph.get_size();
+  const auto reduce_side = [&](int side) {
+    return std::max(2, side * kDistantFaceWidth / face.face.width & ~1);
+  };
+  std::vector<Embedding> embeddings;
+  for (const PictureSize copy_size : {size, {reduce_side(size.width), reduce_side(size.height)}}) {
+    const Buffer copy = create_picture({.size = copy_size}, std::bind_front(scale_picture, photograph));
+    const Buffer mirrored =
+        create_picture({.size = copy_size}, std::bind_front(mirror_picture, view_picture(copy.view())));
+    const Box box = scale_box(face.face, size, copy_size);
+    for (const std::optional<FaceDescription>& description :
+         {describe_face(copy.view(), box),
+          describe_face(mirrored.view(),
+                        {copy_size.width - box.get_right(), box.top, box.width, box.height})}) {
+      if (description && description->outline.get_area() > 0) {
+        embeddings.push_back(description->embedding);
+      }
+    }
+  }
+  return embeddings.empty() ? face.embedding : compute_mean_direction(embeddings);
 }
 
 }  // namespace privacy_relay

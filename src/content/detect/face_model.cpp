@@ -13,7 +13,7 @@ namespace privacy_relay {
 namespace {
 
 // Further photographs help most where one alone would not match, so their limit exceeds the match distance.
-constexpr float kMaxEnrollmentDistanceRatio = 1.25F;
+constexpr float kMaxEnrollmentDistanceRatio = 1.22F;
 // For each further photograph. A mean with less noise is also closer to relatives.
 constexpr float kDistanceStep = 0.0125F;
 

@@ -82,7 +82,7 @@ bool add_faces_of_rotated_copies(Detector& detector, const PictureView& scene,
     const PictureSize copy_size = turn_count % 2 == 0 ? size : PictureSize{size.height, size.width};
     const Rotation rotation(size, copy_size, turn_count * std::numbers::pi / 2);
     const Buffer copy = create_picture(
-        {.size = copy_size}, std::bind_front(rotate_picture, view_picture(reduced.view()), rotation));
+        {.size = copy_size}, std::bind_front(turn_picture, view_picture(reduced.view()), turn_count));
     const std::optional<std::vector<Box>> boxes = detector.detect_faces(copy.view());
     if (!boxes) {
       return false;

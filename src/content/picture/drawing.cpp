@@ -1,5 +1,6 @@
 #include "content/picture/drawing.h"
 
+#include <libyuv/rotate.h>
 #include <libyuv/scale.h>
 
 #include <numeric>
@@ -77,6 +78,15 @@ void rotate_picture(const PictureView& source, const Rotation& rotation,
         plane.get_row(y)[x] = source.planes[index].get_row(source_y / step)[source_x / step];
       }
     }
+  }
+}
+
+void turn_picture(const PictureView& source, int turn_count, const MutablePictureView& destination) {
+  for (std::size_t index = 0; index < source.planes.size(); ++index) {
+    const auto& from = source.planes[index];
+    const auto& to = destination.planes[index];
+    libyuv::RotatePlane(from.data, from.stride, to.data, to.stride, from.width, from.height,
+                        static_cast<libyuv::RotationMode>(90 * turn_count));
   }
 }
 

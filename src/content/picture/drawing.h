@@ -53,6 +53,10 @@ class Rotation {
 void rotate_picture(const PictureView& source, const Rotation& rotation,
                     const MutablePictureView& destination);
 
+// Rotates `source` clockwise by `turn_count` (0 to 3) quarter turns. `destination` must have the resulting
+// size.
+void turn_picture(const PictureView& source, int turn_count, const MutablePictureView& destination);
+
 // Returns the largest even size with the aspect ratio of `size`, at most its width, and at most the area of a
 // 16:9 picture of height `max_height`. Each side is 2 to kMaxPictureSide.
 [[nodiscard]] PictureSize limit_picture_size(PictureSize size, int max_height);

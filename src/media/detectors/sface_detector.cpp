@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "content/detect/builtin_models.h"
+#include "media/detectors/onnx_graph.h"
+#include "media/detectors/sface_mean.h"
 #include "media/detectors/sface_model.h"
 #include "media/detectors/yunet.h"
 #include "media/inference/plugin_adapter.h"
@@ -74,11 +76,44 @@ dlib::point_transform_affine find_alignment(const Landmarks& landmarks) {
       dlib::find_similarity_transform(std::vector(landmarks.begin(), landmarks.end()), trained_positions));
 }
 
+// Raises the contrast of a dim or hazy face to that of a press photograph, as in the models' training data.
+void raise_contrast(ColorImage& image, const dlib::rectangle& face) {
+  constexpr double kDeviation = 55;
+  constexpr double kMaxGain = 6;
+  const dlib::rectangle visible = face.intersect(dlib::get_rect(image));
+  if (visible.area() < 2) {
+    return;
+  }
+  dlib::running_stats<double> brightness;
+  for (auto y = visible.top(); y <= visible.bottom(); ++y) {
+    for (const dlib::rgb_pixel& pixel : std::span(&image(y, visible.left()), visible.width())) {
+      brightness.add((pixel.red + pixel.green + pixel.blue) / 3.0);
+    }
+  }
+  const double gain = std::clamp(kDeviation / std::max(brightness.stddev(), 1.0), 1.0, kMaxGain);
+  // The mean moves to mid-gray as the gain grows, so a face with enough contrast is unchanged.
+  const double mean = 128 + (brightness.mean() - 128) / (gain * gain);
+  std::array<std::uint8_t, 256> levels{};
+  for (std::size_t level = 0; level < levels.size(); ++level) {
+    levels[level] = static_cast<std::uint8_t>(
+        std::clamp(std::round(mean + (static_cast<double>(level) - brightness.mean()) * gain), 0.0, 255.0));
+  }
+  for (dlib::rgb_pixel& pixel : image) {
+    pixel = {levels[pixel.red], levels[pixel.green], levels[pixel.blue]};
+  }
+}
+
+void normalize_values(std::span<float> values) {
+  const float norm = std::sqrt(std::inner_product(values.begin(), values.end(), values.begin(), 0.0F));
+  std::ranges::transform(values, values.begin(), [norm](float value) { return value / norm; });
+}
+
 class SfaceDetector {
  public:
   SfaceDetector(const std::filesystem::path& model_directory, PrivacyRelayModelInfo& info)
       : yunet_(model_directory),
-        network_(read_sface_model(model_directory), kSfaceInputSide, kSfaceInputSide) {
+        model_(share_model<read_sface_model>(model_directory)),
+        network_(*model_, kSfaceInputSide, kSfaceInputSide) {
     info = kSfaceModelInfo;
   }
 
@@ -87,7 +122,12 @@ class SfaceDetector {
   }
 
   PrivacyRelayBox compute_embedding(PrivacyRelayPicture picture, PrivacyRelayBox box, float* embedding) {
-    const FaceCrop crop = crop_face(picture, box);
+    FaceCrop crop = crop_face(picture, box);
+    const dlib::point_transform_affine map_to_crop = dlib::inv(crop.map_to_picture);
+    raise_contrast(
+        crop.image,
+        dlib::rectangle(dlib::point(map_to_crop(dlib::dpoint(box.left, box.top))),
+                        dlib::point(map_to_crop(dlib::dpoint(box.left + box.width, box.top + box.height)))));
     const Detection coarse = yunet_.detect_central_face(crop.image, crop.search_area);
     // Most scenes have a low-scoring false box, which would otherwise take as long as the creator's face.
     if (coarse.score < kMinRecognitionScore) {
@@ -106,20 +146,18 @@ class SfaceDetector {
 
  private:
   void run_network(const ColorImage& aligned_face, float* embedding) {
-    auto input = network_.get_tensor(0).get_values().begin();
-    for (const dlib::rgb_pixel& pixel : aligned_face) {
-      for (const std::uint8_t value : {pixel.red, pixel.green, pixel.blue}) {
-        *input++ = (static_cast<float>(value) - 127.5F) / 128;
-      }
-    }
-    network_.run();
-    const std::span<float> output = network_.get_last_tensor().get_values();
-    const float norm = std::sqrt(std::inner_product(output.begin(), output.end(), output.begin(), 0.0F));
-    std::ranges::transform(output, embedding, [norm](float value) { return value / norm; });
+    network_.run(view_bytes(aligned_face), kSfaceInputSide);
+    const std::span output(embedding, kSfaceMeanThousandths.size());
+    std::ranges::copy(network_.get_output_row(model_->get_last_tensor(), 0), output.begin());
+    normalize_values(output);
+    std::ranges::transform(output, kSfaceMeanThousandths, output.begin(),
+                           [](float value, float mean) { return value - mean / 1000; });
+    normalize_values(output);
   }
 
   Yunet yunet_;
-  Network network_;
+  std::shared_ptr<const PackedModel> model_;
+  StreamedNetwork network_;
 };
 
 }  // namespace

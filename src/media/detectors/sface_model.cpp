@@ -52,7 +52,7 @@ void fold_into_input(const Normalization& normalization, Layer& layer) {
 
 // The graph is a chain of convolutions, each with a batch normalization and a PReLU, and then a fully
 // connected layer between two batch normalizations.
-std::vector<Layer> read_sface_model(const std::filesystem::path& model_directory) {
+PackedModel read_sface_model(const std::filesystem::path& model_directory) {
   const onnx::GraphProto graph = read_graph(model_directory, kSfaceFile);
   std::vector<Layer> layers;
   Normalization feature_normalization;
@@ -74,7 +74,9 @@ std::vector<Layer> read_sface_model(const std::filesystem::path& model_directory
       fold_into_input(feature_normalization, layers.back());
     }
   }
-  return layers;
+  // The input is (value - 127.5) / 128. Activations reach about 10 for faces, and 53 for black and white
+  // noise.
+  return {layers, {.input_gain = 2, .input_offset = -255, .input_scale = 256, .max_activation = 64}};
 }
 
 }  // namespace privacy_relay

@@ -1,6 +1,9 @@
 #include "media/detectors/yunet.h"
 
+#include <cstring>
 #include <numbers>
+
+#include "media/detectors/onnx_graph.h"
 
 namespace privacy_relay {
 namespace {
@@ -8,7 +11,9 @@ namespace {
 // YuNet's usual threshold is 0.6 or more. Here a miss is a leak, and a false detection only covers some
 // scenery. Small faces have the lowest scores and the smallest covers, so the threshold rises with the
 // stride. journal/real-footage.md has the measurements of these constants.
-constexpr std::array<std::pair<int, double>, 3> kMinScoreByStride = {{{8, 0.1}, {16, 0.2}, {32, 0.3}}};
+constexpr std::array<double, kYunetStrides.size()> kMinScoreByStride = {0.1, 0.2, 0.3};
+// If a cell has a lower logit, its score is below all of those.
+constexpr float kMinLogit = -4.6F;
 // Narrower boxes with a low score are mostly texture, and would fill the list of faces in a crowd.
 constexpr double kMinLowScoreWidth = 12;
 // A box with a lower score that lies mostly inside a better one shows a part of that face.
@@ -37,7 +42,29 @@ std::vector<PrivacyRelayBox> select_boxes(std::vector<Detection> detections) {
   return boxes;
 }
 
+void append_detection(const YunetCell& cell, const dlib::dpoint& position, std::size_t stride_index,
+                      std::vector<Detection>& detections) {
+  const double stride = kYunetStrides[stride_index];
+  const double score = 1 / std::sqrt((1 + std::exp(-cell.class_logit)) * (1 + std::exp(-cell.object_logit)));
+  const double width = std::exp(cell.log_size[0]) * stride;
+  if (score < (width < kMinLowScoreWidth ? kMinScoreByStride.back() : kMinScoreByStride[stride_index])) {
+    return;
+  }
+  const auto get_point = [&](const std::array<float, 2>& offsets) {
+    return (position + dlib::dpoint(offsets[0], offsets[1])) * stride;
+  };
+  Detection& face = detections.emplace_back();
+  face.box = dlib::centered_drect(get_point(cell.center), width, std::exp(cell.log_size[1]) * stride);
+  face.score = score;
+  std::ranges::transform(cell.landmarks, face.landmarks.begin(), get_point);
+  const dlib::dpoint eye_line = face.landmarks[1] - face.landmarks[0];
+  face.roll = std::atan2(eye_line.y(), eye_line.x());
+}
+
 }  // namespace
+
+Yunet::Yunet(const std::filesystem::path& model_directory)
+    : model_(share_model<read_yunet_model>(model_directory)) {}
 
 // The model misses faces that fill the picture or are strongly tilted, so it also reads reduced, rotated
 // copies.
@@ -98,69 +125,36 @@ Detection Yunet::detect_central_face(const ColorImage& image, const dlib::chip_d
   return best;
 }
 
-Network& Yunet::get_network(const ColorImage& image) {
+StreamedNetwork& Yunet::get_network(const ColorImage& image) {
   const auto round_up = [](std::int64_t side) {
-    constexpr int kMaxStride = kMinScoreByStride.back().first;
+    constexpr int kMaxStride = kYunetStrides.back();
     return static_cast<int>(side + kMaxStride - 1) / kMaxStride * kMaxStride;
   };
   const std::pair size(round_up(image.nc()), round_up(image.nr()));
   if (networks_.size() == kMaxNetworkCount && !networks_.contains(size)) {
     networks_.clear();
   }
-  return networks_.try_emplace(size, model_.layers, size.first, size.second).first->second;
+  return networks_.try_emplace(size, model_->network, size.first, size.second).first->second;
 }
 
 std::vector<Detection> Yunet::run_model(const ColorImage& image) {
-  Network& network = get_network(image);
-  const Tensor& input = network.get_tensor(0);
-  std::ranges::fill(input.get_values(), 0.0F);
-  for (int y = 0; y < image.nr(); ++y) {
-    float* value = input.get_channels(0, y).data();
-    for (const dlib::rgb_pixel& pixel : std::span(&image(y, 0), image.nc())) {
-      *value++ = pixel.blue;
-      *value++ = pixel.green;
-      *value++ = pixel.red;
-    }
-  }
-  network.run();
+  StreamedNetwork& network = get_network(image);
+  network.run(view_bytes(image), static_cast<int>(image.nc()));
   std::vector<Detection> detections;
-  for (const auto& [stride, min_score] : kMinScoreByStride) {
-    append_detections(network, stride, min_score, detections);
-  }
-  return detections;
-}
-
-// Each cell of the output predicts one face, in units of `stride` pixels relative to that cell.
-void Yunet::append_detections(const Network& network, int stride, double min_score,
-                              std::vector<Detection>& detections) const {
-  const auto get_output = [&](const std::string& prefix) {
-    return network.get_tensor(model_.tensor_indices.at(prefix + std::to_string(stride)));
-  };
-  const Tensor classes = get_output("cls_");
-  const Tensor objects = get_output("obj_");
-  const Tensor boxes = get_output("bbox_");
-  const Tensor landmarks = get_output("kps_");
-  for (int y = 0; y < classes.height; ++y) {
-    for (int x = 0; x < classes.width; ++x) {
-      const double score = 1 / std::sqrt((1 + std::exp(-classes.get_channels(x, y)[0])) *
-                                         (1 + std::exp(-objects.get_channels(x, y)[0])));
-      const std::span<float> box = boxes.get_channels(x, y);
-      const double width = std::exp(box[2]) * static_cast<float>(stride);
-      if (score >= (width < kMinLowScoreWidth ? kMinScoreByStride.back().second : min_score)) {
-        const auto get_point = [&](std::span<float> offsets) {
-          return (dlib::dpoint(x, y) + dlib::dpoint(offsets[0], offsets[1])) * stride;
-        };
-        Detection& face = detections.emplace_back();
-        face.box = dlib::centered_drect(get_point(box), width, std::exp(box[3]) * static_cast<float>(stride));
-        face.score = score;
-        for (std::size_t index = 0; index < face.landmarks.size(); ++index) {
-          face.landmarks[index] = get_point(landmarks.get_channels(x, y).subspan(2 * index));
+  for (std::size_t index = 0; index < kYunetStrides.size(); ++index) {
+    const std::size_t tensor = model_->output_tensors[index];
+    for (int y = 0; y < network.get_height(tensor); ++y) {
+      const auto row = std::as_bytes(network.get_output_row(tensor, y));
+      for (std::size_t x = 0; x < row.size() / sizeof(YunetCell); ++x) {
+        YunetCell cell{};
+        std::memcpy(&cell, &row[x * sizeof(cell)], sizeof(cell));
+        if (std::min(cell.class_logit, cell.object_logit) > kMinLogit) {
+          append_detection(cell, {static_cast<double>(x), 1.0 * y}, index, detections);
         }
-        const dlib::dpoint eye_line = face.landmarks[1] - face.landmarks[0];
-        face.roll = std::atan2(eye_line.y(), eye_line.x());
       }
     }
   }
+  return detections;
 }
 
 }  // namespace privacy_relay

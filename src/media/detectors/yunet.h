@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "media/detectors/yunet_model.h"
 #include "media/inference/color_image.h"
 
@@ -21,7 +23,7 @@ struct Detection {
 // The face detector YuNet, which also finds small, tilted and profile faces.
 class Yunet {
  public:
-  explicit Yunet(const std::filesystem::path& model_directory) : model_(read_yunet_model(model_directory)) {}
+  explicit Yunet(const std::filesystem::path& model_directory);
 
   [[nodiscard]] std::vector<PrivacyRelayBox> detect_faces(PrivacyRelayPicture picture);
   // Returns the score, roll and landmarks, in `image`, of the face at the center of the square `area`, which
@@ -31,13 +33,11 @@ class Yunet {
   [[nodiscard]] Detection detect_central_face(const ColorImage& image, const dlib::chip_details& area);
 
  private:
-  [[nodiscard]] Network& get_network(const ColorImage& image);
+  [[nodiscard]] StreamedNetwork& get_network(const ColorImage& image);
   [[nodiscard]] std::vector<Detection> run_model(const ColorImage& image);
-  void append_detections(const Network& network, int stride, double min_score,
-                         std::vector<Detection>& detections) const;
 
-  YunetModel model_;
-  std::map<std::pair<int, int>, Network> networks_;  // By input width and height.
+  std::shared_ptr<const YunetModel> model_;
+  std::map<std::pair<int, int>, StreamedNetwork> networks_;  // By input width and height.
 };
 
 }  // namespace privacy_relay

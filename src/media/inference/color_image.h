@@ -2,11 +2,17 @@
 
 #include <dlib/image_transforms.h>
 
+#include <span>
+
 #include "content/detect/detector_plugin.h"
 
 namespace privacy_relay {
 
 using ColorImage = dlib::matrix<dlib::rgb_pixel>;
+
+[[nodiscard]] inline std::span<const std::uint8_t> view_bytes(const ColorImage& image) {
+  return {&image(0, 0).red, sizeof(dlib::rgb_pixel) * image.size()};
+}
 
 [[nodiscard]] ColorImage convert_to_rgb(PrivacyRelayPicture picture);
 // Requires that `image` has at least 2 x 2 pixels, and that `map_to_image` is finite.

@@ -34,9 +34,7 @@ Tensor compute_output_shape(const Layer& layer, const Tensor& first, const Tenso
             std::max(first.channel_count, last.channel_count)};
   }
   const auto scale_side = [&](int side) {
-    return layer.kind == Layer::Kind::kUpsample
-               ? 2 * side
-               : (side + 2 * layer.padding - layer.window) / layer.stride + 1;
+    return (side + 2 * layer.padding - layer.window) / layer.stride + 1;
   };
   return {scale_side(first.height), scale_side(first.width),
           layer.biases.empty() ? first.channel_count : static_cast<int>(layer.biases.size())};
@@ -160,18 +158,10 @@ void Network::add_step(const Layer& layer, const Tensor& output) {
   const dnnl::memory destination = wrap_tensor(output);
   if (layer.kind == Layer::Kind::kConvolution) {
     add_convolution(layer, source, destination);
-    if (!layer.negative_slopes.empty()) {
-      add_prelu(layer, destination);
-    }
   } else if (layer.kind == Layer::Kind::kAdd) {
     steps_.emplace_back(std::bind_front(inner_type_ == kFloat ? add_tensors<float> : add_tensors<Bfloat16>,
                                         tensors_[layer.inputs.front()], tensors_[layer.inputs.back()], output,
                                         layer.has_relu));
-  } else if (layer.kind == Layer::Kind::kUpsample) {
-    const dnnl::resampling_forward::desc operation(kInference, dnnl::algorithm::resampling_nearest,
-                                                   source.get_desc(), destination.get_desc());
-    add_primitive(dnnl::resampling_forward::primitive_desc(operation, create_attributes(), engine_),
-                  {{DNNL_ARG_SRC, source}, {DNNL_ARG_DST, destination}});
   } else {
     const dnnl::pooling_forward::desc operation(
         kInference,
@@ -192,19 +182,10 @@ dnnl::memory Network::copy_values(const dnnl::memory::desc& layout, const std::v
   return memory;
 }
 
-void Network::add_prelu(const Layer& layer, const dnnl::memory& values) {
-  const dnnl::memory slopes =
-      copy_values({{1, values.get_desc().dims()[1], 1, 1}, kFloat, Format::nhwc}, layer.negative_slopes);
-  add_primitive(dnnl::prelu_forward::primitive_desc({kInference, values.get_desc(), slopes.get_desc()},
-                                                    create_attributes(), engine_),
-                {{DNNL_ARG_SRC, values}, {DNNL_ARG_WEIGHTS, slopes}, {DNNL_ARG_DST, values}});
-}
-
 void Network::add_convolution(const Layer& layer, const dnnl::memory& input, const dnnl::memory& output) {
-  const dnnl::memory::dims shape = {layer.group_count, std::ssize(layer.biases) / layer.group_count,
-                                    input.get_desc().dims()[1] / layer.group_count, layer.window,
+  const dnnl::memory::dims shape = {std::ssize(layer.biases), input.get_desc().dims()[1], layer.window,
                                     layer.window};
-  dnnl::memory plain_weights = copy_values({shape, kFloat, Format::goihw}, layer.weights);
+  dnnl::memory plain_weights = copy_values({shape, kFloat, Format::oihw}, layer.weights);
   const dnnl::memory biases = copy_values({{std::ssize(layer.biases)}, kFloat, Format::x}, layer.biases);
   const dnnl::convolution_forward::primitive_desc descriptor(
       {kInference, dnnl::algorithm::convolution_direct, input.get_desc(),

@@ -5,24 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "media/inference/layer.h"
+
 namespace privacy_relay {
-
-// Tensor 0 is a network's RGB input, and tensor i + 1 is the output of layer i.
-struct Layer {
-  // kAdd pads the smaller input with zeros. kUpsample doubles the height and the width.
-  enum class Kind : std::uint8_t { kConvolution, kMaxPool, kAveragePool, kAdd, kUpsample };
-
-  Kind kind = Kind::kConvolution;
-  std::vector<std::size_t> inputs;
-  int window = 1;
-  int stride = 1;
-  int padding = 0;
-  bool has_relu = false;  // For kConvolution and kAdd.
-  int group_count = 1;
-  std::vector<float> weights;          // By output channel, input channel, row and column.
-  std::vector<float> biases;           // One for each output channel.
-  std::vector<float> negative_slopes;  // If not empty, a PReLU follows a kConvolution.
-};
 
 struct Tensor {
   int height = 0;
@@ -45,7 +30,8 @@ struct Tensor {
 // A convolutional network that oneDNN has compiled for one input size. It runs on the calling thread.
 class Network {
  public:
-  // Throws std::exception if the layers' shapes are inconsistent.
+  // Requires that no layer has groups, a PReLU or the kind kUpsample. Throws std::exception if their shapes
+  // are inconsistent.
   Network(const std::vector<Layer>& layers, int width, int height);
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
@@ -61,7 +47,6 @@ class Network {
   [[nodiscard]] dnnl::memory wrap_tensor(const Tensor& tensor) const;
   void add_step(const Layer& layer, const Tensor& output);
   void add_convolution(const Layer& layer, const dnnl::memory& input, const dnnl::memory& output);
-  void add_prelu(const Layer& layer, const dnnl::memory& values);
   [[nodiscard]] dnnl::memory copy_values(const dnnl::memory::desc& layout,
                                          const std::vector<float>& values) const;
   void add_primitive(const dnnl::primitive_desc_base& descriptor,
