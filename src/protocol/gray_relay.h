@@ -56,6 +56,8 @@ enum class RelayHealth : std::uint8_t {
 // Confirms that a relay stays gray. A single stall makes it gray for about 1.5 s, and costs no later frame.
 class GrayTimer {
  public:
+  static constexpr Duration kConfirmation = 2s;
+
   void record_period(Duration period, bool is_gray, bool is_recurring) {
     const Duration gain = is_recurring ? kConfirmation : period;
     duration_ = std::clamp(duration_ + (is_gray ? gain : -period), Duration{}, kConfirmation);
@@ -63,8 +65,6 @@ class GrayTimer {
   [[nodiscard]] bool is_confirmed() const { return duration_ == kConfirmation; }
 
  private:
-  static constexpr Duration kConfirmation = 2s;
-
   Duration duration_{};
 };
 

@@ -64,9 +64,6 @@ class RelayComparator:
     def is_current_relay_suspect(self) -> bool:
         return self._excess > 0
 
-    def has_recent_late_frame(self, now: float) -> bool:
-        return self._late_frame_time > now - 2
-
     def is_standby_better(self) -> bool:
         return self._excess >= self._required_excess
 

@@ -11,6 +11,7 @@ from .comparator import RelayComparator
 from .connection import Connection
 from .errors import ErrorCode, RelayError
 from .frames import FRAME_DEADLINE, read_dimensions
+from .hedge_backoff import BACKOFF
 from .hedger import Hedger, RetainedFrame
 from .probes import Prober
 from .publisher_link import PublisherLink
@@ -69,7 +70,8 @@ class Publisher:
         self._standby = StandbyConnection(cluster.tls_context, token, is_hedging,
                                           self._handle_standby_message)
         self._is_hedging = is_hedging
-        self._hedger = Hedger(self._unacknowledged, self._standby, self._uplink, *self._rates)
+        self._hedger = Hedger(self._unacknowledged, self._standby, self._uplink, *self._rates,
+                              lambda: self._link.is_answering())
         self._prober: Prober | None = None
         self._comparator = RelayComparator()
         self._leave_deadline = -math.inf  # Of a move from a slow relay without a leader.
@@ -200,6 +202,7 @@ class Publisher:
         address = messages.get_addresses(self._placement)[0]
         connection = Connection(self._cluster.tls_context, address, "relay", self._handle_message)
         self._link = PublisherLink(connection, self._clock, self._handle_message)
+        BACKOFF.add_publisher(self)
         try:
             self._open_stream()
             while not self._is_ended:
@@ -217,6 +220,7 @@ class Publisher:
                 await asyncio.wait([self._start_end_report()], timeout=self._end_deadline - self._clock.now)
             raise
         finally:
+            BACKOFF.remove_publisher(self)
             if self._report_task and self._is_ended:
                 self._report_task.cancel()
             if self._slow_relay_task:
@@ -277,8 +281,8 @@ class Publisher:
                 if self._uplink.latency > self._standby.round_trip + FRAME_DEADLINE:
                     self._comparator.record_late_frame(time.monotonic())
         elif isinstance(message, messages.Pong):
-            # The publisher may share a gray relay's host or link, so hedges must show that a move pays.
-            is_gray = message.is_gray and self._hedger.is_behind and self._hedger.is_last_won
+            # The publisher may share a gray relay's host or link, so frames must show that a move pays.
+            is_gray = message.is_gray and self._hedger.is_current_relay_losing(time.monotonic())
             self._comparator.record_pong(message.probe_number, time.monotonic(), False, not is_gray)
         elif isinstance(message, messages.PublishUpdate):
             self._adopt_placement(message.placement)
@@ -293,6 +297,7 @@ class Publisher:
         elif isinstance(message, messages.Pong):
             is_healthy = message.is_ready and not message.is_gray
             self._comparator.record_pong(message.probe_number, time.monotonic(), True, is_healthy)
+            self._adopt_placement(message.placement)
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
         if not placement or placement.generation <= self._placement.generation:
@@ -326,8 +331,7 @@ class Publisher:
             and self._hedger.is_covering(time.monotonic()))
         if is_served and not is_redirected and now >= self._leave_deadline:
             self._stop_probing()
-            self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now,
-                                              self._comparator.has_recent_late_frame(time.monotonic()))
+            self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
             if self._comparator.is_standby_better() and not self._is_ending:
                 self._comparator.record_report()
                 if not self._slow_relay_task or self._slow_relay_task.done():
@@ -359,7 +363,7 @@ class Publisher:
 
     def _probe_relays(self) -> None:
         now = time.monotonic()
-        if self._hedger.is_behind:
+        if self._hedger.has_late_frame(now):
             self._comparator.record_late_frame(now)
         has_standby = any(map(self._standby.has_stream, self._get_other_addresses()))
         if has_standby and self._uplink.bytes_per_second is None:

@@ -6,10 +6,11 @@ from collections.abc import Callable
 
 from .cluster import Token, resolve_token
 from .connection import Connection
-from .messages import HedgedFrame, HedgeResult, Ping, Pong
+from .messages import HEDGE_REFUSED, HedgedFrame, HedgeResult, Ping, Pong
 from .trust import TlsContext
 
 _PING_INTERVAL = 4
+_RETRY_DELAY = 0.25
 
 
 class StandbyConnection:
@@ -24,19 +25,20 @@ class StandbyConnection:
         self._address: str | None = None
         self._connection: Connection | None = None
         self._due_time = math.inf  # Of the next connection attempt or Ping.
+        self._retry_time = -math.inf  # The earliest for connect_early().
         self._awaits_pong = False
         self._pong = Pong()  # The last one on this connection.
         self._ping_time = 0.0
         self.round_trip = 0.0  # The shortest on this connection.
         self.unanswered_hedge_count = 0
-        self._hedge_progress_time = 0.0
+        self._hedge_progress_time: float | None = None
 
-    def maintain_connection(self, address: str | None, stream_id: int, now: float,
-                            needs_hedges: bool = False) -> None:
+    def maintain_connection(self, address: str | None, stream_id: int, now: float) -> None:
         if address != self._address:
             self.close()
             self._address, self._due_time = address, now + random.uniform(0.25, 2.25)
-            if address and (self._connects_at_once or (needs_hedges and self._is_hedging)):
+            self._retry_time, self._hedge_progress_time = now, None
+            if address and self._connects_at_once:
                 self._due_time, self._connects_at_once = now, False
         if self._connection and (self._connection.error or (self._awaits_pong and now >= self._due_time)):
             self._connection.close()
@@ -44,13 +46,18 @@ class StandbyConnection:
             self._pong, self.unanswered_hedge_count = Pong(), 0
         if not address or now < self._due_time:
             return
-        ping = (Ping(stream_id) if self._connection
+        ping = (Ping(stream_id) if self._pong.has_stream
                 else Ping(stream_id, resolve_token(self._token), self.stream_token, self._is_hedging))
         self._connection = self._connection or Connection(self._tls_context, address, "relay",
                                                           self._receive_message)
         self._connection.send_message(ping)
         self._ping_time = time.monotonic()
-        self._awaits_pong, self._due_time = True, now + _PING_INTERVAL
+        self._awaits_pong, self._due_time, self._retry_time = True, now + _PING_INTERVAL, now + _RETRY_DELAY
+
+    def connect_early(self) -> None:
+        """Let the next maintain_connection() connect or ping, because a hedge is due."""
+        if not (self._connection and self._awaits_pong):
+            self._due_time = min(self._due_time, self._retry_time)
 
     def has_stream(self, address: str) -> bool:
         return address == self._address and self._pong.has_stream
@@ -76,7 +83,7 @@ class StandbyConnection:
 
     def get_hedge_silence(self, monotonic_time: float) -> float:
         """Return for how long a hedge has been unanswered without any result."""
-        return monotonic_time - self._hedge_progress_time if self.unanswered_hedge_count else 0
+        return monotonic_time - (self._hedge_progress_time or monotonic_time)
 
     def take_connection(self, address: str | None = None) -> Connection | None:
         """The caller then owns the connection, which may be half open. `address` defaults to any."""
@@ -101,7 +108,9 @@ class StandbyConnection:
     def _receive_message(self, message: object) -> None:
         if isinstance(message, HedgeResult):
             self.unanswered_hedge_count = max(self.unanswered_hedge_count - 1, 0)
-            self._hedge_progress_time = time.monotonic()
+            self._hedge_progress_time = time.monotonic() if self.unanswered_hedge_count else None
+            if message.outcome == HEDGE_REFUSED and not self._awaits_pong:
+                self._due_time = -math.inf  # If the relay has been replaced, its Pong names the successor.
         elif isinstance(message, Pong):
             if self._awaits_pong and not message.probe_number:
                 delay = time.monotonic() - self._ping_time

@@ -277,7 +277,9 @@ class Subscriber:
         deadline = now + FRAME_DEADLINE - output.relay_delay
         if link is not self._current and not frame.is_black:
             if self._merger and self._is_accepted:
-                self._merger.add_hedged_frame(frame, deadline - FRAME_DEADLINE / 4)
+                # After a stall of the uplink, both relays emit their backlogs within a few milliseconds.
+                expiry_time = min(max(now + FRAME_DEADLINE / 10, deadline - FRAME_DEADLINE / 4), deadline)
+                self._merger.add_hedged_frame(frame, expiry_time)
         elif link is not self._current or not self._merger or frame.sequence != self._expected_sequence:
             raise RelayError(ErrorCode.MALFORMED, f"relay {link.address} sent sequence number "
                              f"{frame.sequence}, expected {self._expected_sequence}")

@@ -8,31 +8,34 @@ namespace {
 
 // Scheduling jitter that is not evidence of a late relay. A hedge also needs this much time to be useful.
 constexpr Duration kMinMargin = 15ms;
-// A hedge is lost unless the standby verifies it in time and first. Each win makes up for one loss.
-constexpr double kLossesPerSecond = 0.5;
-constexpr Duration kLossBurst = 16s;
-// Each loss that leaves the budget empty doubles the cost of the next.
-constexpr double kMaxLossCost = 8;
+// The last age at which a standby can be expected to verify a frame in time.
+constexpr Duration kLateAge = kFrameDeadline - 2 * kMinMargin;
+// Each hedge costs a token. One that is verified in time and first returns two, and one that is not verified
+// in time costs this many more.
+constexpr double kFailureCost = 3;
 
 }  // namespace
 
-Hedger::Hedger(Runtime& runtime, const ResendQueue& frames, StandbyConnection& standby,
-               double frames_per_second, double bytes_per_second, std::function<void()> on_behind)
+Hedger::Hedger(Runtime& runtime, const ResendQueue& frames, const PublisherLink& link,
+               StandbyConnection& standby, double frames_per_second, double bytes_per_second,
+               std::function<void()> on_behind)
     : runtime_(runtime),
       frames_(frames),
+      link_(link),
       standby_(standby),
       on_behind_(std::move(on_behind)),
       timer_(runtime.create_timer([this] { send_due_hedges(); })),
       max_unanswered_count_(1 + static_cast<std::size_t>(std::min(
                                     1e6, std::max(1.0, frames_per_second * to_seconds(kFrameDeadline))))),
       budget_(create_hedge_budget(frames_per_second, bytes_per_second, runtime.now())),
-      loss_budget_(kLossesPerSecond, 1, kLossBurst, runtime.now()) {}
+      backoff_(HedgeBackoff::acquire(runtime)) {}
 
 void Hedger::reset(Epoch epoch) {
   epoch_ = epoch;
   phase_ = Phase::kInactive;
   is_move_needed_ = false;
   unconfirmed_wins_ = {};
+  deadlines_.clear();
   timer_->cancel();
 }
 
@@ -45,13 +48,16 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
     return;
   }
   progress_time_ = arrival_time;
+  verified_time_ = header.provisional_sequence < end ? verified_time_ : arrival_time;
   if (header.provisional_sequence < end) {
     provisional_end_ = end;
+    phase_ = Phase::kBehind;
     next_sequence_ = std::max({next_sequence_, first_sequence, header.provisional_sequence});
-    while (next_sequence_ < end && advance_hedges(runtime_.now())) {
+    while (next_sequence_ < end && backoff_->has_spare_tokens(runtime_.now()) &&
+           advance_hedges(runtime_.now())) {
     }
   } else if (const Duration latency = arrival_time - frames_.get_record(first_sequence).publish_time;
-             was_active && (first_sequence >= won_end_ || latency < kFrameDeadline - 2 * kMinMargin)) {
+             was_active && (first_sequence >= won_end_ || latency < kLateAge)) {
     // A frame that needed its hedge says nothing about the usual latency, and one stall says little.
     const Duration sample = std::min(latency, get_hedge_delay() + kMinMargin);
     latency_deviation_ += (std::chrono::abs(sample - latency_) - latency_deviation_) / 4;
@@ -63,10 +69,10 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
         arrival_time - unconfirmed_wins_[0].second < kMaxAcknowledgmentDelay) {
       is_last_won_ = false;
       phase_ = Phase::kOnTime;
-      record_losses(1 + loss_cost_);
+      backoff_->add_tokens(-2);
     }
   }
-  if (end == frames_.get_next_sequence() ||
+  if (end == frames_.get_next_sequence() || !backoff_->has_spare_tokens(runtime_.now()) ||
       arrival_time < frames_.get_record(end).publish_time + get_hedge_delay()) {
     phase_ = Phase::kOnTime;
   }
@@ -74,51 +80,61 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
 
 void Hedger::record_result(const HedgeResultHeader& result, TimePoint arrival_time) {
   const bool is_pending = result.sequence >= frames_.get_first_sequence();
-  // On a saturated uplink a hedge can be first and still useless, which only this clock shows.
-  const bool is_first =
-      is_pending ? result.sequence < frames_.get_next_sequence() &&
-                       arrival_time <= frames_.get_record(result.sequence).publish_time + kFrameDeadline
-                 : result.sequence < provisional_end_;
-  is_last_won_ = result.outcome == HedgeOutcome::kVerified && is_first;
+  // On a saturated uplink a hedge can be verified and still late, which only this clock shows.
+  const auto deadline = deadlines_.extract(result.sequence);
+  const bool is_timely =
+      result.outcome == HedgeOutcome::kVerified && deadline && arrival_time <= deadline.mapped();
+  is_last_won_ = is_timely && (is_pending || result.sequence < provisional_end_);
   won_end_ = is_last_won_ ? result.sequence + 1 : won_end_;
-  record_losses(is_last_won_ ? -1 : loss_cost_);
+  if (is_last_won_) {
+    backoff_->add_tokens(2);
+  } else if (!is_timely && arrival_time - kFrameDeadline > failure_time_) {
+    failure_time_ = arrival_time;  // The failures of one stall of the standby count once.
+    backoff_->add_tokens(-kFailureCost);
+  }
   if (is_last_won_ && is_pending) {
     unconfirmed_wins_.push_back({result.sequence, arrival_time});
   }
   is_move_needed_ = result.outcome == HedgeOutcome::kRefused || result.plain_watch_count > 0;
 }
 
-void Hedger::record_losses(double count) {
-  loss_budget_.consume_tokens(count, 0);
-  loss_cost_ = loss_budget_.has_tokens(runtime_.now()) ? 1 : std::min(2 * loss_cost_, kMaxLossCost);
-}
-
 void Hedger::send_due_hedges() {
-  if (phase_ == Phase::kInactive) {
+  const TimePoint now = runtime_.now();
+  if (now - 3 * kMinMargin > std::exchange(due_time_, TimePoint::max())) {
+    backoff_->record_stall(now);
+  }
+  const SequenceNumber first_sequence = frames_.get_first_sequence();
+  if (phase_ == Phase::kInactive || first_sequence == frames_.get_next_sequence()) {
+    timer_->cancel();
     return;
   }
-  const TimePoint now = runtime_.now();
-  const SequenceNumber first_sequence = frames_.get_first_sequence();
-  next_sequence_ = std::max(next_sequence_, first_sequence);
-  while (next_sequence_ < frames_.get_next_sequence()) {
-    if (phase_ == Phase::kOnTime) {
-      // While acknowledgments keep arriving, the relay is working through a burst, or the uplink is.
-      const TimePoint due_time = std::max(frames_.get_record(next_sequence_).publish_time + get_hedge_delay(),
-                                          progress_time_ + 3 * kMinMargin);
-      if (now < due_time) {
-        timer_->arm_at(due_time);
-        return;
-      }
-      phase_ = next_sequence_ > first_sequence ? Phase::kBehind : phase_;
+  const TimePoint publish_time = frames_.get_record(first_sequence).publish_time;
+  if (phase_ == Phase::kOnTime) {
+    const Duration delay =
+        std::max(get_hedge_delay(), backoff_->has_spare_tokens(now) ? Duration{} : kLateAge);
+    // While acknowledgments keep arriving, the relay is working through a burst, or the uplink is.
+    const TimePoint due_time = std::max(publish_time + delay, progress_time_ + latency_ * 7 / 8);
+    if (now < due_time) {
+      timer_->arm_at(due_time);
+      due_time_ = due_time;
+      return;
     }
-    if (phase_ == Phase::kBehind) {
-      on_behind_();
-    }
-    if (!advance_hedges(now)) {
-      break;
-    }
+    phase_ = Phase::kBehind;
   }
-  timer_->cancel();
+  if (now - publish_time >= kLateAge) {
+    on_behind_();
+  }
+  if (!link_.is_responsive() && is_standby_silent(now)) {
+    return;  // The uplink may be down. Its backlog must not be overtaken, and a move resends the frames.
+  }
+  if (!standby_.accepts_hedges()) {
+    next_sequence_ = first_sequence;  // The next standby connection gets every frame that is still in time.
+    standby_.request_pong();
+    return;
+  }
+  next_sequence_ = std::max(next_sequence_, first_sequence);
+  while (next_sequence_ < frames_.get_next_sequence() && advance_hedges(now)) {
+  }
 }
 
 bool Hedger::advance_hedges(TimePoint now) {
@@ -127,10 +143,16 @@ bool Hedger::advance_hedges(TimePoint now) {
   // Without a transmission, the payload was withheld from the current relay too.
   if (record.transmission && !record.frame.empty() && age + kMinMargin < kFrameDeadline &&
       is_permitted(now)) {
-    if (standby_.get_unanswered_hedge_count() >= max_unanswered_count_) {
+    // The alternative for a silent relay is a move, which costs more than hedges that fail.
+    if (standby_.get_unanswered_hedge_count() >= max_unanswered_count_ ||
+        (link_.is_responsive() && !backoff_->has_tokens(now))) {
       return false;
     }
     budget_.consume_tokens(1, record.frame.size());
+    backoff_->add_tokens(-1);
+    // A lost connection leaves hedges without a result.
+    std::erase_if(deadlines_, [now](const auto& entry) { return entry.second < now; });
+    deadlines_[next_sequence_] = record.publish_time + kFrameDeadline;
     standby_.send_hedge({next_sequence_, to_wire_microseconds(age), epoch_}, record.frame);
   }
   next_sequence_ = next_sequence_ + 1;
@@ -143,13 +165,16 @@ Duration Hedger::get_hedge_delay() const {
 
 bool Hedger::is_permitted(TimePoint now) {
   return phase_ != Phase::kInactive && standby_.accepts_hedges() &&
-         !frames_.get_uplink().get_bytes_per_second() && budget_.has_tokens(now) &&
-         loss_budget_.has_tokens(now);
+         standby_.get_round_trip() + kMinMargin < kFrameDeadline &&
+         !frames_.get_uplink().get_bytes_per_second() && budget_.has_tokens(now);
 }
 
 bool Hedger::is_covering(TimePoint now) {
-  // If neither relay answers for long, the publisher's own network may have changed.
-  return is_permitted(now) && !is_move_needed_ && standby_.get_hedge_silence(now) < 2 * kFrameDeadline;
+  return is_permitted(now) && !is_move_needed_ && !is_standby_silent(now);
+}
+
+bool Hedger::is_standby_silent(TimePoint now) const {
+  return standby_.get_hedge_silence(now) >= 2 * kFrameDeadline;
 }
 
 }  // namespace privacy_relay

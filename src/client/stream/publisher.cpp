@@ -23,7 +23,7 @@ constexpr Duration kCongestionReportPeriod = 1s;
 }  // namespace
 
 // Events only record what happened. update_state(), which always runs from the timer, acts on it.
-class Publisher::Session : private PublisherLink::Delegate, private StandbyConnection::Delegate {
+class Publisher::Session : private PublisherLink::Delegate, private StreamMover::Delegate {
  public:
   Session(Runtime& runtime, ControllerSession& controllers, PublisherOptions options,
           PublisherHandler& handler)
@@ -37,15 +37,8 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
         timer_(runtime.create_timer([this] { update_state(); })),
         link_(runtime, frames_, *this),
         standby_(runtime, grant_, *this),
-        mover_(runtime, controllers, grant_, link_, standby_,
-               {[this](auto relay, auto connection) { open_stream(std::move(relay), std::move(connection)); },
-                [this] { schedule_update(); },
-                [this](const std::string& address, const std::string& cause) {
-                  if (!link_.is_responsive()) {
-                    handler_.on_relay_unreachable(address, cause);
-                  }
-                }}),
-        hedger_(runtime, frames_, standby_, options.frames_per_second, options.bytes_per_second,
+        mover_(runtime, controllers, grant_, link_, standby_, *this),
+        hedger_(runtime, frames_, link_, standby_, options.frames_per_second, options.bytes_per_second,
                 [this] { mover_.get_comparator().record_late_frame(runtime_.now()); }),
         end_(runtime, controllers, grant_, frames_, options.end_timeout, [this](bool is_confirmed) {
           schedule_update();
@@ -164,10 +157,12 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
     }
   }
 
-  void on_pong(const wire::Pong& pong, TimePoint arrival_time) override {
-    // The publisher may share a gray relay's host or link, so hedges must show that the standby does better.
-    mover_.get_comparator().record_current_pong(pong.probe_number(), arrival_time,
-                                                !pong.is_gray() || !hedger_.is_winning());
+  // A Pong counts from when it is read, so that a stall of this process makes both relays late.
+  void on_pong(const wire::Pong& pong, TimePoint /*arrival_time*/) override {
+    // The publisher may share a gray relay's host or link, so its frames must show that a move would pay.
+    mover_.get_comparator().record_current_pong(
+        pong.probe_number(), runtime_.now(),
+        !pong.is_gray() || !hedger_.is_current_relay_losing(runtime_.now()));
   }
 
   void on_answer() override {
@@ -188,9 +183,14 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
     }
   }
 
-  void on_standby_pong(const wire::Pong& pong, TimePoint arrival_time) override {
-    mover_.get_comparator().record_standby_pong(pong.probe_number(), arrival_time,
+  void on_standby_pong(const wire::Pong& pong) override {
+    mover_.get_comparator().record_standby_pong(pong.probe_number(), runtime_.now(),
                                                 pong.is_ready() && !pong.is_gray());
+    if (pong.has_placement()) {
+      adopt_newer_placement(grant_.placement, pong.placement());
+      schedule_update();
+    }
+    hedger_.send_due_hedges();
   }
 
   void on_hedge_result(const HedgeResultHeader& result, TimePoint arrival_time) override {
@@ -198,6 +198,18 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
     hedger_.send_due_hedges();
     if (!link_.is_responsive()) {
       schedule_update();
+    }
+  }
+
+  void on_standby_change() override {
+    if (mover_.is_searching() || mover_.is_leaving_slow_relay(runtime_.now())) {
+      schedule_update();
+    }
+  }
+
+  void on_unreachable(const std::string& address, const std::string& cause) override {
+    if (!link_.is_responsive()) {
+      handler_.on_relay_unreachable(address, cause);
     }
   }
 
@@ -231,6 +243,7 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
                                                               : link_.get_deadline(idle_period));
       if (!is_move_needed) {
         mover_.stay(!end_.is_ending());
+        hedger_.send_due_hedges();
       } else if (const std::optional<wire::Error> error = mover_.continue_move(now)) {
         handle_move_failure(*error, now);
       }
@@ -254,7 +267,8 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
   void handle_move_failure(const wire::Error& error, TimePoint now) {
     if (error.code() == wire::UNKNOWN_STREAM && phase_ == Phase::kAdmitted && !end_.is_ending()) {
       // No relay has ingested a frame, so a new grant can replace the expired one.
-      mover_.reset();
+      mover_.cancel_requests();
+      standby_.set_address({});
       link_.reset();
       request_admission(mover_.get_remaining_outage(now));
     } else if (error.has_end_sequence() && end_.confirms_end(error.end_sequence())) {
@@ -265,18 +279,13 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
   }
 
   // The second phase of a move, after which it cannot be abandoned.
-  void open_stream(wire::RelayEndpoint relay, std::unique_ptr<Connection> connection) {
-    if (link_.is_responsive() && !should_move(runtime_.now())) {
-      mover_.stay(false);  // The current relay answered in the same loop iteration.
-      return;
-    }
+  void on_selected(wire::RelayEndpoint relay, std::unique_ptr<Connection> connection) override {
     // A relay that is often late may not finish its frames in time.
     if (link_.is_responsive() && link_.get_redirect() == wire::REDIRECT_GRACEFUL &&
         !mover_.get_comparator().is_current_relay_suspect()) {
       link_.send_pending_frames();
       frames_.discard_frames();
     }
-    mover_.record_move();
     link_.open_epoch(std::move(relay), std::move(connection),
                      grant_.create_open_message(link_.get_next_epoch(), frames_.get_first_sequence()));
     hedger_.reset(link_.get_epoch());
@@ -290,7 +299,8 @@ class Publisher::Session : private PublisherLink::Delegate, private StandbyConne
     phase_ = Phase::kStopped;
     result_ = error;
     admission_request_.reset();
-    mover_.reset();
+    mover_.cancel_requests();
+    standby_.set_address({});
     link_.reset();
     hedger_.reset({});
     schedule_update();

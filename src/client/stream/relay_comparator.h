@@ -49,7 +49,6 @@ class RelayComparator {
   }
 
   [[nodiscard]] bool is_current_relay_suspect() const { return excess_ > Duration{}; }
-  [[nodiscard]] bool has_recent_late_frame(TimePoint now) const { return late_frame_time_ > now - 2s; }
   [[nodiscard]] bool is_standby_better() const { return excess_ >= required_excess_; }
   // Each report doubles the evidence that the next one needs.
   void record_report() {

@@ -122,7 +122,9 @@ bool StreamCursor::on_output(const OutputFrameHeader& header, const Message& mes
     merger_.add_ordered_frames(std::move(frame), header.frame_count, may_get_copy ? deadline : now);
   } else if (phase_ == Phase::kDelivering) {
     // Earlier frames are due sooner, and this one must still be in time after the wait for them.
-    merger_.add_hedged_frame(std::move(frame), deadline - kFrameDeadline / 4);
+    // After a stall of the publisher's uplink, both relays emit their backlogs within a few milliseconds.
+    merger_.add_hedged_frame(std::move(frame),
+                             std::clamp(now + kFrameDeadline / 10, deadline - kFrameDeadline / 4, deadline));
   }
   deliver_frames(now);
   return true;

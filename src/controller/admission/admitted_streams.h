@@ -39,6 +39,7 @@ struct AdmittedStream {
   bool is_withheld = false;  // Likewise, until its record has been read or written.
   bool was_opened = false;   // A relay has reported an epoch, also one of a publisher that has left.
   bool is_recorded = false;  // It is the open stream of its creator's record.
+  bool is_hedging = false;   // By the relay that has the publisher.
   // The RelayAllocation::index of each relay in a recent ResumeRequest.unusable_relays.
   std::vector<std::uint32_t> unusable_relay_indexes;
   Duration unusable_list_duration = 60s;  // It doubles with each expiry.

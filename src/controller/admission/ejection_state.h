@@ -29,7 +29,7 @@ class EjectionState {
   void eject() {
     is_ejected_ = true;
     healthy_duration_ = {};
-    backoff_ = std::clamp(3 * backoff_, kMinBackoff, kMaxBackoff);
+    backoff_ = std::clamp(3 * backoff_, GrayTimer::kConfirmation, kMaxBackoff);
   }
 
   [[nodiscard]] bool has_had_no_worker_since(TimePoint time) const { return worker_loss_time_ <= time; }
@@ -37,7 +37,6 @@ class EjectionState {
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }
 
  private:
-  static constexpr Duration kMinBackoff = 2s;
   static constexpr Duration kMaxBackoff = 64s;
 
   GrayTimer timer_;

@@ -137,13 +137,13 @@ void Leader::on_slow_tick() {
   if (is_rebuilt_ && pool_.is_capacity_known()) {
     reconciler_.expire_orphans();
   }
-  if ((is_rebuilt_ && pool_.update_percentiles()) || movement_.is_announcement_outdated()) {
+  if (is_rebuilt_) {
+    std::ignore = pool_.update_percentiles();
     announce_to_all();
   }
 }
 
 void Leader::announce_to_all() {
-  movement_.record_announcement_to_all();
   for (const auto& [address, node] : health_.get_membership().relays) {
     announce_to(node);
   }

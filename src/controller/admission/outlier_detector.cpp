@@ -9,9 +9,6 @@
 namespace privacy_relay::controller {
 namespace {
 
-// After an outage of all workers, the relays reconnect within this time of each other.
-constexpr Duration kReconnectionDuration = 2s;
-
 const wire::CanaryDelay& get_delay(const RelayAllocation* relay) {
   return relay->node->load.canary_delay();
 }
@@ -54,7 +51,8 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
     relay->ejection.record_workers(now, get_delay(relay).has_usable_worker());
   }
   if (std::ranges::none_of(relays, [](auto* relay) { return get_delay(relay).has_usable_worker(); })) {
-    reconnection_end_time_ = now + kReconnectionDuration;
+    // The relays reconnect at different times, so a difference between them needs the usual confirmation.
+    reconnection_end_time_ = now + GrayTimer::kConfirmation;
   }
   const bool is_reconnecting = now < reconnection_end_time_;
   // If the workers themselves have failed, no relay has a later result, however late it notices the failure.
@@ -76,8 +74,7 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
     }
   }
   for (RelayAllocation* relay : relays) {
-    // A zone's clients may share the hosts and the uplink of its relays, which a moved stream would cross
-    // twice. So the leader moves them out of the zone only if nearly all frames are lost.
+    // Otherwise the zone's new streams would go to other zones.
     const bool is_slow = is_gray(get_delay(relay), peer_delay_) &&
                          (healthy_zones.contains(relay->endpoint.zone()) || is_always_late(get_delay(relay)));
     record_judgment(*relay, period, is_slow && (!is_reconnecting || relay->ejection.is_ejected()),

@@ -364,6 +364,7 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, AdmittedStream& s
               (status.epoch() == stream.epoch && relay.index == stream.epoch_relay_index))) {
     stream.epoch = status.epoch();
     stream.epoch_relay_index = relay.index;
+    stream.is_hedging = status.is_hedging();
     if (&relay == stream.relays.standby) {
       // The previous primary has the face and the worker connections, so it is the best standby if it works.
       failover_counter_.Increment();

@@ -5,11 +5,9 @@
 namespace privacy_relay::controller {
 namespace {
 
-// The time for the new standby to load the face on its workers, and for the clients to connect to it. It also
-// keeps streams from a relay that fails again just after it has returned.
+// The time for a relay to load the face on its workers and for the clients to connect to it, and then for its
+// report to include their viewers. It also keeps streams from a relay that fails just after it has returned.
 constexpr Duration kWarmUpDuration = 1s;
-// From the request of a hand-over until the target's report includes the stream's viewers.
-constexpr Duration kViewerArrivalDuration = 1s;
 // Every move is a small risk to its stream, so moderate differences are left to new admissions.
 constexpr double kMaxTargetToSourceRatio = 0.7;
 constexpr double kMinUtilizationDifference = 0.05;
@@ -50,9 +48,8 @@ Rebalancer::Rebalancer(Runtime& runtime, AdmittedStreams& table, RelayAllocation
           metrics.add_counter("rebalanced_streams_total", "Streams asked to move to an idle relay.")) {}
 
 void Rebalancer::run_round() {
-  absl::erase_if(recent_hand_overs_, [this](const auto& entry) {
-    return runtime_.now() - entry.second.time > kViewerArrivalDuration;
-  });
+  absl::erase_if(recent_hand_overs_,
+                 [this](const auto& entry) { return runtime_.now() - entry.second.time > kWarmUpDuration; });
   // In this order, so that the moves whose hand-over is requested now still count as planned.
   start_moves();
   finish_moves();
@@ -98,7 +95,9 @@ void Rebalancer::evacuate_relay(const RelayAllocation& relay, LoadChanges& chang
   const auto get_utilization = [&changes](const RelayAllocation& target, const StreamLoad& added_load) {
     return target.get_utilization(target.primary_load + changes[target.index] + added_load);
   };
-  const bool keeps_zones = !relay.ejection.is_ejected() || !is_always_late(relay.node->load.canary_delay());
+  // A zone's clients may share the uplink of its relay, which a moved stream would cross twice. Only a
+  // hedging publisher can measure that, so the others are moved if nearly all of their frames are lost.
+  const bool is_useless = relay.ejection.is_ejected() && is_always_late(relay.node->load.canary_delay());
   std::size_t move_count = 0;
   for (auto id = relay.streams.rbegin(); id != relay.streams.rend() && move_count < kMaxMoveCount &&
                                          (relay.ejection.is_ejected() || get_utilization(relay, {}) > 1);
@@ -110,7 +109,8 @@ void Rebalancer::evacuate_relay(const RelayAllocation& relay, LoadChanges& chang
     }
     if (stream.epoch > stream.rebalanced_epoch) {
       if (standby == nullptr || !standby->is_available() || !standby->has_idle_time() ||
-          (keeps_zones && is_in_zone(stream, relay) && !is_in_zone(stream, *standby)) ||
+          ((stream.is_hedging || !is_useless) && is_in_zone(stream, relay) &&
+           !is_in_zone(stream, *standby)) ||
           get_utilization(*standby, stream.get_load()) > 1 || !try_hand_over(stream)) {
         continue;  // Moving an older stream instead frees as much.
       }

@@ -4,10 +4,6 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kRoundPeriod = 250ms;
-constexpr std::size_t kMaxUnusableRelayCount = 32;
-constexpr Duration kMaxUnusableListDuration = 1h;
-// Relays learn the peers' delay again once it has changed by this much.
-constexpr Duration kPeerDelayTolerance = 5ms;
 
 }  // namespace
 
@@ -43,10 +39,6 @@ void StreamMovement::fill_announcement(const RelayMember& node, wire::LeaderAnno
   announcement.set_is_ejected(allocations_.get_allocation(node.hello.endpoint()).ejection.is_ejected());
 }
 
-bool StreamMovement::is_announcement_outdated() const {
-  return std::chrono::abs(outliers_.get_peer_delay() - announced_peer_delay_) > kPeerDelayTolerance;
-}
-
 void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeRequest& request,
                                             RateLimiter& quota) {
   AdmittedStream* stream = table_.find_stream(id);
@@ -61,7 +53,7 @@ void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeReque
       continue;
     }
     is_primary_listed = is_primary_listed || &relay->second == stream->relays.primary;
-    if (std::ranges::count(indexes, relay->second.index) == 0 && indexes.size() < kMaxUnusableRelayCount) {
+    if (std::ranges::count(indexes, relay->second.index) == 0) {
       indexes.push_back(relay->second.index);
     }
   }
@@ -85,7 +77,7 @@ void StreamMovement::expire_unusable_lists() {
     const StreamId id = unusable_list_expiries_.extract(unusable_list_expiries_.begin()).value().second;
     if (AdmittedStream* stream = table_.find_stream(id)) {
       stream->unusable_relay_indexes.clear();
-      stream->unusable_list_duration = std::min(2 * stream->unusable_list_duration, kMaxUnusableListDuration);
+      stream->unusable_list_duration *= 2;
     }
   }
 }

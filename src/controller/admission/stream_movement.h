@@ -28,9 +28,6 @@ class StreamMovement {
   void record_unusable_relays(StreamId id, const wire::ResumeRequest& request, RateLimiter& quota);
 
   void fill_announcement(const RelayMember& node, wire::LeaderAnnouncement& announcement);
-  // True if all relays need a new announcement.
-  [[nodiscard]] bool is_announcement_outdated() const;
-  void record_announcement_to_all() { announced_peer_delay_ = outliers_.get_peer_delay(); }
   [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) {
     return outliers_.describe_ejection(relay);
   }
@@ -41,7 +38,6 @@ class StreamMovement {
   RelayAllocations& allocations_;
   Announce announce_;
   bool is_rebuilt_ = false;
-  Duration announced_peer_delay_{};
   std::set<std::pair<TimePoint, StreamId>> unusable_list_expiries_;
   Rebalancer rebalancer_;
   OutlierDetector outliers_;

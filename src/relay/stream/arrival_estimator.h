@@ -22,16 +22,22 @@ class PollTracker {
     const bool was_idle = std::exchange(idle_time_, idle_time) < idle_time;
     if (now - previous_tick_time <= kMinStall) {
       poll_time_ = now;
-    } else if (was_idle) {
-      poll_time_ = previous_tick_time;
+    } else {
+      poll_time_ = was_idle ? previous_tick_time : poll_time_;
+      resume_time_ = now;
     }
   }
 
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  // True while frames that arrived during a stall of this relay may be unfinished.
+  [[nodiscard]] bool has_backlog(TimePoint now) const {
+    return now - tick_time_ > kMinStall || now - kFrameDeadline < resume_time_;
+  }
 
  private:
   TimePoint poll_time_;
   TimePoint tick_time_;
+  TimePoint resume_time_ = TimePoint::min();
   Duration idle_time_{};
 };
 

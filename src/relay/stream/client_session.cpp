@@ -207,6 +207,11 @@ void ClientSession::answer_ping(const wire::Ping& ping) {
   pong.set_has_stream(stream != nullptr && stream->can_open());
   pong.set_is_gray(context_.stays_gray);
   pong.set_accepts_hedges(accepts_hedges_ && pong.has_stream());
+  if (accepts_hedges_ && stream != nullptr && standby_stream_ == StreamId{ping.stream_id()} &&
+      !pong.has_stream()) {
+    // The publisher's current relay may be stalled, and unable to announce the new standby.
+    *pong.mutable_placement() = stream->get_assignment().placement();
+  }
   // A publisher above its rates must not take the delay for a slow relay.
   pong.set_probe_number(has_been_throttled_ ? 0 : ping.probe_number());
   send_proto(*connection_, MessageType::kPong, pong);

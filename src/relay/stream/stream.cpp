@@ -162,6 +162,7 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
   publisher_ = &publisher;
   epoch_ = Epoch{open.epoch()};
   epoch_first_sequence_ = first_sequence;
+  is_hedging_ = open.is_hedging();
   audit_events_.record_open(epoch_, pipeline_.open_epoch(), context_.runtime.now());
   is_handing_over_ = false;
   wait_duration_ = {};
@@ -465,6 +466,7 @@ wire::StreamStatus Stream::get_status() const {
   status.set_state(get_state());
   status.set_is_abandoned(phase_ == Phase::kAbandoned && epoch_ != Epoch{});
   status.set_epoch(to_integer(epoch_));
+  status.set_is_hedging(is_hedging_);
   status.set_lacks_face(!has_face());
   return status;
 }

@@ -150,6 +150,7 @@ class Stream : private FramePipeline::Delegate {
   RateLimiter open_limiter_;
   Epoch epoch_{};
   SequenceNumber epoch_first_sequence_{};
+  bool is_hedging_ = false;  // By the last PublishOpen.
   bool is_handing_over_ = false;
   bool omits_payloads_ = false;
   Duration faceless_duration_{};     // With a publisher.

@@ -139,7 +139,7 @@ TEST_F(GrayRelayTest, HedgingStreamsLoseAlmostNothingIfTwoRelaysStall) {
   run_scenario();
   EXPECT_EQ(count_empty_relays(), 2);
   EXPECT_EQ(get_field("moved_streams"), 2 * kStreamsPerRelay);
-  EXPECT_LT(get_blank_seconds(), 0.2);  // Of the streams that have both of those relays.
+  EXPECT_LT(get_blank_seconds(), 0.1);  // Of the streams that have both of those relays.
 }
 
 TEST_F(GrayRelayTest, OccasionalStallsOfEveryRelayEjectNoneAndCostFewFrames) {
@@ -172,7 +172,12 @@ TEST_P(GrayLinkTest, RelayIsEjectedWithinTwoSecondsAndBlamesNoWorker) {
 TEST_P(GrayLinkTest, HedgingStreamsLoseLittle) {
   enable_hedging();
   run_with_gray_link(GetParam());
-  EXPECT_GE(get_field("moved_streams"), kStreamsPerRelay);  // More return with the relay.
+  EXPECT_LE(evacuation_times.at("relay-0"), 9s);
+  // A relay whose bandwidth is limited is healthy without its streams, and gets other streams when it
+  // returns.
+  if (GetParam().bytes_per_second == LinkConditions{}.bytes_per_second) {
+    EXPECT_EQ(get_field("moved_streams"), kStreamsPerRelay);
+  }
   EXPECT_LT(get_blank_seconds(), 0.5);
 }
 
@@ -385,15 +390,10 @@ TEST_F(GrayRelayTest, HedgesBackOffForClientsThatShareAStalledHostAndANearlyFull
       }
     });
     blank_seconds.push_back(get_blank_seconds());
-    EXPECT_LE(get_field("moved_streams"), kStreamsPerRelay / 4);
+    EXPECT_EQ(get_field("moved_streams"), 0) << "is_hedging " << is_hedging;
   }
   EXPECT_GT(blank_seconds[0], 0.5);
-  EXPECT_LT(blank_seconds[1], 1.25 * blank_seconds[0]);  // Without their backoff, hedges cost 46% more.
-  // An expected failure: it is skipped while the bug shows.
-  if (blank_seconds[1] > 1.02 * blank_seconds[0]) {
-    GTEST_SKIP() << "known issue: " << blank_seconds[1] << " s are blank, and " << blank_seconds[0]
-                 << " s without hedges";
-  }
+  EXPECT_LT(blank_seconds[1], 1.02 * blank_seconds[0]);
 }
 
 // An expected failure: it is skipped at the first seed that shows the bug.

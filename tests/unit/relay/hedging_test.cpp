@@ -133,11 +133,42 @@ TEST_P(HedgingTest, ForceBlackOnTheStandbyCoversHedgedFrames) {
 }
 
 TEST_P(HedgingTest, StandbyWithoutALeaseEmitsNoHedgedFrame) {
-  relays[1].backend.has_lease = false;
+  // Otherwise the leader assigns a standby that has one.
+  for (std::size_t index = 1; index < relays.size(); ++index) {
+    relays[index].backend.has_lease = false;
+  }
   stall_relay(0, 190ms);
   EXPECT_GT(finish_stream(), 0);
   EXPECT_EQ(count_hedges("verified"), 0);
   EXPECT_GT(count_hedges("refused"), 0);
+}
+
+TEST_P(HedgingTest, StandbyThatIsReplacedDuringAStallNamesItsSuccessor) {
+  relays[1].backend.has_lease = false;
+  stall_relay(0, 190ms);
+  EXPECT_EQ(finish_stream(), 0);
+  EXPECT_GT(relays[2].backend.submitted_count, 0);
+  EXPECT_THAT(publisher.moves, IsEmpty());
+}
+
+TEST_P(HedgingTest, StallAfterAStallOfBothRelaysCostsNoFrame) {
+  relays[1].runtime.pause();
+  stall_relay(0, 250ms);
+  relays[1].runtime.resume();
+  network.run_for(2s);
+  const std::size_t blank_count = subscriber.count_blank_frames(publisher);
+  ASSERT_GT(blank_count, 0);
+  stall_relay(0, 250ms);
+  EXPECT_EQ(finish_stream(), blank_count);
+  EXPECT_THAT(publisher.moves, IsEmpty());
+}
+
+TEST_P(HedgingTest, StandbyAcceptsHedgesDuringTheBacklogOfItsOwnStall) {
+  stall_relay(1, 100ms);
+  relays[1].backend.has_idle_capacity = false;
+  stall_relay(0, 130ms);
+  EXPECT_GT(count_hedges("verified"), 0);
+  EXPECT_EQ(count_hedges("refused"), 0);
 }
 
 TEST_P(HedgingTest, StandbyWithoutIdleCapacityRefusesAndTheStreamLeavesASilentRelayAtOnce) {
