@@ -45,6 +45,7 @@ void EgressRecorder::record_outcome(Duration due_time, std::optional<std::size_t
     return;
   }
   ++statistics_.blank_frames[*blank_cause];
+  statistics_.blank_due_times.push_back(due_time);
   ++blank_count_;
   ++blank_run_length_;
   statistics_.max_blank_run =

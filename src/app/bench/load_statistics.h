@@ -50,6 +50,7 @@ struct LoadStatistics {
   std::uint64_t published_frames = 0;
   std::uint64_t local_frames = 0;  // Published to a relay on the same host.
   std::array<std::uint64_t, kBlankCauseCount> blank_frames{};
+  std::vector<Duration> blank_due_times;
   Duration max_blank_run{};
   Histogram delay;
   LateFrameLegs late_frames;

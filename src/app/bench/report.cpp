@@ -62,6 +62,7 @@ std::map<std::string, double> compute_fields(const Scenario& scenario, const Par
   const double seconds = to_seconds(scenario.duration - scenario.warmup);
   fields["frames_per_second"] = frame_count / seconds;
   fields["blank_ppm"] = compute_ratio(fields["blank_frames"] * 1e6, frame_count);
+  fields["host_stall_blank_ppm"] = compute_ratio(fields["host_stall_blank_frames"] * 1e6, frame_count);
   fields["viewer_blank_ppm"] = compute_ratio(fields["viewers/blank_frames"] * 1e6, fields["viewers/frames"]);
   fields["local_client_fraction"] = compute_ratio(fields["local_frames"], frame_count);
   fields["dispatches_per_frame"] = compute_ratio(fields[kWorkerFramesSum], frame_count);
@@ -178,7 +179,8 @@ std::string format_summary(const Json& report) {
       {"wrong_frames", "duplicate_frames", "reordered_frames", "missing_frames"},
       {"stale_reference_frames", "lost_writes", "acknowledged_writes", "p99_write_ms"},
       {"admitted_streams", "refused_streams", "p99_admission_ms", "started_streams", "p99_start_ms"},
-      {"published_frames", "blank_ppm", "viewer_blank_ppm", "max_blank_run_ms", "blank_by_cause"},
+      {"published_frames", "blank_ppm", "host_stall_blank_ppm", "viewer_blank_ppm", "max_blank_run_ms",
+       "blank_by_cause"},
       {"moved_streams", "shed_streams", "kept_blank_frames", "shed_recovery_ms"},
       {"p50_delay_ms", "p99_delay_ms", "p999_delay_ms"},
       {"dispatches_per_frame", "canary_fraction", "worker_utilization", "reference_loads"},

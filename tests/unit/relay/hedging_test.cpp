@@ -9,6 +9,8 @@
 #include "relay/audit/sink.h"
 #include "support/recording_peer.h"
 #include "unit/relay/relay_cluster.h"
+// Last, because RelayHealth::kGray would shadow its kGray.
+#include "content/picture/drawing.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -62,6 +64,17 @@ class HedgingTest : public testing::TestWithParam<int> {
     request.set_first_sequence(0);
     send_proto(*link.connection, MessageType::kSubscribe, request);
     network.run_for(10ms);
+    return link;
+  }
+
+  // A second standby connection, as its publisher would open it.
+  RecordingConnection& connect_to_standby(RecordingPeer& source, const wire::Placement& placement) {
+    RecordingConnection& link = source.connect(relays[1].address, Role::kRelay);
+    wire::Ping ping;
+    ping.set_stream_id(placement.stream_id());
+    ping.set_token("token");
+    ping.set_sends_hedges(true);
+    send_proto(*link.connection, MessageType::kPing, ping);
     return link;
   }
 
@@ -206,12 +219,7 @@ TEST_P(HedgingTest, HedgesBackOffWhileThePoolIsSlow) {
 }
 
 TEST_P(HedgingTest, StandbyEnforcesTheBudget) {
-  RecordingConnection& link = peer.connect(relays[1].address, Role::kRelay);
-  wire::Ping ping;
-  ping.set_stream_id(publisher.publisher->get_placement().stream_id());
-  ping.set_token("token");
-  ping.set_sends_hedges(true);
-  send_proto(*link.connection, MessageType::kPing, ping);
+  RecordingConnection& link = connect_to_standby(peer, publisher.publisher->get_placement());
   for (std::uint64_t sequence = 100; sequence < 400; ++sequence) {
     network.run_for(kFramePeriod);
     send_header(*link.connection, MessageType::kHedgedFrame,
@@ -229,6 +237,47 @@ TEST_P(HedgingTest, HedgedFrameWithoutATokenIsMalformed) {
   ASSERT_EQ(count_messages(link, MessageType::kError), 1);
   EXPECT_EQ(parse_error(link.messages.back()).code(), wire::MALFORMED);
   EXPECT_EQ(relays[1].backend.submitted_count, 0);
+}
+
+TEST_P(HedgingTest, OnlyAGatewayMayHedgeAThumbnail) {
+  RecordingPeer gateway{network.add_node("gateway", Role::kGateway)};
+  for (RecordingPeer* source : {&peer, &gateway}) {
+    RecordingConnection& link = connect_to_standby(*source, publisher.publisher->get_placement());
+    send_header(*link.connection, MessageType::kHedgedFrame,
+                HedgedFrameHeader{SequenceNumber{100}, 0, Epoch{1}},
+                Buffer::copy_from(to_bytes("THM1 with embeddings")));
+    network.run_for(100ms);
+    EXPECT_EQ(count_all_hedges(), source == &gateway ? 1 : 0);
+    ASSERT_EQ(link.messages.back().type,
+              source == &gateway ? MessageType::kHedgeResult : MessageType::kError);
+    if (source == &peer) {
+      EXPECT_EQ(parse_error(link.messages.back()).code(), wire::UNAUTHORIZED);
+    }
+  }
+}
+
+TEST_P(HedgingTest, HedgedPictureReachesNoWatchUnlessItIsVerified) {
+  cluster.options.verifier = VerifierKind::kRegions;
+  cluster.start_relay(relays[1]);
+  wire::AdmitRequest request;
+  request.set_creator_id(2);
+  request.set_frames_per_second(30);
+  request.set_bytes_per_second(1e7);
+  network.run_for(1s);
+  const wire::Placement placement = cluster.leader.admit_stream(request);
+  ASSERT_EQ(placement.standby().address(), relays[1].address);
+  network.run_for(100ms);
+  const TestSubscriber viewer{cluster, {CreatorId{2}, SequenceNumber{}, placement}};
+  RecordingConnection& link = connect_to_standby(peer, placement);
+  network.run_for(100ms);
+  // The fake workers cannot process a picture.
+  const Buffer picture =
+      create_picture({.size = {320, 180}}, [](const MutablePictureView& view) { fill_picture(view, kGray); });
+  send_header(*link.connection, MessageType::kHedgedFrame, HedgedFrameHeader{{}, 0, Epoch{1}}, picture);
+  network.run_for(1s);
+  EXPECT_EQ(relays[1].backend.submitted_count, 1);
+  EXPECT_EQ(count_hedges("black"), 1);
+  EXPECT_THAT(viewer.frames, IsEmpty());
 }
 
 TEST_P(HedgingTest, AuditLogHasARecordOfEachHedgedFrame) {

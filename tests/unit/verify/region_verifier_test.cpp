@@ -5,9 +5,14 @@
 #include "app/conformance/detector_checks.h"
 #include "content/detect/compressed_payload.h"
 #include "content/detect/portraits.h"
-#include "content/picture/drawing.h"
 #include "content/thumbnail/thumbnail.h"
+#include "protocol/codec.h"
+#include "relay/stream/egress.h"
+#include "support/recording_peer.h"
+#include "support/simulated_network.h"
 #include "worker/region_processor.h"
+// Last, because RelayHealth::kGray would shadow its kGray.
+#include "content/picture/drawing.h"
 
 namespace privacy_relay::verify {
 namespace {
@@ -219,6 +224,34 @@ TEST_F(ThumbnailVerifierTest, SceneNeedsThePolicyOfBothStreamAndClusterAndACanar
   EXPECT_FALSE(complete_thumbnail().regions.mask.shows_scene);
 }
 
+TEST_F(ThumbnailVerifierTest, OnlyAGatewayGetsTheMaskOfAnOrderedOrHedgedThumbnail) {
+  prepare_thumbnail();
+  const VerifiedFrame mask = submit_results(find_correct_regions(), find_correct_regions()).value();
+  const SequenceNumber sequence = mask.get_binding().sequence;
+  for (const Role role : {Role::kGateway, Role::kClient}) {
+    for (const bool is_hedged : {false, true}) {
+      SimulatedNetwork network;
+      RecordingPeer receiver(network.add_node("receiver", role));
+      receiver.listen("receiver:1");
+      RecordingPeer sender(network.add_node("sender", Role::kRelay));
+      relay::RelayMetrics metrics{Metrics()};
+      relay::Egress egress(metrics, *sender.connect("receiver:1", role).connection);
+      network.run_for(100ms);
+      relay::OutputWindow window;
+      ASSERT_TRUE(window.append_slot({.sequence = sequence, .output = mask, .is_hedged = is_hedged}));
+      ASSERT_NE(window.emit_head_slot({}), nullptr);
+      relay::EgressCursor cursor{.stream = StreamId{3}};
+      (is_hedged ? cursor.next_hedged_sequence : cursor.next_sequence) = sequence;
+      egress.send_frames(cursor, window);
+      network.run_for(100ms);
+      EXPECT_EQ(std::ranges::count(receiver.get_connections().at(0).messages, MessageType::kOutputFrame,
+                                   &Message::type),
+                role == Role::kGateway ? 1 : 0)
+          << "is_hedged " << is_hedged;
+    }
+  }
+}
+
 TEST_F(ThumbnailVerifierTest, TruncatedThumbnailsAndPayloadsAreInvalid) {
   prepare_thumbnail();
   for (std::size_t size = 0; size <= input.size() - compressed_payload.size(); ++size) {
@@ -341,6 +374,24 @@ TEST_F(RegionVerifierTest, SceneIsObscuredForTenFramesAfterOneThatFailedOrWasOnA
       EXPECT_THAT(complete_frame(omit_stranger(), omit_stranger()),
                   ElementsAre(skipped_count == 0 || index == 11, index == 11, index == 11))
           << index;
+    }
+  }
+}
+
+TEST_F(RegionVerifierTest, StandbyShowsNothingOfTheHedgedPicturesOfShortStalls) {
+  use_policy(MaskingPolicy::kStrangers);
+  ASSERT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, false, true));
+  // The stranger may have been found in the pictures that only the other relay has seen.
+  for (const int unseen_count : {100, 1, 5}) {
+    verification = {};
+    frame_count += unseen_count;
+    prepare_frame();
+    std::optional<VerifiedFrame> frame = submit_results(omit_stranger(), omit_stranger());
+    for (int index = 0; index < 7; ++index) {
+      EXPECT_THAT(emit_frame(frame ? *frame : verifier->release_frame(verification, {}, true).value()),
+                  ElementsAre(false, false, false))
+          << "picture " << index << " after " << unseen_count << " unseen ones";
+      frame = submit_results(omit_stranger(), omit_stranger());
     }
   }
 }

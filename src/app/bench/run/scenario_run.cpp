@@ -12,6 +12,7 @@
 #include "app/bench/run/host_monitor.h"
 #include "app/bench/run/load_thread.h"
 #include "app/bench/run/node_monitor.h"
+#include "app/bench/run/stall_monitor.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -145,6 +146,7 @@ class ScenarioRun {
   void run_load() {
     start_load_threads();
     schedule_host_samples(context_);
+    StallMonitor stalls(context_.get_elapsed_time());
     const NodeMonitor nodes(context_);
     const EventRunner events(context_, coordinator_, load_threads_);
     std::optional<EventScheduler> scheduler;
@@ -161,7 +163,10 @@ class ScenarioRun {
       scheduler->check_all_selected();
     }
     for (LoadThread& thread : load_threads_) {
-      context_.report.add_load_statistics(thread.take_statistics());
+      const LoadStatistics statistics = thread.take_statistics();
+      context_.report.add_load_statistics(statistics);
+      context_.report.sums["host_stall_blank_frames"] +=
+          static_cast<double>(count_frames_in_stalls(statistics.blank_due_times, stalls.list_stalls()));
     }
     context_.report.record_maximum(get_host_field_prefix(options_) + "blank_frames",
                                    context_.report.sums["blank_frames"]);
