@@ -52,34 +52,34 @@ class Controller::Implementation {
                    }),
         placements_(health_.get_membership(), [this](CreatorId creator) { locator_.handle_change(creator); }),
         locator_(runtime, election_, leader_, records_, stream_ends_, placements_),
-        placement_service_(runtime, election_, leader_, registry_, records_, stream_ends_, locator_,
-                           authorizer, get_frame_format(config.verifier), options.ticket_key, metrics),
-        context_{
-            runtime,
-            health_,
-            election_,
-            leader_,
-            placement_service_,
-            forwarder_,
-            stream_ends_,
-            placements_,
-            registry_,
-            [this](Session& session) {
-              const std::uint64_t id = session.get_id();
-              worker_sessions_.erase(id);
-              sessions_.erase(id);
-            },
-            metrics.add_counter("controller_rejected_messages_total", "Malformed or unexpected messages."),
-            metrics.add_counter("controller_send_overflows_total", "Peers disconnected for not reading."),
-            options.on_stream_reports},
-        listener_(runtime.listen(
-            options.listen_address.empty() ? config.controllers.at(options.index).address
-                                           : options.listen_address,
-            [this](std::unique_ptr<Connection> connection) {
-              const std::uint64_t id = next_session_id_++;
-              auto& sessions = connection->get_peer_role() == Role::kWorker ? worker_sessions_ : sessions_;
-              sessions[id] = std::make_shared<Session>(context_, id, std::move(connection));
-            })),
+        counters_(metrics),
+        placement_service_(election_, leader_, registry_, records_, stream_ends_, locator_, counters_,
+                           get_frame_format(config.verifier), options.ticket_key),
+        queue_({runtime, election_, leader_, placement_service_, forwarder_, counters_}, metrics),
+        request_authorizer_(authorizer, options.ticket_key, counters_),
+        frontend_({runtime, request_authorizer_,
+                   [this](ClientRequest request) { queue_.add_request(std::move(request)); },
+                   [](const ClientFrontend::Task& task) { task(); }},
+                  metrics),
+        context_{runtime,
+                 health_,
+                 election_,
+                 leader_,
+                 request_authorizer_,
+                 queue_,
+                 frontend_,
+                 stream_ends_,
+                 placements_,
+                 registry_,
+                 [this](Session& session) { sessions_.erase(session.get_id()); },
+                 add_rejected_message_counter(metrics),
+                 add_send_overflow_counter(metrics),
+                 options.on_stream_reports},
+        listener_(options.is_listening ? runtime.listen(config.controllers.at(options.index).address,
+                                                        [this](std::unique_ptr<Connection> connection) {
+                                                          add_connection(std::move(connection));
+                                                        })
+                                       : nullptr),
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
     registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
@@ -149,10 +149,16 @@ class Controller::Implementation {
                 [this] { return leader_->get_pool().get_installed_frames_per_second(); }};
   }
 
-  void run_housekeeping() {
-    for (const auto& [id, session] : sessions_) {
-      session->run_housekeeping();
+  void add_connection(std::unique_ptr<Connection> connection) {
+    if (is_node_role(connection->get_peer_role())) {
+      const std::uint64_t id = next_session_id_++;
+      sessions_[id] = std::make_shared<Session>(context_, id, std::move(connection));
+    } else {
+      frontend_.add_connection(std::move(connection));
     }
+  }
+
+  void run_housekeeping() {
     capacity_.update(runtime_.now(), health_.get_membership());
     if (leader_ && !election_.is_sole_leader()) {
       leader_->announce_to_all();
@@ -166,7 +172,6 @@ class Controller::Implementation {
   double dispatches_per_frame_;
   // Declared before the registry, which refers to their connections until it is destroyed.
   std::map<std::uint64_t, std::shared_ptr<Session>> sessions_;
-  std::map<std::uint64_t, std::shared_ptr<Session>> worker_sessions_;  // They need no housekeeping.
   std::uint64_t next_session_id_ = 0;
   registry::RegistryOptions registry_options_;
   registry::Registry registry_;
@@ -181,7 +186,11 @@ class Controller::Implementation {
   RequestForwarder forwarder_;
   PlacementDirectory placements_;
   StreamLocator locator_;
+  RequestCounters counters_;
   PlacementService placement_service_;
+  AdmissionQueue queue_;
+  RequestAuthorizer request_authorizer_;
+  ClientFrontend frontend_;
   SessionContext context_;
   std::unique_ptr<Listener> listener_;
   PeriodicTimer housekeeping_timer_;
@@ -193,6 +202,18 @@ Controller::Controller(Runtime& runtime, store::Store& store, const Authorizer& 
           std::make_unique<Implementation>(runtime, store, authorizer, config, options, metrics)) {}
 
 Controller::~Controller() = default;
+
+void Controller::add_connection(std::unique_ptr<Connection> connection) {
+  implementation_->add_connection(std::move(connection));
+}
+
+void Controller::submit_request(ClientRequest request) {
+  implementation_->queue_.add_request(std::move(request));
+}
+
+RequestAuthorizer& Controller::get_request_authorizer() {
+  return implementation_->request_authorizer_;
+}
 
 ControllerStatus Controller::get_status() const {
   return implementation_->get_status();

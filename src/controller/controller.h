@@ -21,14 +21,21 @@ class Registry;
 
 namespace privacy_relay::controller {
 
+struct ClientRequest;
 class Overrides;
+class RequestAuthorizer;
 class StreamRecords;
 
+// Whether a peer with this role has its connection on the controller's own thread.
+[[nodiscard]] constexpr bool is_node_role(Role role) {
+  return role == Role::kRelay || role == Role::kWorker || role == Role::kController;
+}
+
 struct ControllerOptions {
-  std::size_t index = 0;       // Into Config::controllers.
-  std::string listen_address;  // Empty selects the configured address.
-  std::string ticket_key;      // Equal on all controllers.
-  std::string face_key;        // Equal on all controllers; passed to the Registry.
+  std::size_t index = 0;     // Into Config::controllers.
+  bool is_listening = true;  // On its configured address. Otherwise FrontendThreads accept for it.
+  std::string ticket_key;    // Equal on all controllers.
+  std::string face_key;      // Equal on all controllers; passed to the Registry.
   // The highest term that an earlier process saw. A store that was rolled back has a lower one.
   std::uint64_t recorded_term = 0;
   std::function<void(std::uint64_t term)> on_elected = [](std::uint64_t) {};
@@ -41,11 +48,16 @@ struct ControllerOptions {
 
 class Controller {
  public:
-  // Starts listening. `runtime`, `store` and `authorizer` must outlive the controller, and `store` must
+  // `runtime`, `store` and `authorizer` must outlive the controller, and `store` must
   // not invoke a callback after the controller is destroyed.
   Controller(Runtime& runtime, store::Store& store, const Authorizer& authorizer, const Config& config,
              const ControllerOptions& options, const Metrics& metrics);
   ~Controller();
+
+  // For FrontendThreads.
+  void add_connection(std::unique_ptr<Connection> connection);
+  void submit_request(ClientRequest request);
+  [[nodiscard]] RequestAuthorizer& get_request_authorizer();
 
   [[nodiscard]] ControllerStatus get_status() const;
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;

@@ -55,6 +55,9 @@ class Election {
   // follower may be cut off from the store too, or be about to take over.
   [[nodiscard]] bool is_sole_leader() const;
 
+  // On a follower: when it last saw that the leader's key had changed.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
+
   // True if the leader had no relay at its last renewal. is_sole_leader() does not count such a renewal.
   [[nodiscard]] bool is_leader_without_relay() const { return record_.has_no_relay(); }
 

@@ -6,12 +6,7 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr std::size_t kMaxNodeQueuedBytes = std::size_t{32} << 20U;
-constexpr std::size_t kMaxClientQueuedBytes = std::size_t{4} << 20U;
-// A client that does not read its responses, or whose requests are refused this often, is not read.
-constexpr std::size_t kMaxResponseQueueBytes = std::size_t{64} << 10U;
-constexpr double kRefusalsPerSecond = 50;
-constexpr Duration kRefusalBurst = 5s;
-constexpr Duration kClientIdleTimeout = 60s;
+constexpr std::size_t kMaxWorkerQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxNameBytes = 255;
 // A hello is copied into directory entries or placements, with its unknown fields.
 constexpr std::size_t kMaxHelloBytes = 2048;
@@ -23,17 +18,13 @@ bool is_valid_name(const std::string& name) {
 }  // namespace
 
 Session::Session(const SessionContext& context, std::uint64_t id, std::unique_ptr<Connection> connection)
-    : context_(context),
-      id_(id),
-      connection_(std::move(connection)),
-      last_message_at_(context.runtime.now()),
-      refusal_limiter_(kRefusalsPerSecond, 1, kRefusalBurst, last_message_at_) {
+    : context_(context), id_(id), connection_(std::move(connection)) {
   connection_->set_handler(*this);
 }
 
 void Session::send(MessageType type, const Buffer& body) {
   if (!close_timer_ &&
-      !close_if_overflowing(relay_ != nullptr ? kMaxNodeQueuedBytes : kMaxClientQueuedBytes)) {
+      !close_if_overflowing(relay_ != nullptr ? kMaxNodeQueuedBytes : kMaxWorkerQueuedBytes)) {
     connection_->send(type, {}, body);
   }
 }
@@ -54,22 +45,6 @@ void Session::close(const std::string& reason) {
   }
 }
 
-bool Session::may_read_requests() {
-  return refusal_limiter_.has_tokens(context_.runtime.now()) &&
-         connection_->get_queued_bytes() <= kMaxResponseQueueBytes;
-}
-
-void Session::run_housekeeping() {
-  if (is_throttled_ && may_read_requests()) {
-    is_throttled_ = false;
-    connection_->set_reading_enabled(true);
-  }
-  if (connection_->get_peer_role() == Role::kClient &&
-      context_.runtime.now() - last_message_at_ > kClientIdleTimeout) {
-    close("idle");
-  }
-}
-
 void Session::on_message(Connection& connection, const Message& message) {
   if (close_timer_) {
     return;
@@ -78,7 +53,14 @@ void Session::on_message(Connection& connection, const Message& message) {
     context_.rejected_message_counter.Increment();
     return;
   }
-  last_message_at_ = context_.runtime.now();
+  // A controller's status page subscribes to streams like a client.
+  if (!std::exchange(has_received_message_, true) && connection.get_peer_role() == Role::kController &&
+      get_message_group(message.type) == MessageGroup::kAdmission &&
+      message.type != MessageType::kForwardedRequest) {
+    context_.frontend.add_connection(std::move(connection_), message);
+    context_.destroy_session(*this);
+    return;
+  }
   // Registry messages and forwarded requests are answered without send().
   if (close_if_overflowing(kMaxNodeQueuedBytes)) {
     return;
@@ -94,7 +76,7 @@ void Session::on_message(Connection& connection, const Message& message) {
   const Role role = connection.get_peer_role();
   const bool is_valid = role == Role::kRelay    ? handle_relay_message(message)
                         : role == Role::kWorker ? handle_worker_message(message)
-                                                : handle_client_message(message);
+                                                : handle_forwarded_request(message);
   if (!is_valid) {
     context_.rejected_message_counter.Increment();
     send_malformed_error(connection, message);
@@ -185,29 +167,10 @@ void Session::record_ends(const wire::StreamEnds& ends) {
   }
 }
 
-// A controller's status page subscribes to streams like a client.
-bool Session::handle_client_message(const Message& message) {
-  if (message.type == MessageType::kForwardedRequest) {
-    return connection_->get_peer_role() == Role::kController && handle_forwarded_request(message);
-  }
-  const auto respond = [weak_session = weak_from_this()](const wire::PlacementResponse& response) {
-    if (const std::shared_ptr<Session> session = weak_session.lock()) {
-      session->send_proto(MessageType::kPlacementResponse, response);
-    }
-  };
-  return route_placement_request(
-      message, [&forwarder = context_.forwarder, message, respond](const wire::PlacementResponse& response) {
-        if (response.error().code() == wire::NOT_LEADER) {
-          forwarder.forward_request(message, response, respond);
-        } else {
-          respond(response);
-        }
-      });
-}
-
 bool Session::handle_forwarded_request(const Message& message) {
   const auto header = parse_header<ForwardHeader>(message);
-  if (!header) {
+  if (message.type != MessageType::kForwardedRequest || !header ||
+      header->credential > Credential::kStreamToken) {
     return false;
   }
   context_.election.observe_follower();
@@ -226,34 +189,20 @@ bool Session::handle_forwarded_request(const Message& message) {
     respond({});
     return true;
   }
-  return route_placement_request(
-      {header->type, message.body.slice(sizeof(ForwardHeader)), header->leader_time}, respond);
-}
-
-bool Session::route_placement_request(const Message& message, const PlacementService::Respond& respond) {
-  switch (message.type) {
-    case MessageType::kAdmitRequest:
-      return handle_placement_request<wire::AdmitRequest>(message, respond);
-    case MessageType::kResumeRequest:
-      return handle_placement_request<wire::ResumeRequest>(message, respond);
-    case MessageType::kLocateRequest:
-      return handle_placement_request<wire::LocateRequest>(message, respond);
-    default:
-      return false;
+  std::optional<ClientRequest> request =
+      parse_client_request({header->type, message.body.slice(sizeof(ForwardHeader)),
+                            header->leader_time - header->queue_ticks * kQueueTick});
+  if (!request) {
+    return false;
   }
-}
-
-template <typename Request>
-bool Session::handle_placement_request(const Message& message, const PlacementService::Respond& respond) {
-  return handle_proto<Request>(message, [&](const Request& request) {
-    const bool is_paid = context_.placement_service.handle_request(request, message.arrival_time, respond);
-    // A follower's connection carries the requests of many clients, and it has limited each of them.
-    refusal_limiter_.consume_tokens(is_paid || connection_->get_peer_role() == Role::kController ? 0 : 1, 0);
-    if (!may_read_requests()) {
-      is_throttled_ = true;
-      connection_->set_reading_enabled(false);
-    }
-  });
+  request->credential = header->credential;
+  request->respond = respond;
+  if (const auto refusal = context_.authorizer.authorize_request(*request, context_.runtime.now())) {
+    respond(*refusal);
+  } else {
+    context_.queue.add_request(std::move(*request));
+  }
+  return true;
 }
 
 bool Session::register_relay(const wire::RelayHello& hello) {

@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "controller/admission/placement_service.h"
-#include "controller/admission/request_forwarder.h"
+#include "controller/admission/admission_queue.h"
 #include "controller/controller.h"
+#include "controller/frontend/client_frontend.h"
 
 namespace privacy_relay::controller {
 
@@ -18,8 +18,9 @@ struct SessionContext {
   HealthMonitor& health;
   Election& election;
   const std::unique_ptr<Leader>& leader;
-  PlacementService& placement_service;
-  RequestForwarder& forwarder;
+  RequestAuthorizer& authorizer;
+  AdmissionQueue& queue;
+  ClientFrontend& frontend;
   EndWriter& stream_ends;
   PlacementDirectory& placements;
   registry::Registry& registry;
@@ -29,15 +30,14 @@ struct SessionContext {
   decltype(ControllerOptions::on_stream_reports) on_stream_reports;  // May be null.
 };
 
-// One accepted connection. It checks each message against the peer's role and routes it.
+// The connection of a relay, a worker or another controller. It checks each message against the peer's role
+// and routes it.
 class Session : public Peer, public ConnectionHandler, public std::enable_shared_from_this<Session> {
  public:
   Session(const SessionContext& context, std::uint64_t id, std::unique_ptr<Connection> connection);
 
   void send(MessageType type, const Buffer& body) override;
   void close(const std::string& reason) override;
-  // Closes a client's connection that has been idle for long, and resumes reading from a throttled one.
-  void run_housekeeping();
 
   [[nodiscard]] std::uint64_t get_id() const { return id_; }
 
@@ -48,16 +48,9 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   // Each returns false if the type is unexpected or the body is invalid.
   [[nodiscard]] bool handle_relay_message(const Message& message);
   [[nodiscard]] bool handle_worker_message(const Message& message);
-  [[nodiscard]] bool handle_client_message(const Message& message);
   [[nodiscard]] bool handle_forwarded_request(const Message& message);
-  [[nodiscard]] bool route_placement_request(const Message& message,
-                                             const PlacementService::Respond& respond);
-  template <typename Request>
-  [[nodiscard]] bool handle_placement_request(const Message& message,
-                                              const PlacementService::Respond& respond);
   [[nodiscard]] bool register_relay(const wire::RelayHello& hello);
   [[nodiscard]] bool register_worker(const wire::WorkerHello& hello);
-  [[nodiscard]] bool may_read_requests();
   [[nodiscard]] bool close_if_overflowing(std::size_t max_queued_bytes);
   void record_ends(const wire::StreamEnds& ends);
   void unregister_node();
@@ -68,9 +61,7 @@ class Session : public Peer, public ConnectionHandler, public std::enable_shared
   std::uint64_t id_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> close_timer_;  // Not null once the session is closing.
-  TimePoint last_message_at_;
-  RateLimiter refusal_limiter_;  // For the requests that no token's quota pays for.
-  bool is_throttled_ = false;
+  bool has_received_message_ = false;
   const RelayMember* relay_ = nullptr;
   const WorkerMember* worker_ = nullptr;
 };

@@ -13,6 +13,7 @@
 #include "controller/api/page/status_page.h"
 #include "controller/backup/change_recorder.h"
 #include "controller/controller.h"
+#include "controller/frontend/frontend_threads.h"
 #include "controller/registry/face_routes.h"
 #include "foundation/base/lock_file.h"
 #include "foundation/security/keys.h"
@@ -60,7 +61,7 @@ void run_controller(const ControllerFlags& flags) {
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
-       .listen_address = flags.get_bind_address(addresses.address),
+       .is_listening = false,
        .ticket_key = load_ticket_key(config.key_directory),
        .face_key = face_key,
        .recorded_term = change_recorder.get_initial_term(),
@@ -112,6 +113,11 @@ void run_controller(const ControllerFlags& flags) {
   });
   controller::StatusPage page(node.get_http_server(), loop, config.get_controller_addresses(), authority);
   node.set_readiness_check([&controller] { return controller.get_registry().get_status().is_ready; });
+
+  std::vector<EventLoop*> frontend_loops(controller::FrontendThreads::select_thread_count());
+  std::ranges::generate(frontend_loops, [&node] { return &node.create_loop(); });
+  const controller::FrontendThreads frontend_threads(
+      loop, controller, frontend_loops, flags.get_bind_address(addresses.address), node.get_metrics());
 
   const std::unique_ptr<Timer> resign_timer = loop.create_timer([&node] { node.stop(); });
   node.run([&] {

@@ -15,6 +15,8 @@ namespace {
 
 // A request goes to the next controller after this much silence. A late answer is still accepted.
 constexpr Duration kAttemptTimeout = 500ms;
+// The same, after a response with is_pending.
+constexpr Duration kPendingTimeout = 1s;
 // The pause after each round over all controllers doubles, so that retries cannot keep them overloaded.
 constexpr Duration kMinRoundDelay = 50ms;
 constexpr Duration kMaxRoundDelay = 1s;
@@ -24,6 +26,9 @@ constexpr Duration kLinkTimeout = 10s;
 // A connection is closed this long after its last request, so that a running stream holds no controller
 // socket.
 constexpr Duration kIdleTimeout = 3s;
+// No further request usually follows a grant, and thousands of publishers get theirs in each second of a
+// storm.
+constexpr Duration kIdleTimeoutAfterGrant = 500ms;
 
 }  // namespace
 
@@ -35,16 +40,17 @@ class ControllerSession::Link : private ConnectionHandler {
         address_(std::move(address)),
         idle_timer_(session.runtime_.create_timer([this] { close_if_idle(); })) {}
 
+  // Returns true if send() may follow. Otherwise on_connected() or on_closed() does.
+  [[nodiscard]] bool open_connection();
+
   void send(MessageType type, const Buffer& body) {
-    const TimePoint now = session_.runtime_.now();
-    if (!connection_ || now - unanswered_since_.value_or(now) > kLinkTimeout) {
-      connection_ = session_.runtime_.connect(address_, Role::kController, *this);
-      unanswered_since_.reset();
-    }
-    unanswered_since_ = unanswered_since_.value_or(now);
+    unanswered_since_ = unanswered_since_.value_or(session_.runtime_.now());
     connection_->send(type, {}, body);
-    idle_timer_->arm_at(now + kIdleTimeout);
   }
+
+  void set_idle_timeout(Duration timeout) { idle_timer_->arm_at(session_.runtime_.now() + timeout); }
+  // A controller spends no handshake on a connection that is closed before its turn.
+  void cancel_unused_handshake();
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
 
@@ -53,10 +59,11 @@ class ControllerSession::Link : private ConnectionHandler {
     if (session_.requests_.empty()) {
       connection_.reset();
     } else {
-      idle_timer_->arm_at(session_.runtime_.now() + kIdleTimeout);
+      set_idle_timeout(kIdleTimeout);
     }
   }
 
+  void on_connected(Connection& connection) override;
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
 
@@ -65,6 +72,7 @@ class ControllerSession::Link : private ConnectionHandler {
   std::string address_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> idle_timer_;
+  bool is_connected_ = false;
   std::optional<TimePoint> unanswered_since_;
 };
 
@@ -82,35 +90,94 @@ class ControllerSession::PendingRequest : public PlacementRequest {
         on_response_(std::move(on_response)),
         on_unavailable_(std::move(on_unavailable)),
         timer_(session.runtime_.create_timer([this] { on_timer(); })),
+        link_states_(session.links_.size()),
         controller_index_(session.preferred_index_) {
     session_.requests_[request_id_] = this;
-    send_attempt();
+    start_attempt();
   }
   ~PendingRequest() override { session_.requests_.erase(request_id_); }
 
   void handle_response(std::size_t controller_index, const wire::PlacementResponse& response) {
+    if (response.is_pending()) {
+      wait_for_controller(controller_index, kPendingTimeout);
+      return;
+    }
+    link_states_[controller_index] = LinkState::kUnused;
     const wire::Error& error = response.error();
     if (error.code() == wire::NOT_LEADER) {
-      fail_attempt(controller_index, error.description(), {});
+      fail_attempt(controller_index, error.description());
     } else if (error.code() == wire::UNAVAILABLE) {
       leader_cause_ = error.description();
       on_unavailable_(response);
-      fail_attempt(controller_index, error.description(), std::chrono::milliseconds(error.retry_after_ms()));
+      fail_attempt(controller_index, error.description(), std::chrono::milliseconds(error.retry_after_ms()),
+                   response.is_authoritative());
     } else {
       if (!response.has_error()) {
         session_.preferred_index_ = controller_index;
+      }
+      if (type_ == MessageType::kAdmitRequest) {
+        session_.links_[controller_index]->set_idle_timeout(kIdleTimeoutAfterGrant);
       }
       complete(response);
     }
   }
 
-  void fail_attempt(std::size_t controller_index, const std::string& cause, Duration retry_delay) {
+  // The first handshake to complete gets the request, also if its attempt has timed out.
+  void handle_connection(std::size_t controller_index) {
+    if (is_connecting(controller_index)) {
+      send_request(controller_index);
+    }
+  }
+
+  void handle_disconnection(std::size_t controller_index, const std::string& reason) {
+    link_states_[controller_index] = LinkState::kUnused;
+    fail_attempt(controller_index, reason);
+  }
+
+  [[nodiscard]] bool is_connecting(std::size_t controller_index) const {
+    return link_states_[controller_index] == LinkState::kConnecting;
+  }
+
+ private:
+  enum class LinkState : std::uint8_t { kUnused, kConnecting, kSent };
+
+  void start_attempt() {
+    const std::size_t index = controller_index_;
+    const bool is_connected = session_.links_[index]->open_connection();
+    if (is_connected && link_states_[index] != LinkState::kSent) {
+      send_request(index);
+      return;
+    }
+    link_states_[index] = is_connected ? LinkState::kSent : LinkState::kConnecting;
+    wait_for_controller(index, kAttemptTimeout);
+  }
+
+  void send_request(std::size_t controller_index) {
+    session_.links_[controller_index]->send(type_, serialize_proto(get_request_()));
+    link_states_[controller_index] = LinkState::kSent;
+    wait_for_controller(controller_index, attempt_timeout_);
+    for (std::size_t index = 0; index < link_states_.size(); ++index) {
+      if (is_connecting(index)) {
+        link_states_[index] = LinkState::kUnused;
+        session_.links_[index]->cancel_unused_handshake();
+      }
+    }
+  }
+
+  void wait_for_controller(std::size_t controller_index, Duration timeout) {
+    controller_index_ = controller_index;
+    is_waiting_ = true;
+    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + timeout));
+  }
+
+  void fail_attempt(std::size_t controller_index, const std::string& cause, Duration retry_delay = {},
+                    bool keeps_controller = false) {
     if (controller_index != controller_index_ || !is_waiting_) {
       return;
     }
     is_waiting_ = false;
     last_cause_ = fmt::format("{}: {}", session_.links_[controller_index]->get_address(), cause);
-    controller_index_ = (controller_index + 1) % session_.links_.size();
+    controller_index_ = (controller_index + (keeps_controller ? 0 : 1)) % session_.links_.size();
     if (session_.preferred_index_ == controller_index && retry_delay == Duration{}) {
       session_.preferred_index_ = controller_index_;
     }
@@ -122,13 +189,6 @@ class ControllerSession::PendingRequest : public PlacementRequest {
     timer_->arm_at(std::min(deadline_, session_.runtime_.now() + retry_delay));
   }
 
- private:
-  void send_attempt() {
-    is_waiting_ = true;
-    session_.links_[controller_index_]->send(type_, serialize_proto(get_request_()));
-    timer_->arm_at(std::min(deadline_, session_.runtime_.now() + attempt_timeout_));
-  }
-
   void on_timer() {
     if (session_.runtime_.now() >= deadline_) {
       wire::PlacementResponse response;
@@ -137,9 +197,9 @@ class ControllerSession::PendingRequest : public PlacementRequest {
                                                     leader_cause_.empty() ? last_cause_ : leader_cause_));
       complete(response);
     } else if (is_waiting_) {
-      fail_attempt(controller_index_, "no response", {});
+      fail_attempt(controller_index_, "no response");
     } else {
-      send_attempt();
+      start_attempt();
     }
   }
 
@@ -159,13 +219,44 @@ class ControllerSession::PendingRequest : public PlacementRequest {
   ResponseCallback on_response_;
   ResponseCallback on_unavailable_;
   std::unique_ptr<Timer> timer_;
-  std::size_t controller_index_;
+  std::vector<LinkState> link_states_;
+  std::size_t controller_index_;  // Of the current attempt, or of the next one unless is_waiting_.
   bool is_waiting_ = false;
   std::size_t failure_count_ = 0;
   Backoff round_backoff_{kMinRoundDelay, kMaxRoundDelay};
   std::string last_cause_ = "no response";
   std::string leader_cause_;
 };
+
+bool ControllerSession::Link::open_connection() {
+  const TimePoint now = session_.runtime_.now();
+  if (connection_ && now - unanswered_since_.value_or(now) > kLinkTimeout) {
+    on_closed(*connection_, "no response");
+  }
+  if (!connection_) {
+    connection_ = session_.runtime_.connect(address_, Role::kController, *this);
+    is_connected_ = false;
+    unanswered_since_ = now;
+  }
+  set_idle_timeout(kIdleTimeout);
+  return is_connected_;
+}
+
+void ControllerSession::Link::cancel_unused_handshake() {
+  if (!is_connected_ && std::ranges::none_of(session_.requests_, [this](const auto& entry) {
+        return entry.second->is_connecting(index_);
+      })) {
+    connection_.reset();
+  }
+}
+
+void ControllerSession::Link::on_connected(Connection& /*connection*/) {
+  is_connected_ = true;
+  unanswered_since_.reset();
+  for (const auto& [request_id, request] : session_.requests_) {
+    request->handle_connection(index_);
+  }
+}
 
 void ControllerSession::Link::on_message(Connection& connection, const Message& message) {
   unanswered_since_.reset();
@@ -182,7 +273,7 @@ void ControllerSession::Link::on_message(Connection& connection, const Message& 
 
 void ControllerSession::Link::on_closed(Connection& /*connection*/, const std::string& reason) {
   for (const auto& [request_id, request] : session_.requests_) {
-    request->fail_attempt(index_, reason, {});
+    request->handle_disconnection(index_, reason);
   }
   connection_.reset();
 }

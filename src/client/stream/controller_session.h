@@ -36,8 +36,9 @@ class ControllerSession {
   ~ControllerSession();
 
   // Sets request_id, and retries on other controllers after NOT_LEADER, UNAVAILABLE, a reset or silence.
-  // `update_request` runs before each attempt, for fields that change with time. `on_unavailable` gets
-  // each UNAVAILABLE response that is retried, and must not destroy the request.
+  // No controller gets the request again before it has answered, and none while another reports it as
+  // pending. `update_request` runs before each attempt, for fields that change with time. `on_unavailable`
+  // gets each UNAVAILABLE response that is retried, and must not destroy the request.
   template <typename Request>
   [[nodiscard]] std::unique_ptr<PlacementRequest> send_request(
       MessageType type, Request request, Duration timeout, ResponseCallback on_response,
@@ -48,6 +49,8 @@ class ControllerSession {
     Duration answer_delay{};
     if constexpr (std::is_same_v<Request, wire::LocateRequest>) {
       answer_delay = std::chrono::milliseconds(request.watch_ms());
+    } else {
+      request.set_accepts_pending(true);
     }
     return start_request(
         type, request_id,

@@ -8,6 +8,7 @@
 #include "controller/admission/pool_admission.h"
 #include "controller/admission/stream_movement.h"
 #include "controller/election.h"
+#include "controller/frontend/client_request.h"
 #include "controller/membership/health_monitor.h"
 #include "controller/streams/end_log_import.h"
 #include "foundation/base/request_quotas.h"
@@ -18,9 +19,6 @@ namespace privacy_relay::controller {
 class Leader {
  public:
   using Reply = PlacementReply;
-
-  // What has authorized a request.
-  enum class Credential : std::uint8_t { kToken, kStreamToken };
 
   // The parts of the controller that outlive a term.
   struct Context {

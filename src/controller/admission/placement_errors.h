@@ -41,6 +41,14 @@ inline void send_refusal(const PlacementReply& reply, const wire::Error& error) 
   return error;
 }
 
+// For a cause that lasts longer than those of make_retry_error().
+[[nodiscard]] inline wire::Error make_unavailable_error(const std::string& description) {
+  constexpr std::uint32_t kRetryMilliseconds = 500;
+  wire::Error error = make_error(wire::UNAVAILABLE, description);
+  error.set_retry_after_ms(kRetryMilliseconds);
+  return error;
+}
+
 [[nodiscard]] inline wire::Error make_rebuilding_error() {
   return make_retry_error(wire::UNAVAILABLE, "the leader is collecting the relays' stream inventories");
 }

@@ -1,10 +1,8 @@
 #include "controller/admission/placement_service.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include "controller/admission/ticket.h"
-#include "protocol/stream_token.h"
 #include "protocol/zone.h"
 
 namespace privacy_relay::controller {
@@ -13,32 +11,6 @@ namespace {
 constexpr double kMinFramesPerSecond = 0.01;
 constexpr double kMaxFramesPerSecond = 1000;
 constexpr double kMaxBytesPerSecond = 1e10;
-constexpr std::size_t kMaxPendingFaceCount = 20'000;
-constexpr std::uint32_t kRetryMilliseconds = 500;
-// For one token and creator. Thousands of viewers may share a token, and locate their stream together.
-constexpr double kRequestsPerSecond = 1000;
-constexpr Duration kRequestBurst = 5s;
-
-prometheus::Counter& get_request_counter(const Metrics& metrics, const std::string& request_name,
-                                         const std::string& outcome) {
-  return metrics.add_counter("placement_requests_total", "Admit, resume and locate requests.",
-                             {{"request", request_name}, {"outcome", absl::AsciiStrToLower(outcome)}});
-}
-
-// Prometheus cannot see the first increment of a series that did not exist before it.
-void add_request_counters(const Metrics& metrics) {
-  for (const char* request_name : {"admit", "resume", "locate"}) {
-    for (const char* outcome : {"granted", "not_leader", "unavailable", "no_capacity", "unknown_stream"}) {
-      get_request_counter(metrics, request_name, outcome);
-    }
-  }
-}
-
-wire::Error make_unavailable_error(const std::string& description) {
-  wire::Error error = make_error(wire::UNAVAILABLE, description);
-  error.set_retry_after_ms(kRetryMilliseconds);
-  return error;
-}
 
 wire::Error make_unrenewed_leader_error() {
   return make_unavailable_error("the leader cannot renew its term in the store, and may have been replaced");
@@ -91,68 +63,39 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
 
 }  // namespace
 
-PlacementService::PlacementService(const Runtime& runtime, const Election& election,
-                                   const std::unique_ptr<Leader>& leader, registry::Registry& registry,
-                                   StreamRecords& records, EndWriter& ends, StreamLocator& locator,
-                                   const Authorizer& authorizer, FrameFormat format, std::string ticket_key,
-                                   Metrics metrics)
-    : runtime_(runtime),
-      election_(election),
+PlacementService::PlacementService(const Election& election, const std::unique_ptr<Leader>& leader,
+                                   registry::Registry& registry, StreamRecords& records, EndWriter& ends,
+                                   StreamLocator& locator, RequestCounters& counters, FrameFormat format,
+                                   std::string ticket_key)
+    : election_(election),
       leader_(leader),
       registry_(registry),
       records_(records),
       ends_(ends),
       locator_(locator),
-      authorizer_(authorizer),
+      counters_(counters),
       format_(format),
-      ticket_key_(std::move(ticket_key)),
-      metrics_(std::move(metrics)),
-      quotas_(kRequestsPerSecond, 1, kRequestBurst) {
-  add_request_counters(metrics_);
-}
+      ticket_key_(std::move(ticket_key)) {}
 
-bool PlacementService::handle_request(const wire::AdmitRequest& request, TimePoint /*arrival_time*/,
-                                      Respond respond) {
-  const Leader::Reply reply = create_reply("admit", request.request_id(), true, std::move(respond));
-  if (!authorize_request({Action::kPublish, CreatorId{request.creator_id()}, request.token()}, reply)) {
-    return false;
+void PlacementService::handle_request(const ClientRequest& request, Respond respond) {
+  auto send_response = [this, type = request.get_type(), request_id = request.get_request_id(),
+                        respond = std::move(respond)](wire::PlacementResponse response) {
+    response.set_request_id(request_id);
+    // A follower may reach relays that the leader does not, and can then answer a lookup.
+    response.set_is_authoritative(response.error().code() == wire::UNAVAILABLE &&
+                                  type != MessageType::kLocateRequest && election_.is_sole_leader());
+    counters_.count_response(type, response);
+    respond(response);
+  };
+  if (const auto* admission = std::get_if<wire::AdmitRequest>(&request.message)) {
+    admit_stream(*admission, create_reply(true, std::move(send_response)));
+  } else if (const auto* resume = std::get_if<wire::ResumeRequest>(&request.message)) {
+    resume_stream(request.ticket, *resume, request.credential,
+                  create_reply(!resume->has_end_sequence(), std::move(send_response)));
+  } else {
+    locator_.locate_stream({std::get<wire::LocateRequest>(request.message), request.credential,
+                            request.arrival_time, std::move(send_response)});
   }
-  admit_stream(request, reply);
-  return true;
-}
-
-bool PlacementService::handle_request(const wire::ResumeRequest& request, TimePoint /*arrival_time*/,
-                                      Respond respond) {
-  const Leader::Reply reply =
-      create_reply("resume", request.request_id(), !request.has_end_sequence(), std::move(respond));
-  const std::optional<wire::TicketContent> ticket = verify_ticket(request.ticket(), ticket_key_);
-  if (!ticket) {
-    send_refusal(reply, make_error(wire::UNAUTHORIZED, "the ticket's signature is invalid"));
-    return false;
-  }
-  const auto credential =
-      authorize_request({Action::kPublish, CreatorId{ticket->creator_id()}, request.token(),
-                         StreamId{ticket->stream_id()}, request.stream_token()},
-                        reply);
-  if (credential) {
-    resume_stream(*ticket, request, *credential, reply);
-  }
-  return credential.has_value();
-}
-
-bool PlacementService::handle_request(const wire::LocateRequest& request, TimePoint arrival_time,
-                                      Respond respond) {
-  const auto send_response = count_response("locate", request.request_id(), std::move(respond));
-  const auto credential =
-      authorize_request({Action::kSubscribe, CreatorId{request.creator_id()}, request.token(),
-                         StreamId{request.stream_id()}, request.stream_token()},
-                        [&](const wire::Assignment* /*assignment*/, const wire::Error* error) {
-                          send_response(make_refusal(*error));
-                        });
-  if (credential) {
-    locator_.locate_stream({request, *credential, arrival_time, send_response});
-  }
-  return credential.has_value();
 }
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
@@ -167,21 +110,15 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
     // Keeps a surge at full capacity away from the store. The leader decides again after the face is loaded.
     error = leader_->find_pool_refusal(request);
   }
-  if (!error && pending_face_count_ >= kMaxPendingFaceCount) {
-    error =
-        make_unavailable_error(fmt::format("{} admissions are waiting for the store", pending_face_count_));
-  }
   if (error) {
     send_refusal(reply, *error);
     return;
   }
-  ++pending_face_count_;
   const CreatorId creator{request.creator_id()};
   // One read of the store fetches both the record and the face.
   records_.load_record(creator, [](const wire::StreamRecord*) {});
   registry_.load_face(creator, [this, creator, request, reply](bool is_loaded) {
     records_.load_record(creator, [this, request, reply, is_loaded](const wire::StreamRecord* record) {
-      --pending_face_count_;
       if (!leader_) {
         send_refusal(reply, make_not_leader_error());
       } else if (!election_.is_sole_leader()) {
@@ -198,7 +135,7 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
 }
 
 void PlacementService::resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
-                                     Leader::Credential credential, const Leader::Reply& reply) {
+                                     Credential credential, const Leader::Reply& reply) {
   const StreamId id{ticket.stream_id()};
   const CreatorId creator{ticket.creator_id()};
   if (!leader_) {
@@ -219,7 +156,7 @@ void PlacementService::resume_stream(const wire::TicketContent& ticket, const wi
   }
 }
 
-void PlacementService::readmit_stream(const wire::TicketContent& ticket, Leader::Credential credential,
+void PlacementService::readmit_stream(const wire::TicketContent& ticket, Credential credential,
                                       const wire::StreamRecord& record, const Leader::Reply& reply) {
   const StreamId id{ticket.stream_id()};
   if (!is_stream_closed(record, id)) {
@@ -269,59 +206,22 @@ void PlacementService::end_stream(const wire::TicketContent& ticket, const wire:
   });
 }
 
-std::function<void(wire::PlacementResponse)> PlacementService::count_response(const char* request_name,
-                                                                              std::uint64_t request_id,
-                                                                              Respond respond) {
-  return [this, request_name, request_id, respond = std::move(respond)](wire::PlacementResponse response) {
-    response.set_request_id(request_id);
-    get_request_counter(metrics_, request_name,
-                        response.has_error() ? wire::ErrorCode_Name(response.error().code()) : "granted")
-        .Increment();
-    respond(response);
+Leader::Reply PlacementService::create_reply(bool includes_ticket,
+                                             std::function<void(wire::PlacementResponse)> send_response) {
+  return [this, includes_ticket, send_response = std::move(send_response)](const wire::Assignment* assignment,
+                                                                           const wire::Error* error) {
+    wire::PlacementResponse response;
+    if (assignment == nullptr) {
+      *response.mutable_error() = *error;
+    } else {
+      *response.mutable_placement() = assignment->placement();
+      if (includes_ticket) {
+        response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
+        response.set_stream_token(assignment->publish_token());
+      }
+    }
+    send_response(std::move(response));
   };
-}
-
-Leader::Reply PlacementService::create_reply(const char* request_name, std::uint64_t request_id,
-                                             bool includes_ticket, Respond respond) {
-  return
-      [this, includes_ticket, send_response = count_response(request_name, request_id, std::move(respond))](
-          const wire::Assignment* assignment, const wire::Error* error) {
-        wire::PlacementResponse response;
-        if (assignment == nullptr) {
-          *response.mutable_error() = *error;
-        } else {
-          *response.mutable_placement() = assignment->placement();
-          if (includes_ticket) {
-            response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));
-            response.set_stream_token(assignment->publish_token());
-          }
-        }
-        send_response(std::move(response));
-      };
-}
-
-std::optional<Leader::Credential> PlacementService::authorize_request(const Credentials& credentials,
-                                                                      const Leader::Reply& reply) {
-  const auto& [action, creator, token, stream, stream_token] = credentials;
-  if (is_canary_id(creator)) {
-    send_refusal(reply, make_error(wire::MALFORMED, fmt::format("creator_id is {}; it must be below 2^63",
-                                                                to_integer(creator))));
-    return std::nullopt;
-  }
-  const std::optional<std::string> denial = authorizer_.find_denial(token, action, creator);
-  if (denial &&
-      !is_same_stream_token(derive_stream_token(action, stream, creator, ticket_key_), stream_token)) {
-    send_refusal(reply, make_error(wire::UNAUTHORIZED, *denial));
-    return std::nullopt;
-  }
-  RateLimiter& quota = quotas_.get_limiter(
-      get_quota_key(identifies_client(denial) ? token : stream_token, to_integer(creator)), runtime_.now());
-  if (!quota.has_tokens(runtime_.now())) {
-    send_refusal(reply, make_unavailable_error("the token has sent too many requests for this creator"));
-    return std::nullopt;
-  }
-  quota.consume_tokens(1, 0);
-  return denial ? Leader::Credential::kStreamToken : Leader::Credential::kToken;
 }
 
 }  // namespace privacy_relay::controller

@@ -22,19 +22,26 @@ RequestForwarder::RequestForwarder(Runtime& runtime,
       timer_(runtime, kMaintenancePeriod, [this] {
         expire_requests();
         follow_leader();
+        send_ping();
       }) {}
 
-void RequestForwarder::forward_request(const Message& request, const wire::PlacementResponse& refusal,
+void RequestForwarder::forward_request(const ClientRequest& request, const wire::PlacementResponse& refusal,
                                        Respond respond) {
   if (!clock_offset_ || requests_.size() >= kMaxPendingCount ||
       connection_->get_queued_bytes() > kMaxQueuedBytes) {
     respond(refusal);
     return;
   }
-  requests_[++last_forward_id_] = {runtime_.now() + kResponseTimeout, refusal, std::move(respond)};
+  const Duration timeout = kResponseTimeout + (request.accepts_pending() ? kMaxPendingWait : Duration{});
+  requests_[++last_forward_id_] = {runtime_.now() + timeout, refusal, std::move(respond)};
+  // The AdmissionQueue keeps such a client waiting, and drops its request if it disconnects.
+  const TimePoint waiting_time = request.accepts_pending() ? runtime_.now() : request.arrival_time;
+  const auto queue_ticks =
+      std::min<std::int64_t>((waiting_time - request.arrival_time) / kQueueTick, UINT8_MAX);
   send_header(*connection_, MessageType::kForwardedRequest,
-              ForwardHeader{last_forward_id_, request.type, 0, request.arrival_time + *clock_offset_},
-              request.body);
+              ForwardHeader{last_forward_id_, request.get_type(), request.credential,
+                            static_cast<std::uint8_t>(queue_ticks), waiting_time + *clock_offset_},
+              serialize_proto(request.get_proto()));
 }
 
 void RequestForwarder::on_connected(Connection& connection) {
@@ -80,7 +87,12 @@ void RequestForwarder::follow_leader() {
   if (address != address_) {
     disconnect();
     address_ = address;
+    change_time_ = runtime_.now();
+    send_ping();
   }
+}
+
+void RequestForwarder::send_ping() {
   if (!connection_ && !address_.empty()) {
     connection_ = runtime_.connect(address_, Role::kController, *this);
   }

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/admission.pb.h"
+#include "controller/frontend/client_request.h"
 #include "protocol/runtime.h"
 
 namespace privacy_relay::controller {
@@ -17,15 +17,20 @@ namespace privacy_relay::controller {
 struct ForwardHeader {
   std::uint32_t forward_id = 0;
   MessageType type{};
-  std::uint16_t reserved = 0;
-  // On the leader's clock. In a request it is no later than the client's request reached the follower; in a
-  // response it is the time of sending. A request of type kPing only asks for that time.
+  Credential credential = Credential::kNone;  // What the follower has checked.
+  std::uint8_t queue_ticks = 0;  // How long the request has waited on the follower, in units of kQueueTick.
+  // On the leader's clock. In a request it is a time at which the client was still waiting for the follower;
+  // in a response it is the time of sending. A request of type kPing only asks for that time.
   TimePoint leader_time;
 };
+
+inline constexpr Duration kQueueTick = 20ms;
 
 // After this long a client has tried another controller. A late AdmitRequest could then reserve
 // capacity that nobody uses, so the leader refuses every older request but a lookup.
 inline constexpr Duration kMaxForwardedAge = 500ms;
+// How long a request with accepts_pending may be queued instead. It outlasts an election.
+inline constexpr Duration kMaxPendingWait = 3s;
 
 // Passes a follower's placement requests to the leader over one connection. A client then needs one TLS
 // handshake instead of one for each controller that it tries, and the controllers share those handshakes.
@@ -37,11 +42,15 @@ class RequestForwarder : private ConnectionHandler {
   RequestForwarder(Runtime& runtime, std::function<std::optional<std::string>()> get_leader_address);
 
   // Passes the leader's response to `respond`, or `refusal` if there is none in time.
-  void forward_request(const Message& request, const wire::PlacementResponse& refusal, Respond respond);
+  void forward_request(const ClientRequest& request, const wire::PlacementResponse& refusal, Respond respond);
+  // Connects to the leader if it has changed. That also happens periodically.
+  void follow_leader();
 
   // True if the leader has answered within the last second. It is pinged four times as often.
   [[nodiscard]] bool is_leader_responsive() const { return runtime_.now() - 1s < answer_time_; }
   [[nodiscard]] bool can_forward() const { return clock_offset_ && is_leader_responsive(); }
+  // Of the leader's last answer, or of the last change of leader if that is later.
+  [[nodiscard]] TimePoint get_contact_time() const { return std::max(answer_time_, change_time_); }
 
  private:
   struct PendingRequest {
@@ -54,7 +63,7 @@ class RequestForwarder : private ConnectionHandler {
   void on_message(Connection& connection, const Message& message) override;
   void on_closed(Connection& connection, const std::string& reason) override;
   void expire_requests();
-  void follow_leader();
+  void send_ping();
   void disconnect();
 
   Runtime& runtime_;
@@ -65,6 +74,7 @@ class RequestForwarder : private ConnectionHandler {
   std::optional<Duration> clock_offset_;
   absl::btree_map<std::uint32_t, PendingRequest> requests_;
   TimePoint answer_time_ = TimePoint::min();
+  TimePoint change_time_ = runtime_.now();
   std::uint32_t last_forward_id_ = 0;
   PeriodicTimer timer_;
 };

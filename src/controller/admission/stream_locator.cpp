@@ -142,7 +142,7 @@ wire::PlacementResponse StreamLocator::describe_stream(const Lookup& lookup, con
   wire::PlacementResponse response;
   wire::Placement& placement = *response.mutable_placement();
   if (state != wire::RecordedStream::ENDED && to_integer(id) < record.current_stream_id()) {
-    if (lookup.credential == Leader::Credential::kStreamToken) {
+    if (lookup.credential == Credential::kStreamToken) {
       return make_refusal(make_replaced_error());  // The token permits nothing on the newer stream.
     }
     placement.set_stream_id(record.current_stream_id());

@@ -14,7 +14,7 @@ class StreamLocator {
  public:
   struct Lookup {
     wire::LocateRequest request;  // Authorized.
-    Leader::Credential credential{};
+    Credential credential{};
     TimePoint arrival_time;
     // The response has no request_id yet.
     std::function<void(wire::PlacementResponse)> respond;

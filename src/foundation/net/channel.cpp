@@ -70,6 +70,7 @@ class Channel::Handle final : public ByteStream {
     return *failure_domain_;
   }
   [[nodiscard]] const std::string& get_peer_address() const override { return channel_.peer_address_; }
+  [[nodiscard]] Channel& get_channel() const { return channel_; }
 
  private:
   Channel& channel_;
@@ -80,6 +81,20 @@ std::unique_ptr<ByteStream> Channel::create_handle() {
   auto handle = std::make_unique<Handle>(*this);
   handle_ = handle.get();
   return handle;
+}
+
+DetachedChannel Channel::detach(Connection& connection) {
+  Channel& channel = dynamic_cast<Handle&>(connection).get_channel();
+  channel.set_input_watched(false);
+  channel.write_watcher_->set_enabled(false);
+  DetachedChannel detached{std::move(channel.socket_),
+                           std::move(*channel.tls_),
+                           channel.peer_address_,
+                           std::string(to_string_view(channel.unread_.view())),
+                           std::string(to_string_view(channel.unsent_.view())),
+                           channel.trust_generation_};
+  channel.close_socket();
+  return detached;
 }
 
 void Channel::handle_queued_output() {

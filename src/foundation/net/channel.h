@@ -19,6 +19,16 @@ class LoopCore;
 
 enum class ConnectionFailure : std::uint8_t { kConnect, kHandshake, kTimeout, kTransport, kFraming };
 
+// An accepted connection between two threads. It has no Buffer, because those must not change threads.
+struct DetachedChannel {
+  FileDescriptor socket;
+  TlsSession tls;
+  std::string peer_address;
+  std::string unread_bytes;
+  std::string unsent_bytes;
+  std::uint64_t trust_generation = 0;
+};
+
 // The socket and TLS state behind one Connection. The loop owns it and destroys it only between callbacks,
 // so a handler may destroy its Connection at any time, and queued messages outlive the Connection.
 // channel_setup.cpp connects it, channel_input.cpp reads, channel.cpp writes and closes, and
@@ -30,9 +40,13 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
   ~Channel();
 
-  // Exactly one of these two follows construction.
+  // Exactly one of these three follows construction.
+  [[nodiscard]] std::unique_ptr<ByteStream> attach(DetachedChannel detached);
   [[nodiscard]] std::unique_ptr<ByteStream> start_outgoing(Role expected_role, ConnectionHandler& handler);
   void start_incoming(FileDescriptor socket, std::weak_ptr<Acceptor> acceptor);
+
+  // For a connection that has just been passed to an AcceptCallback. Its channel is closed afterwards.
+  [[nodiscard]] static DetachedChannel detach(Connection& connection);
 
   // Runs the read that ChannelGroup::schedule_read() deferred to the end of the poll.
   void read_input();

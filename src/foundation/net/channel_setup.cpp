@@ -58,6 +58,17 @@ void Channel::start_incoming(FileDescriptor socket, std::weak_ptr<Acceptor> acce
   start_handshake(std::move(socket));
 }
 
+std::unique_ptr<ByteStream> Channel::attach(DetachedChannel detached) {
+  start_handshake(std::move(detached.socket));
+  tls_.emplace(std::move(detached.tls));
+  trust_generation_ = detached.trust_generation;
+  unsent_ = Buffer::copy_from(to_bytes(detached.unsent_bytes));
+  finish_handshake(to_bytes(detached.unread_bytes));
+  state_ = state_ == State::kEstablished ? State::kOpen : state_;
+  schedule_service();
+  return create_handle();
+}
+
 void Channel::start_handshake(FileDescriptor socket) {
   state_ = State::kHandshaking;
   socket_ = std::move(socket);
@@ -86,6 +97,12 @@ void Channel::continue_handshake() {
   is_handshake_scheduled_ = false;
   schedule_service();
   if (state_ != State::kHandshaking) {
+    return;
+  }
+  // In an overload most of the waiting clients have given up, and their ClientHello is still there to be
+  // read.
+  if (pending_handshake_entry_ && !tls_ && has_peer_closed(socket_)) {
+    end_input("the peer closed the connection");
     return;
   }
   ByteView input = receive().value_or(ByteView{});

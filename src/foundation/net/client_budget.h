@@ -45,6 +45,10 @@ class ClientBudget {
         eviction_counter_(eviction_counter) {}
 
   [[nodiscard]] std::size_t get_max_connection_count() const { return max_connection_count_; }
+  void set_limits(std::size_t max_connection_count, std::size_t max_buffered_bytes) {
+    max_connection_count_ = max_connection_count;
+    max_buffered_bytes_ = max_buffered_bytes;
+  }
   // Must not run inside a callback of a connection in this budget.
   void evict_excess() {
     while (shares_.size() > max_connection_count_ || buffered_bytes_ > max_buffered_bytes_) {

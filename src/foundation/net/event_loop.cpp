@@ -67,6 +67,14 @@ void EventLoop::handle_signal(int signal_number, std::function<void()> callback)
   core_->add_watcher(signal_number, EV_SIGNAL, [this, callback = std::move(callback)] { post(callback); });
 }
 
+void EventLoop::adopt_connection(std::unique_ptr<Connection> connection, AcceptCallback on_accept) {
+  post([this, detached = std::make_shared<DetachedChannel>(Channel::detach(*connection)),
+        on_accept = std::move(on_accept)] {
+    Channel& channel = core_->create_channel(Framing::kMessages, detached->peer_address);
+    on_accept(channel.attach(std::move(*detached)));
+  });
+}
+
 void EventLoop::set_partitioned(bool is_partitioned) {
   core_->set_partitioned(is_partitioned);
 }

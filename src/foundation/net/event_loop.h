@@ -40,6 +40,10 @@ class EventLoop : public Runtime {
   // Runs `callback` on the loop's thread for each delivery. Only one loop of a process may handle signals.
   void handle_signal(int signal_number, std::function<void()> callback);
 
+  // Moves a connection that has just been passed to an AcceptCallback to this loop, whose thread then passes
+  // it to `on_accept`. Call it on the thread that has accepted the connection.
+  void adopt_connection(std::unique_ptr<Connection> connection, AcceptCallback on_accept);
+
   // Fault injection: while set, no bytes move between this loop and other nodes, as if packets were
   // dropped. Peers with Role::kClient or Role::kAdmin are unaffected.
   void set_partitioned(bool is_partitioned);

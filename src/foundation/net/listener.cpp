@@ -17,10 +17,10 @@ constexpr Duration kWarningInterval = 10s;
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(LoopCore& core, const std::string& address, Acceptor acceptor)
+  TcpListener(LoopCore& core, const std::string& address, FileDescriptor socket, Acceptor acceptor)
       : core_(core),
         address_(address),
-        socket_(create_listening_socket(address)),
+        socket_(std::move(socket)),
         acceptor_(std::make_shared<Acceptor>(std::move(acceptor))),
         watcher_(core.poller, socket_.get(), EV_READ, [this] { accept_connections(); }),
         resume_timer_(core.timers.create_timer([this] { watcher_.set_enabled(true); })) {
@@ -90,8 +90,13 @@ class TcpListener final : public Listener {
 
 }  // namespace
 
+std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address, FileDescriptor socket,
+                                          Acceptor acceptor) {
+  return std::make_unique<TcpListener>(core, address, std::move(socket), std::move(acceptor));
+}
+
 std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address, Acceptor acceptor) {
-  return std::make_unique<TcpListener>(core, address, std::move(acceptor));
+  return create_listener(core, address, create_listening_socket(address), std::move(acceptor));
 }
 
 }  // namespace privacy_relay

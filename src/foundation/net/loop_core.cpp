@@ -20,6 +20,8 @@ constexpr Duration kMaxDeferredWorkBudget = 50ms;
 constexpr std::size_t kMaxPendingHandshakes = 1024;
 constexpr std::size_t kMaxAnonymousClients = 4096;
 constexpr std::size_t kMaxAuthenticatedClients = 8192;
+// For loops without authenticated clients: those of a reconnect storm that wait through an election.
+constexpr std::size_t kMaxSharedAnonymousClients = 16'384;
 constexpr std::size_t kMaxAnonymousBufferedBytes = std::size_t{64} << 20U;
 constexpr std::size_t kMaxAuthenticatedBufferedBytes = std::size_t{192} << 20U;
 // Reading this many nodes takes about half a millisecond.
@@ -155,6 +157,13 @@ void LoopCore::set_coalescing_policy(const CoalescingPolicy& policy) {
     nodes_.enable_edge_triggering();
     clients_.enable_edge_triggering();
   }
+}
+
+void LoopCore::share_anonymous_limits(std::size_t loop_count) {
+  max_pending_handshakes =
+      std::max<std::size_t>(limit_by_descriptors(kMaxPendingHandshakes, 8) / loop_count, 1);
+  anonymous_clients.set_limits(limit_by_descriptors(kMaxSharedAnonymousClients, 2) / loop_count,
+                               kMaxAnonymousBufferedBytes / loop_count);
 }
 
 void LoopCore::wait_for_coalescing_interval() {

@@ -35,6 +35,8 @@ class LoopCore {
     return peer_role == Role::kClient ? clients_ : nodes_;
   }
   void set_coalescing_policy(const CoalescingPolicy& policy);
+  // For one of `loop_count` loops that together serve a listener whose clients all stay anonymous.
+  void share_anonymous_limits(std::size_t loop_count);
   void schedule_handshake(Channel& channel, bool is_outgoing);
   void count_failure(const Channel& channel, ConnectionFailure failure);
   // Work for anonymous peers yields to all other work, so get_idle_time() includes it.
@@ -115,7 +117,9 @@ class LoopCore {
   bool has_backlog_ = false;
 };
 
-// Accepts connections for EventLoop::listen() and HttpServer.
+// Accepts connections for EventLoop::listen() and HttpServer. Several loops may have a copy of `socket`.
+[[nodiscard]] std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address,
+                                                        FileDescriptor socket, Acceptor acceptor);
 [[nodiscard]] std::unique_ptr<Listener> create_listener(LoopCore& core, const std::string& address,
                                                         Acceptor acceptor);
 

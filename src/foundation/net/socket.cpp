@@ -6,6 +6,7 @@
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <array>
@@ -135,6 +136,11 @@ int get_socket_error(const FileDescriptor& socket) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);
   return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 ? error_number : errno;
+}
+
+bool has_peer_closed(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&entry, 1, 0) > 0;
 }
 
 Duration get_input_age(const FileDescriptor& socket) {

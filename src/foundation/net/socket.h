@@ -44,6 +44,8 @@ struct ReceiveResult {
 
 // Returns the result of a connection attempt as an errno value.
 [[nodiscard]] int get_socket_error(const FileDescriptor& socket);
+// True after the peer's FIN or reset, also if unread input precedes it.
+[[nodiscard]] bool has_peer_closed(const FileDescriptor& socket);
 // Since the last data arrived, or else since the TCP connection was established.
 [[nodiscard]] Duration get_input_age(const FileDescriptor& socket);
 [[nodiscard]] std::size_t count_unacknowledged_bytes(const FileDescriptor& socket);

@@ -62,6 +62,14 @@ TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
   SSL_clear_mode(session_.get(), SSL_MODE_AUTO_RETRY);
 }
 
+TlsSession::TlsSession(TlsSession&& other) noexcept
+    : session_(std::move(other.session_)),
+      partial_record_bytes_(other.partial_record_bytes_),
+      record_count_(other.record_count_),
+      max_records_per_key_(other.max_records_per_key_) {
+  BIO_set_data(SSL_get_rbio(session_.get()), this);
+}
+
 int TlsSession::call_library(ByteView& input, OutputCursor& output, const auto& function) {
   input_ = &input;
   output_ = &output;

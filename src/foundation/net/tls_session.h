@@ -30,6 +30,7 @@ class TlsSession {
   static constexpr std::size_t kMaxHandshakeBytes = std::size_t{32} << 10U;
 
   explicit TlsSession(SslPointer session, std::uint64_t max_records_per_key = kMaxRecordsPerKey);
+  TlsSession(TlsSession&& other) noexcept;
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 

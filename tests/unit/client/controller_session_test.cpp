@@ -18,6 +18,10 @@ struct ScriptedController {
         request_ids.push_back(parse_proto<wire::LocateRequest>(message).value().request_id());
         wire::PlacementResponse response;
         response.set_request_id(request_ids.back());
+        response.set_is_authoritative(is_authoritative);
+        if (is_silent) {
+          return;
+        }
         if (code != wire::ERROR_UNSPECIFIED) {
           *response.mutable_error() = make_error(code, "scripted cause");
           response.mutable_error()->set_retry_after_ms(code == wire::UNAVAILABLE ? 100 : 0);
@@ -30,6 +34,8 @@ struct ScriptedController {
   SimulatedRuntime& runtime;
   RecordingPeer peer;
   wire::ErrorCode code = wire::NOT_LEADER;
+  bool is_authoritative = false;
+  bool is_silent = false;
   std::vector<std::uint64_t> request_ids;
 };
 
@@ -71,6 +77,21 @@ TEST_F(ControllerSessionTest, SkipsPausedAndKilledControllers) {
   third.code = wire::ERROR_UNSPECIFIED;
   EXPECT_EQ(locate_stream().code(), wire::ERROR_UNSPECIFIED);
   EXPECT_LT(latency, 600ms);
+}
+
+TEST_F(ControllerSessionTest, SilentControllerGetsARequestOnce) {
+  first.is_silent = true;
+  EXPECT_EQ(locate_stream().code(), wire::UNAVAILABLE);
+  EXPECT_EQ(first.request_ids.size(), 1);
+  EXPECT_GT(second.request_ids.size(), 1);
+}
+
+TEST_F(ControllerSessionTest, AuthoritativeRefusalIsRetriedOnTheSameConnection) {
+  first.code = wire::UNAVAILABLE;
+  first.is_authoritative = true;
+  EXPECT_EQ(locate_stream().code(), wire::UNAVAILABLE);
+  EXPECT_GT(first.request_ids.size(), 1);
+  EXPECT_TRUE(second.peer.get_connections().empty());
 }
 
 TEST_F(ControllerSessionTest, RefusalIsFinal) {

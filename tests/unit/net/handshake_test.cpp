@@ -4,6 +4,7 @@
 
 #include "connection_fixture.h"
 #include "foundation/net/socket.h"
+#include "foundation/net/tls_session.h"
 #include "foundation/security/keys.h"
 #include "support/temporary_directory.h"
 
@@ -60,6 +61,46 @@ TEST_F(HandshakeTest, BacklogOfSilentPeersDelaysANewConnectionOnlyOnce) {
   }
   const RecordingConnection& connection = relay_.connect(address_, Role::kWorker);
   EXPECT_TRUE(wait_until([&] { return connection.is_connected; }, 8s));
+}
+
+TEST_F(HandshakeTest, ClientThatHasClosedGetsNoServerHello) {
+  TlsSession session(
+      TlsContext(get_shared_key_directory(), Role::kClient).create_client_session(Role::kWorker));
+  std::vector<std::uint8_t> storage(1U << 14U);
+  OutputCursor hello{storage};
+  ByteView no_input;
+  ASSERT_EQ(session.continue_handshake(no_input, hello), TlsStatus::kNeedsInput);
+  const FileDescriptor socket = start_connecting(resolve_address(parse_address(address_)));
+  while (send(socket.get(), storage.data(), hello.size, MSG_NOSIGNAL) < 0) {
+    ASSERT_EQ(errno, EAGAIN);
+  }
+  shutdown(socket.get(), SHUT_WR);
+  ssize_t received_count = -1;
+  ASSERT_TRUE(wait_until([&] {
+    received_count = std::max(received_count, recv(socket.get(), storage.data(), storage.size(), 0));
+    return has_peer_closed(socket);
+  }));
+  EXPECT_LE(received_count, 0);
+}
+
+TEST_F(HandshakeTest, AcceptedConnectionMovesToAnotherLoopWithItsFirstMessage) {
+  const std::string address = reserve_loopback_address();
+  RecordingConnection adopted;
+  const std::unique_ptr<Listener> listener =
+      server_loop_.listen(address, [&](std::unique_ptr<Connection> accepted) {
+        client_loop_.adopt_connection(std::move(accepted), [&](std::unique_ptr<Connection> connection) {
+          adopted.connection = std::move(connection);
+          adopted.connection->set_handler(adopted);
+        });
+      });
+  const RecordingConnection& outgoing = relay_.connect(address, Role::kWorker);
+  outgoing.connection->send(MessageType::kPing, {}, make_random_payload(100'000, 1));
+  ASSERT_TRUE(wait_until([&] { return !adopted.messages.empty(); }));
+  EXPECT_TRUE(std::ranges::equal(adopted.messages[0].body.view(), make_random_payload(100'000, 1).view()));
+  EXPECT_EQ(adopted.connection->get_peer_role(), Role::kRelay);
+  adopted.connection->send(MessageType::kPong, {}, {});
+  EXPECT_TRUE(wait_until([&] { return !outgoing.messages.empty(); }));
+  EXPECT_EQ(server_metrics_.add_gauge("connections", "").Value(), 0);
 }
 
 TEST_F(HandshakeTest, AcceptsAgainAfterDescriptorExhaustion) {
