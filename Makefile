@@ -52,16 +52,10 @@ build/video:
 	  face_recognition_models=0.3.0 mediamtx=1.17
 	rm $@/face_recognition_models/models/shape_predictor_68_face_landmarks.dat
 
-# It compares with the system's OpenSSL, and then with the one in OPENSSL_DIRECTORY/lib. Where micromamba is
-# installed, that defaults to conda-forge's OpenSSL 3.5 or later, whose AES-GCM uses the VAES instructions.
-OPENSSL_DIRECTORY ?= $(if $(shell command -v micromamba),build/openssl)
-bench-peers: build $(OPENSSL_DIRECTORY)
+bench-peers: build
 	scripts/install-packages bench
-	cmake --build build/release --parallel $(CORE_COUNT) --target http_peers
-	@bench/compare_peers.py $(OPENSSL_DIRECTORY:%=--library-directory %/lib)
-
-build/openssl:
-	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge 'openssl>=3.5,<4'
+	cmake --build build/release --parallel $(CORE_COUNT) --target http_peers proxy_cipher proxy_batching
+	@bench/compare_peers.py
 
 lint: build
 	scripts/install-packages demo demo-video test

@@ -17,7 +17,8 @@ TEMPLATE_DIRECTORY = Path(__file__).resolve().parent / "peers"
 PROXY_COMMANDS = {"haproxy": ["haproxy", "-db", "-f", "haproxy.cfg"],
                   "nginx": ["nginx", "-e", "stderr", "-p", ".", "-c", "nginx.conf"]}
 # Puts the heap on huge pages, which saves a proxy about 6%.
-PROXY_ENVIRONMENT = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=8388608"]
+PROXY_ENVIRONMENT = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=8388608",
+                     "OPENSSL_CONF=openssl.cnf"]
 BACKEND_COMMAND = ["env", "PORT={port}", "haproxy", "-db", "-f", "backend.cfg"]
 # A TLS handshake costs as much as about ten frames, so this keeps handshakes under 1% of the result.
 MAX_HANDSHAKES_PER_FRAME = 0.001
@@ -59,10 +60,15 @@ def wait_for_port(port: int) -> None:
     raise SystemExit(f"nothing listens on port {port} after 10 s")
 
 
+def get_module_directory(binary: str) -> Path:
+    return Path(binary).resolve().parents[1] / "lib"
+
+
 def write_files(binary: str, directory: Path, proxy_port: int, backend_ports: list[int],
                 frame_bytes: int) -> None:
     substitutions = {
         "PROXY_PORT": proxy_port, "FRAME_BYTES": frame_bytes,
+        "MODULE_DIRECTORY": get_module_directory(binary),
         "HAPROXY_SERVERS": "\n".join(f"    server s{port} 127.0.0.1:{port}" for port in backend_ports),
         "NGINX_SERVERS": "\n".join(f"        server 127.0.0.1:{port};" for port in backend_ports)}
     for template in TEMPLATE_DIRECTORY.iterdir():
@@ -78,7 +84,7 @@ def write_files(binary: str, directory: Path, proxy_port: int, backend_ports: li
 
 
 def start_proxy(stack: contextlib.ExitStack, binary: str, name: str, frame_bytes: int,
-                backend_commands: list[list[str]]) -> RunningProxy:
+                backend_commands: list[list[str]], is_batching: bool = False) -> RunningProxy:
     """Each backend's command gets its port in place of {port}."""
     proxy_cores, load_cores = split_cores(1)
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -88,8 +94,9 @@ def start_proxy(stack: contextlib.ExitStack, binary: str, name: str, frame_bytes
     for port, command in zip(backend_ports, backend_commands):
         stack.enter_context(run_on_cores(load_cores[:-1][:len(backend_ports)] or load_cores,
                                          [word.format(port=port) for word in command], cwd=directory))
+    preload = [f"LD_PRELOAD={get_module_directory(binary)}/libproxy_batching.so"] if is_batching else []
     proxy = stack.enter_context(
-        run_on_cores(proxy_cores, PROXY_ENVIRONMENT + PROXY_COMMANDS[name], cwd=directory))
+        run_on_cores(proxy_cores, PROXY_ENVIRONMENT + preload + PROXY_COMMANDS[name], cwd=directory))
     for port in [*backend_ports, proxy_port]:
         wait_for_port(port)
     return RunningProxy(proxy.pid, proxy_port, directory, load_cores[-1:])
@@ -142,13 +149,13 @@ def measure_saturated_proxy(binary: str, name: str, connection_count: int, load:
     return ProxyResult(cost, tls_libraries)
 
 
-def measure_pool_proxy(binary: str, name: str, load: Load) -> ProxyResult:
+def measure_pool_proxy(binary: str, name: str, load: Load, is_batching: bool) -> ProxyResult:
     """The proxy gets the relay's open-loop `load`, and one backend with a service time for each worker."""
     peers = str(Path(binary).resolve().with_name("http_peers"))
     backend_command = [peers, "backend", "keys", "127.0.0.1:{port}", str(load.slots), str(load.service_ms)]
     with contextlib.ExitStack() as stack:
         proxy = start_proxy(stack, binary, name, load.frame_bytes,
-                            [backend_command] * load.get_worker_count())
+                            [backend_command] * load.get_worker_count(), is_batching)
         arguments = [peers, "load", "keys", f"127.0.0.1:{proxy.port}", load.streams, load.frame_bytes]
         generator = stack.enter_context(
             run_on_cores(proxy.generator_cores, arguments, cwd=proxy.directory, stdout=subprocess.PIPE))

@@ -35,9 +35,9 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def read_tls_libraries(pid: int) -> set[Path]:
-    """Return the paths of the libssl and libcrypto that the process has loaded."""
+    """Return the paths of the libssl, libcrypto and libIPSec_MB that the process has loaded."""
     mappings = Path(f"/proc/{pid}/maps").read_text()
-    return {Path(path) for path in re.findall(r" (/.*/lib(?:ssl|crypto)\.so.*)", mappings)}
+    return {Path(path) for path in re.findall(r" (/.*/lib(?:ssl|crypto|IPSec_MB)\.so.*)", mappings)}
 
 
 def find_children(parent_pid: int, subcommand: str) -> list[int]:
