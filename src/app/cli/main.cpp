@@ -11,6 +11,7 @@
 #include "app/cli/command.h"
 #include "app/cli/option_checks.h"
 #include "foundation/process/core_dumps.h"
+#include "foundation/security/record_buffer_cache.h"
 
 namespace {
 
@@ -63,6 +64,7 @@ int main(int argument_count, char** arguments) {
   }
   try {
     privacy_relay::disable_core_dumps();
+    privacy_relay::enable_record_buffer_cache();
     // By default spdlog writes to standard output, which may carry frames.
     spdlog::set_default_logger(spdlog::stderr_logger_mt("privacy-relay"));
     CLI::App app("Relays live video through face-blurring workers and emits only verified or black frames.",
