@@ -101,8 +101,14 @@ class SubstreamServer::ServerSubstream final : public Substream {
     return is_reading_enabled_ && !held_messages_.empty();
   }
 
+  void update_working_set() {
+    working_set_.clear();
+    get_handler().list_working_set(working_set_);
+  }
+
   // The callbacks of these three may destroy the substream.
   void receive_message(Message message) {
+    working_set_.prefetch();
     const std::size_t cost = get_credit_cost(message.body.size());
     if (message.body.size() > max_body_bytes_) {
       fail(wire::OVERSIZED, fmt::format("a message body of {} bytes exceeds the limit of {} bytes",
@@ -170,6 +176,7 @@ class SubstreamServer::ServerSubstream final : public Substream {
   std::size_t max_body_bytes_ = kMaxUnauthenticatedMessageBytes;
   RingQueue<Message> held_messages_;
   std::size_t held_bytes_ = 0;
+  WorkingSet working_set_;
   SubstreamServer& server_;
   std::list<ServerSubstream*>::iterator anonymous_entry_;  // Valid while it is open and not authenticated.
   std::string peer_address_;
@@ -187,8 +194,13 @@ void SubstreamServer::SharedConnection::on_message(Connection& /*connection*/, c
   }
   if (control && message.type == MessageType::kSubstreamMessage) {
     if (substream != nullptr) {
+      prefetch_object(*substream);
       substream->receive_message({parse_header<SubstreamMessageHeader>(message).value().type,
                                   message.body.slice(sizeof(SubstreamMessageHeader)), message.arrival_time});
+      // The delivery may have destroyed it.
+      if (substreams.contains(control->substream_id)) {
+        substream->update_working_set();
+      }
     }
   } else if (control && message.type == MessageType::kSubstreamClose) {
     if (substream != nullptr) {
