@@ -73,7 +73,10 @@ class Replay {
     const std::optional<BoundMask> mask = request_mask(sequence, thumbnail);
     if (mask) {
       hints_.emplace_back(header.timestamp + kMaskDelay, gateway::create_face_hint(*mask, header.size));
-      line_["shown"] = to_json(mask->regions.mask.creator_outlines);
+      std::vector<Box> outlines;
+      std::ranges::transform(mask->regions.mask.shown_faces, std::back_inserter(outlines),
+                             &ShownFace::outline);
+      line_["shown"] = to_json(outlines);
       line_["strangers"] = to_json(mask->regions.mask.strangers);
     }
     // The encoder's process compares the frame's deadline with the real clock.

@@ -20,7 +20,7 @@ Mask find_mask(Detector& detector, const Buffer& picture, const std::string& ref
     regions.candidates.push_back(detector.describe_face(scene.view(), face).value());
   }
   const auto creator = identify_creator(detector.get_model(), regions, reference, view_picture(scene.view()));
-  return creator ? Mask{.creator_outlines = {creator->outline}} : Mask{};
+  return creator ? Mask{.shown_faces = {{creator->outline}}} : Mask{};
 }
 
 void process_video(const std::vector<std::string>& arguments) {

@@ -17,10 +17,8 @@ Box align_box(const Box& box) {
 
 FaceHint create_face_hint(const BoundMask& mask, PictureSize size) {
   const FrameMask& regions = mask.regions;
-  const std::optional<Box> creator =
-      regions.creator_face.get_area() > 0 ? std::optional(regions.creator_face) : std::nullopt;
-  return {size, select_candidate_faces(regions.mask.strangers, creator), mask.model_id,
-          regions.mask.creator_outlines.size()};
+  return {size, select_candidate_faces(regions.mask.strangers, regions.matched_faces), mask.model_id,
+          regions.matched_faces.size()};
 }
 
 std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint) {

@@ -13,7 +13,7 @@ struct FaceHint {
   PictureSize size;
   std::vector<Box> faces;  // At most kMaxCandidateCount.
   RecognitionModelId model_id{};
-  std::size_t shown_count = 0;  // The mask reveals that many of the first `faces`.
+  std::size_t shown_count = 0;  // That many of the first `faces` have matched a registered person.
 };
 
 // Selects the creator's face, and then the largest other ones.

@@ -31,7 +31,7 @@ void fuzz_regions(ByteView bytes, PictureSize size, std::uint64_t secret) {
     const FaceModel model{"fuzz/1", 1, 1};
     (void)identify_creator(model, *regions, encode_reference(model, {{0}}), view_picture(payload.view()));
     for (const FaceDescription& candidate : regions->candidates) {
-      mask.creator_outlines.push_back(scale_box(candidate.outline, scene_size, size));
+      mask.shown_faces.push_back({scale_box(candidate.outline, scene_size, size)});
     }
   }
   if (!validate_picture(payload.view()) || !validate_picture(apply_mask(input.view(), mask).view())) {

@@ -78,7 +78,7 @@ bool CanaryScene::is_correct(Regions regions, ByteView payload, const FaceModel&
   if (!remove_decoys(regions, size_, pattern_) || !std::ranges::all_of(tiles_, is_covered)) {
     return false;
   }
-  const std::optional<CreatorMatch> creator =
+  const std::optional<PersonMatch> creator =
       identify_creator(model, regions, reference, view_picture(payload));
   const Box expected = get_portrait_face(tiles_.front().second);
   if (creator) {

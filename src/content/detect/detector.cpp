@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstdlib>
 
+#include "content/detect/enrollment_error.h"
 #include "content/detect/face_quality.h"
 #include "content/detect/main_face.h"
 #include "content/picture/drawing.h"
@@ -169,17 +170,20 @@ FaceDescription Detector::describe_only_face(ByteView picture) {
     }
   }
   if (faces.size() != 1 || is_bystander(faces.front().face)) {
-    throw std::runtime_error(
+    throw EnrollmentError(
+        faces.size() > 1 ? "multiple_faces" : "no_face",
         fmt::format("the photograph shows {} faces, expected exactly 1 that is frontal, in the foreground "
                     "and at least 80 pixels wide",
                     faces.size()));
   }
   const FaceQuality quality = measure_face_quality(photograph, faces.front().outline);
   if (!quality.is_at_least(kMinEnrollmentQuality)) {
-    throw std::runtime_error(fmt::format(
-        "the face in the photograph is too small or blurred to tell from others: it has a width of {} pixels "
-        "and a sharpness of {:.2f}, expected at least {} and {:.2f}",
-        quality.width, quality.sharpness, kMinEnrollmentQuality.width, kMinEnrollmentQuality.sharpness));
+    throw EnrollmentError(quality.width < kMinEnrollmentQuality.width ? "face_too_small" : "blurred",
+                          fmt::format("the face in the photograph is too small or blurred to tell from "
+                                      "others: it has a width of {} pixels "
+                                      "and a sharpness of {:.2f}, expected at least {} and {:.2f}",
+                                      quality.width, quality.sharpness, kMinEnrollmentQuality.width,
+                                      kMinEnrollmentQuality.sharpness));
   }
   return std::move(faces.front());
 }

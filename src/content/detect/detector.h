@@ -36,8 +36,8 @@ class Detector {
   // Requires get_model().embedding_length > 0.
   [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
 
-  // Throws std::runtime_error unless the model can recognize faces, and finds exactly one in `picture`, of at
-  // least kMinEnrollmentQuality.
+  // Throws EnrollmentError unless `picture` has exactly one face, of at least kMinEnrollmentQuality, and
+  // std::runtime_error if the model fails or cannot recognize faces.
   [[nodiscard]] FaceDescription describe_only_face(ByteView picture);
   // Returns the embedding of the person in `picture`. Throws as describe_only_face() and
   // require_main_face() do.

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "content/frame/frame.h"
+
 namespace privacy_relay {
 namespace {
 
@@ -21,25 +23,30 @@ std::vector<Box> find_face_in_results(const Box& face, const std::vector<Regions
 }  // namespace
 
 FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Regions>& results,
-                           const std::optional<FaceDescription>& creator) {
-  const std::vector<Box> creator_faces =
-      creator ? find_face_in_results(creator->face, results) : std::vector<Box>();
+                           const std::vector<PersonMatch>& matches) {
   const auto add_unique = [](std::vector<Box>& boxes, const Box& box) {
     if (std::ranges::count(boxes, box) == 0) {
       boxes.push_back(box);
     }
   };
   Mask mask{.shows_scene = layout.may_show_scene};
-  if (creator && !creator_faces.empty()) {
-    mask.creator_outlines.push_back(layout.scale_to_picture(creator->outline));
+  std::vector<Box> matched_faces;
+  std::vector<std::vector<Box>> shown_boxes;  // For each shown face, its box in each result.
+  for (const PersonMatch& match : matches) {
+    matched_faces.push_back(layout.scale_to_picture(match.face));
+    if (std::vector<Box> boxes = find_face_in_results(match.face, results); !boxes.empty()) {
+      mask.shown_faces.push_back(
+          {layout.scale_to_picture(match.outline), matched_faces.back(), get_person_key(match)});
+      shown_boxes.push_back(std::move(boxes));
+    }
   }
   for (std::size_t index = 0; index < results.size(); ++index) {
     mask.shows_scene = mask.shows_scene && !results[index].is_truncated;
     for (const Box& face : results[index].faces) {
-      if (creator_faces.empty() || face != creator_faces[index]) {
+      if (std::ranges::none_of(shown_boxes, [&](const auto& boxes) { return boxes[index] == face; })) {
         add_unique(mask.strangers, layout.scale_to_picture(face));
       }
-      // The creator's head is covered too, around the ellipse, because the detector misses a face that it
+      // A shown person's head is covered too, around the ellipse, because the detector misses a face that it
       // half hides.
       if (layout.may_show_scene) {
         add_unique(mask.hidden_boxes, get_head_box(layout.scale_to_picture(face)));
@@ -47,15 +54,17 @@ FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Region
     }
   }
   return {.mask = std::move(mask),
-          .creator_face = creator ? layout.scale_to_picture(creator->face) : Box{},
+          .matched_faces = std::move(matched_faces),
           .has_all_covers = layout.may_show_scene};
 }
 
-std::vector<Box> select_candidate_faces(std::vector<Box> faces, const std::optional<Box>& preferred) {
+std::uint64_t get_person_key(const PersonMatch& match) {
+  return match.guest_id.empty() ? 0 : compute_hash(to_bytes(match.guest_id)).low;
+}
+
+std::vector<Box> select_candidate_faces(std::vector<Box> faces, const std::vector<Box>& preferred) {
   std::ranges::stable_sort(faces, std::greater(), &Box::get_area);
-  if (preferred) {
-    faces.insert(faces.begin(), *preferred);
-  }
+  faces.insert(faces.begin(), preferred.begin(), preferred.end());
   std::vector<Box> candidates;
   for (const Box& face : faces) {
     const bool is_plausible = face.get_area() > 0 && std::max(face.width, face.height) <= kMaxPictureSide;

@@ -26,19 +26,21 @@ struct PayloadLayout {
 // The regions of only one picture. RegionHistory adds those of earlier ones.
 struct FrameMask {
   Mask mask;
-  Box creator_face;
-  bool has_all_covers = false;  // The picture was searched as `strangers` requires.
+  std::vector<Box> matched_faces;  // Also those that are not shown, because a result lacks them.
+  bool has_all_covers = false;     // The picture was searched as `strangers` requires.
 };
 
-// `results` has no decoys. `creator` is the face that has matched, in the pixels of the payload. It is shown
+// `results` has no decoys. `matches` are in the pixels of the payload. Each is shown
 // only if every result has a face there.
 [[nodiscard]] FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Regions>& results,
-                                         const std::optional<FaceDescription>& creator);
+                                         const std::vector<PersonMatch>& matches);
 
-// Returns the kMaxCandidateCount largest of `faces`, which may have several boxes of one face. `preferred`,
-// if any, is first.
+[[nodiscard]] std::uint64_t get_person_key(const PersonMatch& match);
+
+// Returns the kMaxCandidateCount largest of `faces`, which may have several boxes of one face. Those of
+// `preferred` are first.
 [[nodiscard]] std::vector<Box> select_candidate_faces(std::vector<Box> faces,
-                                                      const std::optional<Box>& preferred = {});
+                                                      const std::vector<Box>& preferred = {});
 
 // True for two detections of one face.
 [[nodiscard]] inline bool is_same_face(const Box& first, const Box& second) {

@@ -4,6 +4,7 @@
 
 #include <numbers>
 
+#include "content/detect/enrollment_error.h"
 #include "content/detect/regions.h"
 #include "content/picture/drawing.h"
 
@@ -82,11 +83,14 @@ void require_main_face(Detector& detector, ByteView photograph, const FaceDescri
   const Box head = get_head_box(face.face);
   const int min_width = std::min(size.width, size.height) / kMaxSideRatio;
   if (face.outline.width < min_width || head.left > size.width / 2 || head.get_right() < size.width / 2) {
-    throw std::runtime_error(fmt::format(
-        "the only face found may be a bystander's: it is {} pixels wide and its head spans x = {} to {}, "
-        "expected at least {} pixels and a head that includes the center, x = {}; crop the photograph to the "
-        "creator, who must face the camera with an upright head",
-        face.outline.width, head.left, head.get_right(), min_width, size.width / 2));
+    throw EnrollmentError(
+        face.outline.width < min_width ? "face_too_small" : "off_center",
+        fmt::format(
+            "the only face found may be a bystander's: it is {} pixels wide and its head spans x = {} to {}, "
+            "expected at least {} pixels and a head that includes the center, x = {}; crop the photograph to "
+            "the "
+            "person, who must face the camera with an upright head",
+            face.outline.width, head.left, head.get_right(), min_width, size.width / 2));
   }
   const double factor =
       std::min(kCopyFaceWidth / face.face.width, kMaxCopySide / std::hypot(size.width, size.height));
@@ -103,9 +107,10 @@ void require_main_face(Detector& detector, ByteView photograph, const FaceDescri
   }
   if (has_second_face || has_large_second_face(profile_detector, copy, box, 0) ||
       has_large_second_face(profile_detector, copy, box, kMirrorMargin)) {
-    throw std::runtime_error(
+    throw EnrollmentError(
+        "multiple_faces",
         "the photograph shows a second face, which is tilted, turned away or cut off, expected exactly 1; "
-        "crop the photograph to the creator, who must face the camera with an upright head");
+        "crop the photograph to the person, who must face the camera with an upright head");
   }
 }
 

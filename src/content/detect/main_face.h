@@ -4,7 +4,7 @@
 
 namespace privacy_relay {
 
-// Throws std::runtime_error unless `face` is evidently the subject of `photograph`. The only face that a
+// Throws EnrollmentError unless `face` is evidently the subject of `photograph`. The only face that a
 // detector finds may be a bystander's, if it misses that of the subject.
 void require_main_face(Detector& detector, ByteView photograph, const FaceDescription& face);
 

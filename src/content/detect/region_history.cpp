@@ -14,14 +14,9 @@ constexpr std::size_t kMaxPictureCount = 256;
 constexpr double kMinTrackOverlap = 0.5;
 constexpr double kMinDuplicateOverlap = 0.8;
 
-// Holding any other stranger would hide a creator who moves to where that stranger was.
-std::vector<Box> list_strangers_in_front(const Mask& mask) {
-  std::vector<Box> strangers;
-  std::ranges::copy_if(mask.strangers, std::back_inserter(strangers), [&](const Box& face) {
-    return mask.creator_outlines.empty() ||
-           2 * intersect_boxes(face, mask.creator_outlines.front()).get_area() > face.get_area();
-  });
-  return strangers;
+const ShownFace* find_person(const std::vector<ShownFace>& faces, std::uint64_t person_key) {
+  const auto face = std::ranges::find(faces, person_key, &ShownFace::person_key);
+  return face != faces.end() ? &*face : nullptr;
 }
 
 }  // namespace
@@ -63,11 +58,7 @@ void RegionHistory::record_mask(StreamId stream, SequenceNumber sequence, Pictur
                                 const FrameMask& frame, bool is_confirmed) {
   Picture& picture = get_pictures(stream)[sequence];
   picture.state = is_confirmed ? State::kConfirmed : picture.state;
-  picture.boxes = {size,
-                   frame.mask.hidden_boxes,
-                   list_strangers_in_front(frame.mask),
-                   !frame.mask.creator_outlines.empty(),
-                   frame.creator_face,
+  picture.boxes = {size, frame.mask.hidden_boxes, frame.mask.strangers, frame.mask.shown_faces,
                    frame.has_all_covers};
   picture.has_quorum = true;
 }
@@ -96,14 +87,15 @@ Mask RegionHistory::add_held_regions(StreamId stream, SequenceNumber sequence, P
                                      const FrameMask& frame) {
   Mask mask = frame.mask;
   if (has_unknown_strangers(stream, sequence)) {
-    mask.creator_outlines.clear();
+    mask.shown_faces.clear();
   }
   // The caller has waited for them if this picture depends on them.
-  if (frame.has_all_covers || !frame.mask.creator_outlines.empty()) {
+  if (frame.has_all_covers || !frame.mask.shown_faces.empty()) {
     abandon_pending_pictures(stream, sequence);
   }
-  std::ranges::copy(list_held_strangers(stream, sequence, size, frame.creator_face),
-                    std::back_inserter(mask.strangers));
+  for (ShownFace& shown : mask.shown_faces) {
+    shown.held_strangers = list_held_strangers(stream, sequence, size, frame.mask, shown);
+  }
   std::optional<std::vector<Box>> held_boxes =
       mask.shows_scene ? list_held_boxes(stream, sequence, size) : std::nullopt;
   mask.shows_scene = held_boxes.has_value();
@@ -131,25 +123,40 @@ std::optional<std::vector<Box>> RegionHistory::list_held_boxes(StreamId stream, 
 }
 
 std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNumber sequence,
-                                                    PictureSize size, const Box& creator_face) {
+                                                    PictureSize size, const Mask& frame,
+                                                    const ShownFace& shown) {
   std::vector<Box> held_boxes;
-  // Backward, so that each picture is compared with the creator's next known position.
-  Box next_face = creator_face;
+  // Backward, so that each picture is compared with the person's next known position.
+  Box next_face = shown.face;
   for (auto [begin, entry] = find_held_pictures(stream, sequence); entry != begin;) {
     const std::optional<PictureBoxes>& boxes = (--entry)->second.boxes;
-    if (boxes && boxes->has_creator) {
-      next_face = scale_box(boxes->creator_face, boxes->size, size);
-    }
-    if (!boxes || boxes->strangers.empty()) {
+    if (!boxes) {
       continue;
     }
-    const auto get_overlap = std::bind_front(compute_overlap, scale_box(next_face, size, boxes->size));
-    const Box nearest_face = std::ranges::max(boxes->strangers, {}, get_overlap);
-    const bool is_creator = !boxes->has_creator && get_overlap(nearest_face) >= kMinTrackOverlap;
-    for (const Box& face : boxes->strangers) {
-      if (!is_creator || compute_overlap(face, nearest_face) < kMinDuplicateOverlap) {
-        held_boxes.push_back(scale_box(face, boxes->size, size));
+    std::vector<Box> strangers = boxes->strangers;
+    // A person who is no longer shown may have been revoked.
+    for (const ShownFace& other : boxes->shown_faces) {
+      if (find_person(frame.shown_faces, other.person_key) == nullptr) {
+        strangers.push_back(other.face);
       }
+    }
+    if (const ShownFace* earlier = find_person(boxes->shown_faces, shown.person_key)) {
+      next_face = scale_box(earlier->face, boxes->size, size);
+      // Holding a stranger who was not in front would hide a person who moves to where that stranger was.
+      std::erase_if(strangers, [&](const Box& face) {
+        return 2 * intersect_boxes(face, earlier->outline).get_area() <= face.get_area();
+      });
+    } else if (!boxes->strangers.empty()) {
+      const auto get_overlap = std::bind_front(compute_overlap, scale_box(next_face, size, boxes->size));
+      if (const Box own_face = std::ranges::max(boxes->strangers, {}, get_overlap);
+          get_overlap(own_face) >= kMinTrackOverlap) {
+        std::erase_if(strangers, [&](const Box& face) {
+          return compute_overlap(face, own_face) >= kMinDuplicateOverlap;
+        });
+      }
+    }
+    for (const Box& face : strangers) {
+      held_boxes.push_back(scale_box(face, boxes->size, size));
     }
   }
   return held_boxes;

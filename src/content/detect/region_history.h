@@ -38,9 +38,8 @@ class RegionHistory {
   struct PictureBoxes {
     PictureSize size;
     std::vector<Box> covers;
-    std::vector<Box> strangers;  // The faces that may be in front of the creator's.
-    bool has_creator = false;    // If false, one of `strangers` may be the creator's own face.
-    Box creator_face;
+    std::vector<Box> strangers;  // One of them may be the face of a person who is not in `shown_faces`.
+    std::vector<ShownFace> shown_faces;
     bool has_all_covers = false;  // The picture was searched as `strangers` requires.
   };
 
@@ -60,9 +59,11 @@ class RegionHistory {
   // relay or an earlier stream had it.
   [[nodiscard]] std::optional<std::vector<Box>> list_held_boxes(StreamId stream, SequenceNumber sequence,
                                                                 PictureSize size);
-  // Returns the strangers of those that are known, at `size`, without earlier positions of `creator_face`.
+  // Returns the strangers of those that are known, at `size`, without earlier positions of `shown`, which is
+  // one of `frame`.
   [[nodiscard]] std::vector<Box> list_held_strangers(StreamId stream, SequenceNumber sequence,
-                                                     PictureSize size, const Box& creator_face);
+                                                     PictureSize size, const Mask& frame,
+                                                     const ShownFace& shown);
   // True if expect_boxes() has not had one of them, or one still awaits its boxes, so that a stranger may
   // have been found in it.
   [[nodiscard]] bool has_unknown_strangers(StreamId stream, SequenceNumber sequence);

@@ -138,18 +138,21 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
   return regions;
 }
 
-std::optional<CreatorMatch> match_creator(const FaceModel& model, std::span<const FaceDescription> candidates,
-                                          std::string_view reference) {
+std::vector<PersonMatch> match_persons(const FaceModel& model, std::span<const FaceDescription> candidates,
+                                       std::string_view reference,
+                                       std::chrono::system_clock::time_point now) {
   const FaceReference registered = decode_reference(reference).value_or(FaceReference());
-  std::vector<CreatorMatch> matches;
+  std::vector<PersonMatch> matches;
   for (const FaceDescription& candidate : candidates) {
-    const std::optional<FaceMatch> match =
-        match_face(model, candidate.embedding, registered, std::chrono::system_clock::now());
-    if (match && match->guest_id.empty()) {
-      matches.push_back({candidate, match->distance});
+    if (std::optional<FaceMatch> match = match_face(model, candidate.embedding, registered, now)) {
+      matches.push_back({candidate, std::move(*match)});
     }
   }
-  return matches.size() == 1 ? std::optional(std::move(matches[0])) : std::nullopt;
+  std::vector<PersonMatch> unique_matches;
+  std::ranges::copy_if(matches, std::back_inserter(unique_matches), [&](const PersonMatch& match) {
+    return std::ranges::count(matches, match.guest_id, &PersonMatch::guest_id) == 1;
+  });
+  return unique_matches;
 }
 
 bool is_outline_on_face(const FaceDescription& candidate) {
@@ -161,10 +164,15 @@ bool is_face_identifiable(const Box& outline, const PictureView& scene) {
          measure_face_quality(scene, outline).is_at_least(kMinMatchingQuality);
 }
 
-std::optional<CreatorMatch> identify_creator(const FaceModel& model, const Regions& regions,
-                                             std::string_view reference, const PictureView& scene) {
-  std::optional<CreatorMatch> match = match_creator(model, regions.candidates, reference);
-  return match && is_face_identifiable(match->outline, scene) ? std::move(match) : std::nullopt;
+std::optional<PersonMatch> identify_creator(const FaceModel& model, const Regions& regions,
+                                            std::string_view reference, const PictureView& scene) {
+  for (PersonMatch& match :
+       match_persons(model, regions.candidates, reference, std::chrono::system_clock::now())) {
+    if (match.guest_id.empty() && is_face_identifiable(match.outline, scene)) {
+      return std::move(match);
+    }
+  }
+  return std::nullopt;
 }
 
 std::string encode_regions(const Regions& regions) {

@@ -9,7 +9,8 @@
 
 namespace privacy_relay {
 
-// Each embedding takes about as long as the detection, so only the largest faces can be the creator.
+// Each embedding takes about as long as the detection, so only the largest faces can be the creator or a
+// guest.
 inline constexpr std::size_t kMaxCandidateCount = 2;
 
 inline constexpr std::size_t kMaxRegionsBytes =
@@ -25,22 +26,21 @@ struct Regions {
 // on what the picture shows, so the capacity that admission measures holds when faces appear.
 [[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload);
 
-struct CreatorMatch : FaceDescription {
-  float distance = 0;
-};
+struct PersonMatch : FaceDescription, FaceMatch {};
 
-// Returns the only candidate that matches the creator of `reference`. `model` computed the embeddings. Only a
-// relay calls it, because workers have no reference.
-[[nodiscard]] std::optional<CreatorMatch> match_creator(const FaceModel& model,
-                                                        std::span<const FaceDescription> candidates,
-                                                        std::string_view reference);
+// Returns, for each person of `reference` who has not expired at `now`, the only candidate that matches.
+// `model` computed the embeddings. Only a relay calls it, because workers have no reference.
+[[nodiscard]] std::vector<PersonMatch> match_persons(const FaceModel& model,
+                                                     std::span<const FaceDescription> candidates,
+                                                     std::string_view reference,
+                                                     std::chrono::system_clock::time_point now);
 [[nodiscard]] bool is_outline_on_face(const FaceDescription& candidate);
 // False if the face in `scene` is too small or too blurred to tell people apart, or `outline` is implausible.
 [[nodiscard]] bool is_face_identifiable(const Box& outline, const PictureView& scene);
-// Both of the above.
-[[nodiscard]] std::optional<CreatorMatch> identify_creator(const FaceModel& model, const Regions& regions,
-                                                           std::string_view reference,
-                                                           const PictureView& scene);
+// The creator among match_persons(), if is_face_identifiable().
+[[nodiscard]] std::optional<PersonMatch> identify_creator(const FaceModel& model, const Regions& regions,
+                                                          std::string_view reference,
+                                                          const PictureView& scene);
 
 [[nodiscard]] std::string encode_regions(const Regions& regions);
 

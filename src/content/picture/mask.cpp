@@ -61,19 +61,20 @@ bool is_in_ellipse(const Box& ellipse, int x, int y) {
   return horizontal * horizontal + vertical * vertical <= 1;
 }
 
-// It copies blocks of 2 x 2 pixels, which share a chroma sample, if their center is in every ellipse.
-void draw_creator(const PictureView& input, const MutablePictureView& output,
-                  const std::vector<Box>& ellipses, const std::vector<Box>& strangers) {
-  const Box bounds =
-      intersect_boxes(ellipses.front(), {0, 0, input.get_size().width, input.get_size().height});
+// It copies blocks of 2 x 2 pixels, which share a chroma sample, if their center is in the ellipse.
+void draw_face(const PictureView& input, const MutablePictureView& output, const ShownFace& shown,
+               const std::vector<Box>& strangers) {
+  const Box bounds = intersect_boxes(shown.outline, {0, 0, input.get_size().width, input.get_size().height});
   std::vector<Box> excluded_boxes;
-  std::ranges::copy_if(strangers, std::back_inserter(excluded_boxes),
-                       [&](const Box& stranger) { return intersect_boxes(stranger, bounds).get_area() > 0; });
+  for (const std::vector<Box>* boxes : {&strangers, &shown.held_strangers}) {
+    std::ranges::copy_if(*boxes, std::back_inserter(excluded_boxes), [&](const Box& stranger) {
+      return intersect_boxes(stranger, bounds).get_area() > 0;
+    });
+  }
   for (int y = bounds.top / 2; y < bounds.get_bottom() / 2; ++y) {
     for (int x = bounds.left / 2; x < bounds.get_right() / 2; ++x) {
       const Box block{2 * x, 2 * y, 2, 2};
-      if (!std::ranges::all_of(
-              ellipses, [&](const Box& box) { return is_in_ellipse(box, block.left + 1, block.top + 1); }) ||
+      if (!is_in_ellipse(shown.outline, block.left + 1, block.top + 1) ||
           std::ranges::any_of(excluded_boxes,
                               [&](const Box& box) { return intersect_boxes(box, block).get_area() > 0; })) {
         continue;
@@ -103,8 +104,8 @@ Buffer apply_mask(ByteView input, const Mask& mask) {
       draw_obscured_scene(source, output);
     }
     draw_covers(output, mask.hidden_boxes);
-    if (!mask.creator_outlines.empty()) {
-      draw_creator(source, output, mask.creator_outlines, mask.strangers);
+    for (const ShownFace& shown : mask.shown_faces) {
+      draw_face(source, output, shown, mask.strangers);
     }
   });
 }

@@ -1,6 +1,7 @@
 // The only code that copies a publisher's pixels to an output picture. P1 depends on it.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -8,13 +9,20 @@
 
 namespace privacy_relay {
 
+// The creator or a guest.
+struct ShownFace {
+  Box outline;  // What lies inside its ellipse is visible, also inside Mask::hidden_boxes.
+  Box face;
+  std::uint64_t person_key = 0;     // The same in each picture of one person. 0 for the creator.
+  std::vector<Box> held_strangers;  // From RegionHistory. They are excluded from only this ellipse.
+};
+
 // In the pixels of the input picture. The default shows nothing.
 struct Mask {
   bool shows_scene = false;  // If false, the scene is reduced to a few colors.
   std::vector<Box>
       hidden_boxes;  // Each gets an opaque cover, whose corners have a radius of 1/4 of its shorter side.
-  // What lies inside the ellipses of all these boxes is visible, also inside hidden_boxes.
-  std::vector<Box> creator_outlines;
+  std::vector<ShownFace> shown_faces;
   std::vector<Box> strangers;  // These are excluded from the ellipses.
 };
 

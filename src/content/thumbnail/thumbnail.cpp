@@ -107,9 +107,14 @@ Buffer encode_mask(const BoundMask& mask) {
   message.set_shows_scene(regions.mask.shows_scene);
   message.set_has_all_covers(regions.has_all_covers);
   write_boxes(regions.mask.hidden_boxes, *message.mutable_hidden_boxes());
-  write_boxes(regions.mask.creator_outlines, *message.mutable_creator_outlines());
+  for (const ShownFace& shown : regions.mask.shown_faces) {
+    wire::ShownFace& entry = *message.add_shown_faces();
+    write_box(shown.outline, *entry.mutable_outline());
+    write_box(shown.face, *entry.mutable_face());
+    entry.set_person_key(shown.person_key);
+  }
   write_boxes(regions.mask.strangers, *message.mutable_strangers());
-  write_box(regions.creator_face, *message.mutable_creator_face());
+  write_boxes(regions.matched_faces, *message.mutable_matched_faces());
   message.set_model_id(to_integer(mask.model_id));
   return Buffer::copy_from(to_bytes(std::string(kMaskMagic) + message.SerializeAsString()));
 }
@@ -120,14 +125,18 @@ std::optional<BoundMask> decode_mask(ByteView bytes) {
                                                  static_cast<int>(bytes.size() - kMaskMagic.size()))) {
     return std::nullopt;
   }
+  std::vector<ShownFace> shown_faces;
+  for (const wire::ShownFace& entry : message.shown_faces()) {
+    shown_faces.push_back({read_box(entry.outline()), read_box(entry.face()), entry.person_key()});
+  }
   return BoundMask{.stream = StreamId{message.stream_id()},
                    .sequence = SequenceNumber{message.sequence()},
                    .input_hash = {message.input_hash_low(), message.input_hash_high()},
                    .regions = {.mask = {.shows_scene = message.shows_scene(),
                                         .hidden_boxes = read_boxes(message.hidden_boxes()),
-                                        .creator_outlines = read_boxes(message.creator_outlines()),
+                                        .shown_faces = std::move(shown_faces),
                                         .strangers = read_boxes(message.strangers())},
-                               .creator_face = read_box(message.creator_face()),
+                               .matched_faces = read_boxes(message.matched_faces()),
                                .has_all_covers = message.has_all_covers()},
                    .model_id = RecognitionModelId{message.model_id()}};
 }

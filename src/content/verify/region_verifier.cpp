@@ -1,12 +1,11 @@
 #include "content/verify/region_verifier.h"
 
-#include <numeric>
-
 #include "content/detect/canary_scene.h"
 #include "content/detect/compressed_payload.h"
 #include "content/picture/drawing.h"
 #include "content/thumbnail/thumbnail.h"
 #include "foundation/base/mix_bits.h"
+#include "protocol/expiry_clock.h"
 
 namespace privacy_relay::verify {
 
@@ -51,15 +50,25 @@ ChangedRegions list_changed_regions(const Mask& mask, PictureSize size) {
   return regions;
 }
 
-std::shared_ptr<const Disclosure> describe_disclosure(const Mask& mask, float distance) {
+std::shared_ptr<const Disclosure> describe_disclosure(const Mask& mask,
+                                                      const std::vector<PersonMatch>& matches) {
   Disclosure disclosure{.shows_scene = mask.shows_scene};
-  if (!mask.creator_outlines.empty()) {
-    const std::vector<Box>& outlines = mask.creator_outlines;
-    disclosure.faces.push_back(
-        {.outline = std::accumulate(outlines.begin(), outlines.end(), outlines.front(), intersect_boxes),
-         .distance = distance});
+  for (const ShownFace& shown : mask.shown_faces) {
+    const PersonMatch& match = *std::ranges::find(matches, shown.person_key, get_person_key);
+    disclosure.faces.push_back({shown.outline, match.guest_id, match.distance});
   }
   return std::make_shared<Disclosure>(std::move(disclosure));
+}
+
+std::vector<PersonMatch> match_registered_persons(const FaceModel* model,
+                                                  std::span<const FaceDescription> candidates,
+                                                  const Face& face) {
+  using WallTime = std::chrono::system_clock::time_point;
+  if (model == nullptr) {
+    return {};
+  }
+  return match_persons(*model, candidates, face.reference,
+                       face.expiry_clock ? WallTime(face.expiry_clock->get_wall_time()) : WallTime::max());
 }
 
 }  // namespace
@@ -161,15 +170,15 @@ std::optional<VerifiedFrame> RegionVerifier::release_picture(const Verification&
   const StreamId stream = verification.binding.stream;
   const SequenceNumber sequence = verification.binding.sequence;
   const PayloadLayout& layout = verification.picture->layout;
-  const std::optional<CreatorMatch> match = match_own_recognition(verification);
-  const FrameMask frame = build_frame_mask(layout, list_results(verification), match);
+  const std::vector<PersonMatch> matches = match_own_recognition(verification);
+  const FrameMask frame = build_frame_mask(layout, list_results(verification), matches);
   history_->record_mask(stream, sequence, layout.picture_size, frame, !needs_own_canary(verification));
-  const bool needs_history = layout.may_show_scene || !frame.mask.creator_outlines.empty();
+  const bool needs_history = layout.may_show_scene || !frame.mask.shown_faces.empty();
   if (needs_history && !is_near_deadline && history_->has_pending_picture(stream, sequence)) {
     return std::nullopt;
   }
   const Mask mask = history_->add_held_regions(stream, sequence, layout.picture_size, frame);
-  return accept_masked_output(verification, apply_mask(verification.input.view(), mask), mask, match);
+  return accept_masked_output(verification, apply_mask(verification.input.view(), mask), mask, matches);
 }
 
 std::optional<VerifiedFrame> RegionVerifier::release_mask(const Verification& verification,
@@ -183,26 +192,25 @@ std::optional<VerifiedFrame> RegionVerifier::release_mask(const Verification& ve
   }
   const ThumbnailHeader& thumbnail = verification.picture->thumbnail.value();
   const std::string& reference = verification.face->reference;
-  const FaceModel* model = model_.find_model(thumbnail.model_id);
-  const std::optional<CreatorMatch> match =
-      model != nullptr ? match_creator(*model, thumbnail.candidates, reference) : std::nullopt;
+  const std::vector<PersonMatch> matches = match_registered_persons(model_.find_model(thumbnail.model_id),
+                                                                    thumbnail.candidates, *verification.face);
   const BoundMask bound{.stream = verification.binding.stream,
                         .sequence = verification.binding.sequence,
                         .input_hash = verification.input_hash,
-                        .regions = build_frame_mask(layout, list_results(verification), match),
+                        .regions = build_frame_mask(layout, list_results(verification), matches),
                         .model_id = decode_reference(reference).value_or(FaceReference()).model_id};
-  return accept_masked_output(verification, encode_mask(bound), bound.regions.mask, match);
+  return accept_masked_output(verification, encode_mask(bound), bound.regions.mask, matches);
 }
 
 VerifiedFrame RegionVerifier::accept_masked_output(const Verification& verification, Buffer output,
                                                    const Mask& mask,
-                                                   const std::optional<CreatorMatch>& match) {
+                                                   const std::vector<PersonMatch>& matches) {
   // Egress sees the hash of the published frame, not that of the payload.
   Binding binding = verification.binding;
   binding.input_hash = verification.input_hash;
   return accept_output(binding, std::move(output),
                        list_changed_regions(mask, verification.picture->layout.picture_size), std::nullopt,
-                       describe_disclosure(mask, match ? match->distance : 0));
+                       describe_disclosure(mask, matches));
 }
 
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
@@ -266,17 +274,20 @@ void RegionVerifier::start_recognition(Verification& verification) {
   }
 }
 
-std::optional<CreatorMatch> RegionVerifier::match_own_recognition(const Verification& verification) const {
+std::vector<PersonMatch> RegionVerifier::match_own_recognition(const Verification& verification) const {
   const RecognitionJob* job = verification.recognition.get();
-  const FaceModel* model = job != nullptr && job->is_done() ? model_.find_model(job->model_id) : nullptr;
-  if (model == nullptr) {
-    return std::nullopt;
+  if (job == nullptr || !job->is_done()) {
+    return {};
   }
-  Regions regions;
-  std::ranges::copy_if(job->results, std::back_inserter(regions.candidates), is_outline_on_face);
-  return identify_creator(
-      *model, regions, verification.face->reference,
-      view_picture(verification.payload.view()).crop(verification.picture->layout.get_scene_box()));
+  std::vector<FaceDescription> candidates;
+  std::ranges::copy_if(job->results, std::back_inserter(candidates), is_outline_on_face);
+  std::vector<PersonMatch> matches =
+      match_registered_persons(model_.find_model(job->model_id), candidates, *verification.face);
+  const PictureView scene =
+      view_picture(verification.payload.view()).crop(verification.picture->layout.get_scene_box());
+  std::erase_if(matches,
+                [&](const PersonMatch& match) { return !is_face_identifiable(match.outline, scene); });
+  return matches;
 }
 
 }  // namespace privacy_relay::verify

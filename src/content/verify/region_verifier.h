@@ -50,8 +50,8 @@ class RegionVerifier final : public Verifier {
   // Starts the embeddings of a raw picture's candidates, while the second worker still searches. It starts
   // again if a further result has other candidates.
   void start_recognition(Verification& verification);
-  // Returns nullopt until they are done.
-  [[nodiscard]] std::optional<CreatorMatch> match_own_recognition(const Verification& verification) const;
+  // Returns none until they are done.
+  [[nodiscard]] std::vector<PersonMatch> match_own_recognition(const Verification& verification) const;
   // Both require a quorum.
   [[nodiscard]] std::optional<VerifiedFrame> release_picture(const Verification& verification,
                                                              bool is_near_deadline);
@@ -59,7 +59,7 @@ class RegionVerifier final : public Verifier {
                                                           bool is_near_deadline) const;
   [[nodiscard]] static VerifiedFrame accept_masked_output(const Verification& verification, Buffer output,
                                                           const Mask& mask,
-                                                          const std::optional<CreatorMatch>& match);
+                                                          const std::vector<PersonMatch>& matches);
 
   FaceModel model_;
   TransformVersion version_;

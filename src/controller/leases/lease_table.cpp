@@ -78,6 +78,7 @@ void LeaseTable::grant_lease(Connection& connection, const wire::LeaseRequest& r
   grant.set_duration_ms(static_cast<std::uint32_t>(lease_ / 1ms));
   grant.set_revision(position.revision());
   grant.set_history_id(position.history_id());
+  grant.set_wall_time_ms(runtime_.get_wall_time() / 1ms);
   groups_.add_delegation(grant);
   session.last_grant = {.expiry = runtime_.now() + lease_, .serial = grant.delegation().serial()};
   send_message(session, MessageType::kLeaseGrant, grant);

@@ -95,7 +95,8 @@ void FaceCache::apply_update(std::size_t link_index, wire::FaceUpdate update) {
   if (position != entries_.end() && position->second.subscription_id == update.subscription_id()) {
     Entry& entry = position->second;
     if (!entry.face || version > entry.face->version) {
-      entry.face = std::make_shared<Face>(Face{creator, version, std::move(*update.mutable_reference())});
+      entry.face = std::make_shared<Face>(
+          Face{creator, version, std::move(*update.mutable_reference()), expiry_clock_});
       if (entry.is_in_use) {
         update_counter_.Increment();
         entry.deliver_face();

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/expiry_clock.h"
 #include "protocol/registry.pb.h"
 #include "relay/registry_client/face_directory.h"
 #include "relay/registry_client/lease_set.h"
@@ -24,6 +25,7 @@ class FaceCache {
   void apply_update(std::size_t link_index, wire::FaceUpdate update);
   // Must be called after a controller's grant.
   void release_waiting_faces();
+  [[nodiscard]] ExpiryClock& get_expiry_clock() { return *expiry_clock_; }
 
  private:
   class Subscription;
@@ -46,6 +48,7 @@ class FaceCache {
   ControllerLinks& links_;
   LeaseSet& leases_;
   prometheus::Counter& update_counter_;
+  std::shared_ptr<ExpiryClock> expiry_clock_ = std::make_shared<ExpiryClock>(runtime_, links_.size());
   std::map<CreatorId, Entry> entries_;
   std::set<CreatorId> waiting_creators_;  // The entries that are not in use yet.
   std::uint64_t last_subscription_id_ = 0;

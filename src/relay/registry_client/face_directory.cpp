@@ -232,6 +232,8 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       return;
     }
     accepted_grant_times_[link_index] = grant.grant_time();
+    faces_.get_expiry_clock().record_controller_time(link_index, TimePoint(Duration(grant.request_time())),
+                                                     std::chrono::milliseconds(grant.wall_time_ms()));
     // This relay's configuration has fewer controllers than the sender's.
     if (grant.delegation().controller_index() >= links_.size()) {
       grant.clear_delegation();

@@ -44,11 +44,11 @@ TEST(MaskTest, DefaultShowsNothing) {
 }
 
 TEST(MaskTest, OnlyTheCreatorsEllipseIsVisible) {
-  const Mask mask{.creator_outlines = {{100, 40, 80, 100}}};
+  const Mask mask{.shown_faces = {{.outline = {100, 40, 80, 100}}}};
   EXPECT_EQ(measure_visible_share(mask, {116, 60, 48, 60}), 1);
-  EXPECT_NEAR(measure_visible_share(mask, mask.creator_outlines[0]), std::numbers::pi / 4, 0.01);
+  EXPECT_NEAR(measure_visible_share(mask, mask.shown_faces[0].outline), std::numbers::pi / 4, 0.01);
   EXPECT_NEAR(measure_visible_share(mask, {0, 0, 320, 180}) * 320 * 180,
-              measure_visible_share(mask, mask.creator_outlines[0]) * 80 * 100, 0.01);
+              measure_visible_share(mask, mask.shown_faces[0].outline) * 80 * 100, 0.01);
 }
 
 TEST(MaskTest, CoverDoesNotDependOnThePixelsBelowIt) {
@@ -67,9 +67,18 @@ TEST(MaskTest, CoverDoesNotDependOnThePixelsBelowIt) {
 
 TEST(MaskTest, StrangerInsideTheCreatorsEllipseStaysHidden) {
   const Box stranger{131, 81, 19, 19};
-  const Mask mask{.creator_outlines = {{100, 40, 80, 100}}, .strangers = {stranger}};
+  const Mask mask{.shown_faces = {{.outline = {100, 40, 80, 100}}}, .strangers = {stranger}};
   EXPECT_EQ(measure_visible_share(mask, stranger), 0);
   EXPECT_EQ(measure_visible_share(mask, {120, 60, 40, 20}), 1);
+}
+
+TEST(MaskTest, HeldStrangerIsExcludedFromOnlyItsOwnEllipse) {
+  const Box first{40, 60, 40, 40};
+  const Box second{200, 60, 40, 40};
+  const Mask mask{.shown_faces = {{.outline = add_margin(first, 0.5), .held_strangers = {first, second}},
+                                  {.outline = add_margin(second, 0.5)}}};
+  EXPECT_EQ(measure_visible_share(mask, first), 0);
+  EXPECT_EQ(measure_visible_share(mask, second), 1);
 }
 
 TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
@@ -84,7 +93,8 @@ TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
 
 TEST(MaskTest, OutputHasTheHeaderOfTheInputAtAnySize) {
   for (const PictureSize size : {PictureSize{2, 2}, {4096, 2}, {2, 4096}, {6, 10}, {1080, 1920}}) {
-    const Buffer output = apply_mask(create_noise(size).view(), {.creator_outlines = {{-5, -5, 50, 50}}});
+    const Buffer output =
+        apply_mask(create_noise(size).view(), {.shown_faces = {{.outline = {-5, -5, 50, 50}}}});
     const PictureHeader header = validate_picture(output.view()).value();
     EXPECT_EQ(header.size, size);
     EXPECT_EQ(header.timestamp, 7s);

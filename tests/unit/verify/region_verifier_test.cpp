@@ -9,6 +9,7 @@
 #include "protocol/codec.h"
 #include "relay/stream/egress.h"
 #include "support/recording_peer.h"
+#include "protocol/expiry_clock.h"
 #include "support/simulated_network.h"
 #include "worker/region_processor.h"
 // Last, because RelayHealth::kGray would shadow its kGray.
@@ -179,28 +180,80 @@ class ThumbnailVerifierTest : public RegionVerifierTest {
   Buffer compressed_payload;
 };
 
+class GuestVerifierTest : public ThumbnailVerifierTest {
+ protected:
+  // The guest has the face kStrangerFace.
+  void register_guest(std::optional<Duration> lifetime) {
+    RegisteredPerson guest{.guest_id = "ann", .embeddings = {{3, 3}}};
+    if (lifetime) {
+      guest.expiry.emplace(std::chrono::ceil<std::chrono::seconds>(clock->get_wall_time() + *lifetime));
+    }
+    face = std::make_shared<Face>(
+        Face{CreatorId{5}, FaceVersion{7},
+             encode_reference({detector.get_model().get_id(), {{.embeddings = {{1, 1}}}, guest}}), clock});
+    --frame_count;
+    prepare_frame();
+  }
+
+  SimulatedNetwork network;
+  SimulatedRuntime& runtime = network.add_node("relay", Role::kRelay);
+  std::shared_ptr<ExpiryClock> clock = std::make_shared<ExpiryClock>(runtime, 1);
+};
+
+TEST_F(GuestVerifierTest, GuestIsShownBesideTheCreatorAndNamedUntilRevoked) {
+  const FacePointer host_only = face;
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+                ElementsAre(true, false, false));
+  }
+  register_guest(std::nullopt);
+  const VerifiedFrame frame = submit_results(find_correct_regions(), find_correct_regions()).value();
+  EXPECT_THAT(frame.get_disclosure()->faces,
+              testing::UnorderedElementsAre(testing::Field(&RevealedFace::guest_id, "ann"),
+                                            testing::Field(&RevealedFace::guest_id, "")));
+  EXPECT_THAT(emit_frame(frame), ElementsAre(true, true, false));
+  EXPECT_THAT(complete_frame(omit_stranger(), find_correct_regions()), ElementsAre(true, false, false));
+  face = host_only;
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()), ElementsAre(true, true, false));
+  EXPECT_THAT(complete_frame(find_correct_regions(), find_correct_regions()),
+              ElementsAre(true, false, false));
+}
+
+TEST_F(GuestVerifierTest, GuestExpiresByTheLatestOfTheRelaysAndTheControllersClocks) {
+  register_guest(60s);
+  EXPECT_EQ(complete_thumbnail().regions.mask.shown_faces.size(), 2);
+  clock->record_controller_time(0, runtime.now(), runtime.get_wall_time() + 61s);  // The relay's is slow.
+  EXPECT_THAT(complete_thumbnail().regions.mask.shown_faces,
+              ElementsAre(testing::Field(&ShownFace::person_key, 0)));
+  clock->record_controller_time(0, runtime.now(), runtime.get_wall_time() - 1000s);  // The controller's is.
+  EXPECT_EQ(complete_thumbnail().regions.mask.shown_faces.size(), 2);
+  network.run_for(61s);
+  EXPECT_EQ(complete_thumbnail().regions.mask.shown_faces.size(), 1);
+}
+
 TEST_F(ThumbnailVerifierTest, MaskIsBoundToTheWholeInputOfWhichWorkersGetOnlyThePayload) {
   const BoundMask mask = complete_thumbnail();
   EXPECT_EQ(to_string_view(verification.payload.view()), to_string_view(compressed_payload.view()));
   EXPECT_EQ(std::tuple(mask.stream, mask.sequence, mask.input_hash),
             std::tuple(StreamId{3}, SequenceNumber{frame_count - 1}, compute_hash(input.view())));
   EXPECT_EQ(mask.model_id, header.model_id);
-  EXPECT_THAT(mask.regions.mask.creator_outlines, ElementsAre(Box{200, 200, 200, 200}));
+  EXPECT_THAT(mask.regions.mask.shown_faces,
+              ElementsAre(testing::Field(&ShownFace::outline, Box{200, 200, 200, 200})));
   EXPECT_THAT(mask.regions.mask.strangers, ElementsAre(Box{800, 200, 200, 200}));
   EXPECT_FALSE(mask.regions.mask.shows_scene);
 }
 
 TEST_F(ThumbnailVerifierTest, CreatorNeedsOneMatchOfTheRegisteredModelAndAFaceFromEachWorker) {
-  EXPECT_TRUE(complete_thumbnail(true).regions.mask.creator_outlines.empty());
+  EXPECT_TRUE(complete_thumbnail(true).regions.mask.shown_faces.empty());
   const ThumbnailHeader correct_header = header;
   header.candidates[0].embedding = {1, 1};
-  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+  EXPECT_TRUE(complete_thumbnail().regions.mask.shown_faces.empty());
   header = correct_header;
   header.model_id = RecognitionModelId{1};
-  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+  EXPECT_TRUE(complete_thumbnail().regions.mask.shown_faces.empty());
   header = correct_header;
   face = std::make_shared<Face>(Face{CreatorId{5}, FaceVersion{7}, ""});
-  EXPECT_TRUE(complete_thumbnail().regions.mask.creator_outlines.empty());
+  EXPECT_TRUE(complete_thumbnail().regions.mask.shown_faces.empty());
 }
 
 TEST_F(ThumbnailVerifierTest, WorkersEmbeddingsRevealNobodyAndMissingDecoysAreWrong) {
@@ -208,7 +261,7 @@ TEST_F(ThumbnailVerifierTest, WorkersEmbeddingsRevealNobodyAndMissingDecoysAreWr
   prepare_thumbnail();
   expect_wrong_result({.faces = {kCreatorFace}});
   const VerifiedFrame frame = submit_results(find_correct_regions(), find_correct_regions()).value();
-  EXPECT_TRUE(decode_mask(frame.get_payload().view()).value().regions.mask.creator_outlines.empty());
+  EXPECT_TRUE(decode_mask(frame.get_payload().view()).value().regions.mask.shown_faces.empty());
 }
 
 TEST_F(ThumbnailVerifierTest, SceneNeedsThePolicyOfBothStreamAndClusterAndACanary) {
