@@ -10,7 +10,7 @@ install(DIRECTORY clients/python/privacy_relay DESTINATION lib/python3/dist-pack
 
 install(DIRECTORY packaging/systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
 install(DIRECTORY packaging/sysctl.d DESTINATION /usr/lib COMPONENT system EXCLUDE_FROM_ALL)
-install(FILES packaging/privacy-relay.toml packaging/gateway-0.env packaging/relay-0.env packaging/worker-0.env
+install(FILES packaging/privacy-relay.toml packaging/enroller-0.env packaging/gateway-0.env packaging/relay-0.env packaging/worker-0.env
         DESTINATION /etc/privacy-relay COMPONENT system EXCLUDE_FROM_ALL)
 
 include(cmake/client_library.cmake)

@@ -343,11 +343,7 @@ paths:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
         - {$ref: '#/components/parameters/staleConflict'}
-      requestBody:
-        description: The reference face, 16 to 4,096 bytes, or to 16,384 in a cluster that carries video
-        required: true
-        content:
-          application/octet-stream: {}
+      requestBody: {$ref: '#/components/requestBodies/Face'}
       responses:
         '200': {$ref: '#/components/responses/FaceAcknowledged'}
         '307': {$ref: '#/components/responses/VersionRequired'}
@@ -356,6 +352,7 @@ paths:
         '403': {$ref: '#/components/responses/DeniedToken'}
         '409': {$ref: '#/components/responses/VersionConflict'}
         '413': {$ref: '#/components/responses/BodyTooLarge'}
+        '422': {$ref: '#/components/responses/Refused'}
         '503': {$ref: '#/components/responses/Unavailable'}
     get:
       operationId: getFace
@@ -384,6 +381,59 @@ paths:
         - {$ref: '#/components/parameters/expectedVersion'}
         - {$ref: '#/components/parameters/requestId'}
         - {$ref: '#/components/parameters/staleConflict'}
+      responses:
+        '200': {$ref: '#/components/responses/FaceAcknowledged'}
+        '307': {$ref: '#/components/responses/VersionRequired'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '409': {$ref: '#/components/responses/VersionConflict'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/faces/{creator}/guests:
+    parameters:
+      - {$ref: '#/components/parameters/creator'}
+    get:
+      operationId: listGuests
+      summary: List the guests who have not expired, in a cluster that carries video
+      security: [faceToken: [], backendToken: []]
+      responses:
+        '200':
+          description: The current guests
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/GuestList'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/faces/{creator}/guests/{guest}:
+    parameters:
+      - {$ref: '#/components/parameters/creator'}
+      - {name: guest, in: path, required: true, schema: {type: string, pattern: '^[A-Za-z0-9_-]{1,64}$'}}
+      - {$ref: '#/components/parameters/expectedVersion'}
+      - {$ref: '#/components/parameters/requestId'}
+      - {name: redirect_on_conflict, in: query, description: Set by a redirect; 307 replaces 409, schema: {type: boolean}}
+    put:
+      operationId: addGuest
+      summary: Add or replace a guest
+      security: [faceToken: [], backendToken: []]
+      parameters:
+        - {name: expires_at, in: query, description: RFC 3339 or Unix seconds, schema: {type: string}}
+      requestBody: {$ref: '#/components/requestBodies/Face'}
+      responses:
+        '200': {$ref: '#/components/responses/FaceAcknowledged'}
+        '307': {$ref: '#/components/responses/VersionRequired'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '409': {$ref: '#/components/responses/VersionConflict'}
+        '413': {$ref: '#/components/responses/BodyTooLarge'}
+        '422': {$ref: '#/components/responses/Refused'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+    delete:
+      operationId: revokeGuest
+      summary: Revoke a guest, whether or not there is one with this ID
+      security: [faceToken: [], backendToken: []]
       responses:
         '200': {$ref: '#/components/responses/FaceAcknowledged'}
         '307': {$ref: '#/components/responses/VersionRequired'}
@@ -456,7 +506,26 @@ components:
       required: true
       description: The version in GET /v1/overrides, or an undo_version. It keeps a delayed removal from undoing a later override.
       schema: {$ref: '#/components/schemas/Decimal'}
+  requestBodies:
+    Face:
+      description: >-
+        For a controller, a reference face of 16 to 4,096 bytes, or to 16,384 in a cluster that carries video.
+        For an enroller, which serves only these two operations, one to five photographs of 24 MiB in all.
+      required: true
+      content:
+        application/octet-stream: {}
+        image/*: {}
+        multipart/form-data:
+          schema:
+            type: object
+            properties:
+              photograph: {type: array, minItems: 1, maxItems: 5, items: {type: string, format: binary}}
   responses:
+    Refused:
+      description: A photograph or the guest is refused; nothing was written
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Refusal'}
     OverridesChanged:
       description: expected_version is not the current version of the overrides; nothing was changed
       content:
@@ -488,7 +557,7 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
     BodyTooLarge:
-      description: The body exceeds 256 KiB; nothing was written
+      description: The body exceeds 256 KiB, or 24 MiB on an enroller; nothing was written
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
@@ -824,6 +893,33 @@ components:
         may_have_applied:
           description: Present in a 409 if an earlier attempt of this write would no longer be recognized
           const: true
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [error, cause]
+      properties:
+        error: {type: string}
+        cause:
+          enum: [no_face, face_too_small, blurred, off_center, multiple_faces, different_persons, unsupported_format,
+            undecodable, photograph_count, creator_not_registered, too_many_guests, model_mismatch]
+        photograph_index: {type: integer, description: From 0}
+    GuestList:
+      type: object
+      additionalProperties: false
+      required: [creator_id, version, guests]
+      properties:
+        creator_id: {$ref: '#/components/schemas/Decimal'}
+        version: {$ref: '#/components/schemas/Decimal'}
+        guests:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [guest_id, expires_at, photograph_count]
+            properties:
+              guest_id: {type: string}
+              expires_at: {type: [string, 'null'], format: date-time}
+              photograph_count: {type: integer}
     Import:
       type: object
       additionalProperties: false

@@ -8,8 +8,9 @@ namespace privacy_relay {
 // One hash over all fields. XXH3 combines its seed linearly with an input of up to 8 bytes, so using
 // expected_version as the seed would make different writes with short request IDs collide.
 std::uint64_t compute_fingerprint(const FaceWrite& write) {
-  const std::string fields = fmt::format("{} {} {}{}", to_integer(write.expected_version),
-                                         write.request_id.size(), write.request_id, write.reference);
+  const std::string fields =
+      fmt::format("{} {} {}{}", to_integer(write.expected_version), write.request_id.size(), write.request_id,
+                  write.operation.empty() ? write.reference : write.operation);
   return XXH3_64bits(fields.data(), fields.size());
 }
 

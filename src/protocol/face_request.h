@@ -26,6 +26,9 @@ struct FaceWrite {
   bool is_probably_new = false;
   // A conflict may name any version above expected_version, which saves a round of the store's consensus.
   bool allows_stale_conflict = false;
+  // Unless it is empty, it identifies a retry instead of `reference`, which was derived from the replaced
+  // one.
+  std::string operation;
 };
 
 // Identifies a write in its creator's record.

@@ -16,7 +16,7 @@
 namespace privacy_relay {
 
 // The role in the peer's certificate. A peer without a certificate is a client.
-enum class Role : std::uint8_t { kClient, kRelay, kWorker, kController, kStore, kAdmin, kGateway };
+enum class Role : std::uint8_t { kClient, kRelay, kWorker, kController, kStore, kAdmin, kGateway, kEnroller };
 
 // Only complete messages are delivered.
 struct Message {

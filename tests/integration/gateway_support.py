@@ -25,7 +25,8 @@ ACTORS, SCENE_SECONDS = clip.SCENES["close"], (0, 3)
 class Gateway:
     """`settings` are the keys of [gateway], and `video_options` the arguments of get_video_options()."""
 
-    def __init__(self, start_cluster, settings="", relays=1, frame_rate=FRAME_RATE, **video_options):
+    def __init__(self, start_cluster, settings="", relays=1, frame_rate=FRAME_RATE, up_arguments=(),
+                 **video_options):
         options = get_video_options(**video_options)
         options["settings"] += f"""
             [gateway]
@@ -33,7 +34,8 @@ class Gateway:
             max_frames_per_second = {frame_rate}
             {settings}
         """
-        self.cluster = start_cluster(**{**options, "relays": relays}, up_arguments=["--gateway"])
+        self.cluster = start_cluster(**{**options, "relays": relays},
+                                     up_arguments=["--gateway", *up_arguments])
         self.node = self.cluster.get_node("gateway-0")
         self.config = tomllib.loads(self.cluster.config_path.read_text())["gateway"]
 

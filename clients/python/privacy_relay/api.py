@@ -12,7 +12,7 @@ from typing import Any, cast
 
 from .cluster import Cluster, Token, resolve_token
 from .connection import split_address
-from .errors import ApiError, VersionConflictError
+from .errors import ApiError, RefusalError, VersionConflictError
 from .timing import Backoff
 
 _MAX_RESPONSE_BYTES = 1 << 24
@@ -33,8 +33,6 @@ class ApiSession:
 
     def __init__(self, cluster: Cluster, addresses: Sequence[str], role: str, token: Token,
                  timeout: float) -> None:
-        if not addresses:
-            raise ValueError(f"the cluster has no HTTP address of a {role}")
         self._cluster = cluster
         self._addresses = addresses
         self._role = role
@@ -46,6 +44,8 @@ class ApiSession:
                            content: bytes | None = None, *, content_type: str | None = None,
                            attempt_timeout: float = 1) -> dict[str, Any]:
         """Return the JSON body of a 200, or of the 404 for a creator without a face."""
+        if not self._addresses:
+            raise ValueError(f"the Cluster has no HTTP address with the role {self._role}")
         is_unconditional = "expected_version" not in parameters
         attempt_count = 0  # With the present parameters.
         deadline = time.monotonic() + self._timeout
@@ -79,6 +79,8 @@ class ApiSession:
                     continue
                 if status == 409:
                     raise VersionConflictError(cause, int(body["version"]))
+                if status == 422:
+                    raise RefusalError(cause, body["cause"], body.get("photograph_index"))
                 if status != 503:
                     raise ApiError(status, cause)
             self._address_index = (self._address_index + 1) % len(self._addresses)

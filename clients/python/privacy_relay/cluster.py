@@ -36,14 +36,15 @@ class Cluster:
     """Holds no connection, so any number of publishers, subscribers and event loops can share it."""
 
     def __init__(self, ca_path: str | os.PathLike[str], controller_addresses: Sequence[str],
-                 http_addresses: Sequence[str] = ()) -> None:
+                 http_addresses: Sequence[str] = (), enroller_addresses: Sequence[str] = ()) -> None:
         """`http_addresses` are those of the controllers. Only the HTTP API needs them."""
         if not controller_addresses:
             raise ValueError("controller_addresses is empty")
-        for address in (*controller_addresses, *http_addresses):
+        for address in (*controller_addresses, *http_addresses, *enroller_addresses):
             split_address(address)
         self.controller_addresses = list(controller_addresses)
         self.http_addresses = list(http_addresses)
+        self.enroller_addresses = list(enroller_addresses)
         self.tls_context = TlsContext.from_bundle(ca_path)
         self._preferred_index = secrets.randbelow(len(controller_addresses))
 
@@ -55,7 +56,8 @@ class Cluster:
         try:
             return cls(path.parent / config["key_directory"] / "ca.crt",
                        [controller["address"] for controller in config["controllers"]],
-                       [controller["http_address"] for controller in config["controllers"]])
+                       [controller["http_address"] for controller in config["controllers"]],
+                       config.get("enroller_addresses", []))
         except KeyError as error:
             raise ValueError(f"{path} has no key {error}") from None
 

@@ -54,3 +54,12 @@ class VersionConflictError(ApiError):
     def __init__(self, description: str, current_version: int) -> None:
         super().__init__(409, f"{description} (the current version is {current_version})")
         self.current_version = current_version
+
+
+class RefusalError(ApiError):
+    """A photograph or a guest is refused. `cause` is one of docs/backend-api.md, such as "blurred"."""
+
+    def __init__(self, description: str, cause: str, photograph_index: int | None) -> None:
+        super().__init__(422, description)
+        self.cause = cause
+        self.photograph_index = photograph_index

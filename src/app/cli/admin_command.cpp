@@ -9,6 +9,7 @@
 #include "client/api/admin_client.h"
 #include "client/api/override_client.h"
 #include "controller/api/override_kinds.h"
+#include "foundation/http/api_request.h"
 #include "foundation/security/tokens.h"
 #include "relay/registry_client/relay_state_file.h"
 

@@ -147,20 +147,23 @@ void run_restore(const BackupFlags& flags) {
                             {.backup_path = flags.backup_path,
                              .record_paths = find_change_records(config, flags.record_directories),
                              .accepts_incomplete_record = flags.accepts_incomplete_record});
-  nlohmann::ordered_json lost_creator_ids = nlohmann::json::array();
-  for (const std::uint64_t creator_id : summary.lost_creator_ids) {
-    lost_creator_ids.push_back(std::to_string(creator_id));
-  }
+  const auto format_ids = [](const std::vector<std::uint64_t>& ids) {
+    std::vector<std::string> texts(ids.size());
+    std::ranges::transform(ids, texts.begin(), [](std::uint64_t id) { return std::to_string(id); });
+    return texts;
+  };
   if (!summary.incompleteness.empty()) {
     fmt::print(stderr, "{}; repeat the later deletions and overrides from the application's records\n",
                summary.incompleteness);
   }
-  fmt::print("{}\n", nlohmann::ordered_json{{"restored_revision", std::to_string(summary.restored_revision)},
-                                            {"revision", std::to_string(summary.new_revision)},
-                                            {"term", summary.new_term},
-                                            {"replayed_deletion_count", summary.replayed_deletion_count},
-                                            {"lost_creator_ids", lost_creator_ids}}
-                         .dump());
+  fmt::print("{}\n",
+             nlohmann::ordered_json{{"restored_revision", std::to_string(summary.restored_revision)},
+                                    {"revision", std::to_string(summary.new_revision)},
+                                    {"term", summary.new_term},
+                                    {"replayed_deletion_count", summary.replayed_deletion_count},
+                                    {"lost_creator_ids", format_ids(summary.lost_creator_ids)},
+                                    {"lost_guest_creator_ids", format_ids(summary.lost_guest_creator_ids)}}
+                 .dump());
 }
 
 void add_backup_command(CLI::App& app) {

@@ -8,6 +8,7 @@
 #include "content/verify/reference_check.h"
 #include "controller/api/admin_routes.h"
 #include "controller/api/backend/audit_routes.h"
+#include "controller/api/backend/guest_routes.h"
 #include "controller/api/backend/stream_routes.h"
 #include "controller/api/overview/overview_service.h"
 #include "controller/api/page/status_page.h"
@@ -80,10 +81,15 @@ void run_controller(const ControllerFlags& flags) {
                                          controller.get_stream_records(), stream_monitor,
                                          config.registry.lease);
   controller::AuditRoutes audit_routes(loop, node.get_http_server(), authority, config);
-  registry::add_face_routes(node.get_http_server(), loop, controller.get_registry(), authority,
-                            [&config](std::string_view reference) {
-                              return verify::find_reference_format_error(config, reference);
-                            });
+  registry::add_face_routes(
+      node.get_http_server(), loop, controller.get_registry(), authority,
+      [&config](std::string_view reference) {
+        return verify::find_reference_format_error(config, reference);
+      },
+      config.verifier == VerifierKind::kRegions ? controller::create_guest_merge(loop) : nullptr);
+  if (config.verifier == VerifierKind::kRegions) {
+    controller::add_guest_routes(node.get_http_server(), loop, controller.get_registry(), authority);
+  }
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
   // A group renews the last lease for max_outage, and its own last grant is shorter than a lease.

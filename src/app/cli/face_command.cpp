@@ -4,14 +4,15 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "app/cli/command.h"
-#include "app/node/node_flags.h"
+#include "client/api/backend_client.h"
 #include "client/api/face_client.h"
-#include "content/detect/detector.h"
-#include "content/detect/face_reference.h"
+#include "enroller/enrollment.h"
 #include "foundation/base/read_file.h"
 #include "foundation/config/config.h"
+#include "foundation/http/api_request.h"
 #include "foundation/security/tokens.h"
 #include "media/video/codec_process.h"
 
@@ -21,14 +22,12 @@ namespace {
 constexpr int kConflictExitCode = 2;
 constexpr int kNoFaceExitCode = 3;
 
-struct FaceFlags {
-  std::filesystem::path config_path;
-  std::string creator;
-  std::string token;
-  double timeout_seconds = 30;
+struct FaceFlags : BackendFlags {
   std::optional<std::string> expected_version;
   std::vector<std::string> input_paths;
   std::string output_path;
+  std::string guest_id;
+  std::optional<std::string> expiry;
 };
 
 std::uint64_t parse_number(std::string_view flag, const std::string& text) {
@@ -41,26 +40,15 @@ std::uint64_t parse_number(std::string_view flag, const std::string& text) {
 
 // Of a photograph, only the embedding leaves this process.
 std::string enroll_photographs(const Config& config, const std::vector<std::string>& paths) {
-  if (paths.size() > kMaxPhotographCount) {
-    throw std::invalid_argument(
-        fmt::format("got {} photographs, expected 1 to {}", paths.size(), kMaxPhotographCount));
-  }
+  enroller::check_photograph_count(paths.size());
   Detector detector(Detector::load_plugin(config.transforms.at(0)), config.video.model_directory);
-  std::vector<Embedding> embeddings;
-  for (const std::string& path : paths) {
-    const Buffer photograph = decode_photograph(path);
-    try {
-      embeddings.push_back(detector.enroll_face(photograph.view()));
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(fmt::format("{:?}: {}", path, error.what()));
-    }
+  try {
+    return enroller::enroll_photographs(detector, paths.size(),
+                                        [&](std::size_t index) { return decode_photograph(paths[index]); });
+  } catch (const EnrollmentError& error) {
+    throw std::runtime_error(
+        fmt::format("{:?}: {}", paths.at(error.photograph_index.value_or(0)), error.what()));
   }
-  if (const auto indices = detector.get_model().find_different_persons(embeddings)) {
-    throw std::runtime_error(fmt::format(
-        "{:?} and {:?} seem to show different people, expected photographs of one person; omit one of them",
-        paths[indices->first], paths[indices->second]));
-  }
-  return encode_reference(detector.get_model(), std::move(embeddings));
 }
 
 std::string read_reference(const FaceFlags& flags) {
@@ -93,12 +81,8 @@ FaceResult execute_request(const FaceFlags& flags, std::optional<std::string> ne
       flags.token.empty()
           ? TokenAuthority(config.key_directory, {Action::kFace}).issue_token(Action::kFace, creator)
           : flags.token;
-  std::vector<std::string> addresses;
-  for (const ControllerAddresses& controller : config.controllers) {
-    addresses.push_back(controller.http_address);
-  }
   EventLoop loop(config.key_directory, Role::kClient);
-  FaceClient client(loop, addresses, from_seconds(flags.timeout_seconds));
+  FaceClient client(loop, config.get_controller_http_addresses(), from_seconds(flags.timeout_seconds));
   FaceResult result;
   const auto on_result = [&](FaceResult received) {
     result = std::move(received);
@@ -149,16 +133,50 @@ void get_face(const FaceFlags& flags) {
   }
 }
 
+// An empty `reference` revokes the guest.
+void change_guest(const FaceFlags& flags, const std::string& reference) {
+  std::random_device random;
+  std::map<std::string, std::string> parameters = {
+      {"request_id", fmt::format("{:08x}{:08x}", random(), random())}};
+  if (flags.expiry) {
+    parameters["expires_at"] = *flags.expiry;
+  }
+  const std::string target = format_target("/guests/" + encode_path_segment(flags.guest_id), parameters);
+  fmt::print("{}\n", BackendClient(flags, "faces")
+                         .send_request(reference.empty() ? "DELETE" : "PUT", target, reference)
+                         .dump());
+}
+
+void list_guests(const FaceFlags& flags) {
+  const nlohmann::ordered_json body = BackendClient(flags, "faces").send_request("GET", "/guests");
+  for (const nlohmann::ordered_json& guest : body.at("guests")) {
+    fmt::print("{}\n", guest.dump());
+  }
+}
+
 CLI::App& add_face_subcommand(CLI::App& parent, const char* name, const char* description, FaceFlags& flags) {
   CLI::App& command = *parent.add_subcommand(name, description);
-  add_config_flag(command, flags.config_path);
-  command.add_option("--creator", flags.creator, "Creator ID")->required()->type_name("ID");
-  command.add_option("--token", flags.token, "A face token; by default one is issued from the key directory")
-      ->envname("PRIVACY_RELAY_TOKEN");
-  command.add_option("--timeout", flags.timeout_seconds, "Seconds to keep retrying")
-      ->capture_default_str()
-      ->check(CLI::Range(0.1, 86'400.0));
+  add_backend_flags(command, flags);
   return command;
+}
+
+void add_guest_command(CLI::App& app) {
+  const auto flags = std::make_shared<FaceFlags>();
+  CLI::App& guest =
+      *app.add_subcommand("guest", "Add, list or revoke the guests who are shown with a creator");
+  guest.require_subcommand(1);
+  CLI::App& add_command = add_face_subcommand(guest, "add", "Add or replace a guest", *flags);
+  add_command.add_option("file", flags->input_paths, "1 to 5 photographs of the guest")->required();
+  add_command.add_option("--expires-at", flags->expiry, "RFC 3339 or Unix seconds. Default: never");
+  add_command.callback([flags] { change_guest(*flags, read_reference(*flags)); });
+  CLI::App& revoke_command = add_face_subcommand(guest, "revoke", "Revoke a guest", *flags);
+  revoke_command.callback([flags] { change_guest(*flags, ""); });
+  for (CLI::App* command : {&add_command, &revoke_command}) {
+    command->add_option("--guest", flags->guest_id, "Guest ID")->required()->type_name("ID");
+  }
+  add_face_subcommand(guest, "list", "Print the guests who have not expired", *flags).callback([flags] {
+    list_guests(*flags);
+  });
 }
 
 void add_face_command(CLI::App& app) {
@@ -191,6 +209,7 @@ void add_face_command(CLI::App& app) {
 }
 
 const CommandRegistration kRegistration("face", add_face_command);
+const CommandRegistration kGuestRegistration("guest", add_guest_command);
 
 }  // namespace
 }  // namespace privacy_relay

@@ -43,6 +43,9 @@ HostsByRole collect_hosts(const Config& config, const KeysFlags& flags) {
       add_host(Role::kStore, parse_address(address).host);
     }
   }
+  for (const std::string& address : config.enroller_addresses) {
+    add_host(Role::kEnroller, parse_address(address).host);
+  }
   for (const std::string& entry : flags.hosts) {
     const std::size_t separator = entry.find('=');
     if (separator == std::string::npos) {
@@ -54,7 +57,8 @@ HostsByRole collect_hosts(const Config& config, const KeysFlags& flags) {
       add_host(role, entry.substr(separator + 1));
     } else {
       throw std::invalid_argument(fmt::format(
-          "--host {:?}: the role must be relay, worker, gateway, controller, store or admin", entry));
+          "--host {:?}: the role must be relay, worker, gateway, enroller, controller, store or admin",
+          entry));
     }
   }
   return hosts;
@@ -101,7 +105,8 @@ void add_keys_command(CLI::App& app) {
   }
   export_role->add_option("--role", flags->role_name, "Role of the receiving host")
       ->required()
-      ->check(CLI::IsMember({"client", "relay", "worker", "gateway", "controller", "store", "admin"}));
+      ->check(CLI::IsMember(
+          {"client", "relay", "worker", "gateway", "enroller", "controller", "store", "admin"}));
   export_role->add_option("--output-directory", flags->output_directory, "Destination")->required();
   CLI::Option* node_option =
       export_role

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "app/cli/command.h"
-#include "client/api/admin_client.h"
 #include "client/api/backend_client.h"
+#include "foundation/http/api_request.h"
 
 namespace privacy_relay {
 namespace {

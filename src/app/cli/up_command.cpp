@@ -168,6 +168,9 @@ void run_up(UpFlags flags) {
   if (flags.cluster.has_gateway) {
     print_gateway_urls(plan.config);
   }
+  if (flags.cluster.has_enroller) {
+    fmt::print("enroller: https://{}/\n", plan.config.enroller_addresses.front());
+  }
   std::fflush(stdout);
 
   std::signal(SIGPIPE, SIG_IGN);
@@ -192,6 +195,7 @@ void add_up_command(CLI::App& app) {
       ->check(CLI::ExistingDirectory)
       ->needs("--gateway")
       ->excludes("--settings");
+  command->add_flag("--enroller", cluster.has_enroller, "Also run an enroller, which needs the face models");
   command->add_option("--relays", cluster.relay_count, "Number of relays")->check(CLI::Range(0, 1'000));
   command->add_option("--workers", cluster.worker_count, "Number of workers")->check(CLI::Range(0, 5'000));
   command->add_option("--controllers", cluster.controller_count, "Number of controllers")

@@ -26,6 +26,7 @@ class PlanBuilder {
               .base_port = base_port} {
     plan_.config.stores.clear();
     plan_.config.controllers.clear();
+    plan_.config.enroller_addresses.clear();
     plan_.config.key_directory = options.config.key_directory.empty()
                                      ? directory_ / "keys"
                                      : std::filesystem::absolute(options.config.key_directory);
@@ -34,6 +35,9 @@ class PlanBuilder {
     add_nodes(Role::kController, options.controller_count, options.store_count);
     add_nodes(Role::kRelay, options.relay_count, 0);
     add_nodes(Role::kWorker, options.worker_count, 0);
+    if (options.has_enroller) {
+      add_enroller();
+    }
     if (options.has_gateway) {
       add_gateway();
     }
@@ -113,6 +117,15 @@ class PlanBuilder {
         format_address({"127.0.0.1", static_cast<std::uint16_t>(gateway.loopback_port +
                                                                 GatewayConfig::kLoopbackPortCount - 1)});
     add_process("viewer-authorizer-0", {"viewer-authorizer"});
+  }
+
+  void add_enroller() {
+    NodePlan node{
+        .role = Role::kEnroller, .name = "enroller-0", .log_path = directory_ / "logs/enroller-0.log"};
+    node.http_address = plan_.config.enroller_addresses.emplace_back(allocate_address(node));
+    node.arguments = {"enroller", "--config",      plan_.config_path, "--name",
+                      node.name,  "--http-listen", node.http_address};
+    plan_.nodes.push_back(std::move(node));
   }
 
   void configure_node(NodePlan& node) {

@@ -27,6 +27,7 @@ struct ClusterOptions {
   std::uint32_t failure_domain_count = 2;
   // Adds a gateway and its two media servers on the first host, and replaces the ports of config.gateway.
   bool has_gateway = false;
+  bool has_enroller = false;  // On the first host.
   // Node i of a role runs on host i % hosts.size(); controllers are counted after the stores.
   std::vector<std::string> hosts = {"127.0.0.1"};
   // Restricts a role to these indexes into `hosts`, which its nodes use in turn.

@@ -1,6 +1,5 @@
 #include "client/api/admin_client.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -101,16 +100,6 @@ std::optional<std::size_t> AdminClient::find_leader() {
     }
   }
   return leader_index;
-}
-
-std::string encode_path_segment(const std::string& text) {
-  std::string encoded;
-  for (const char character : text) {
-    const auto byte = static_cast<unsigned char>(character);
-    encoded +=
-        absl::ascii_isalnum(byte) || byte == '-' ? std::string(1, character) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
 }
 
 }  // namespace privacy_relay

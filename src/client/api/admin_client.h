@@ -49,6 +49,4 @@ class AdminClient {
   std::optional<std::size_t> first_index_;
 };
 
-[[nodiscard]] std::string encode_path_segment(const std::string& text);
-
 }  // namespace privacy_relay

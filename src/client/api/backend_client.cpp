@@ -21,9 +21,9 @@ void add_backend_flags(CLI::App& command, BackendFlags& flags) {
       ->check(CLI::Range(0.1, 86'400.0));
 }
 
-BackendClient::BackendClient(const BackendFlags& flags)
+BackendClient::BackendClient(const BackendFlags& flags, std::string_view collection)
     : config_(load_config(flags.config_path)),
-      creator_path_(fmt::format("/v1/creators/{}", to_integer(parse_creator(flags.creator)))),
+      creator_path_(fmt::format("/v1/{}/{}", collection, to_integer(parse_creator(flags.creator)))),
       token_(flags.token.empty() ? TokenAuthority(config_.key_directory, {Action::kBackend})
                                        .issue_token(Action::kBackend, parse_creator(flags.creator))
                                  : flags.token),

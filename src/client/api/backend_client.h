@@ -24,10 +24,10 @@ struct BackendFlags {
 // Adds --config, --creator, --token and --timeout. `flags` must outlive `command`.
 void add_backend_flags(CLI::App& command, BackendFlags& flags);
 
-// A blocking client of the routes below /v1/creators/{creator}.
+// A blocking client of the routes below /v1/{collection}/{creator}.
 class BackendClient {
  public:
-  explicit BackendClient(const BackendFlags& flags);
+  explicit BackendClient(const BackendFlags& flags, std::string_view collection = "creators");
 
   // `path` follows the creator's, as in "/streams". A controller that is silent for `hedge_delay` makes it
   // ask the next one too. Follows redirects. Throws std::runtime_error with the cause unless the status is

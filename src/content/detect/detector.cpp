@@ -133,12 +133,16 @@ std::optional<FaceDescription> Detector::describe_face(ByteView picture, const B
   return FaceDescription{face, std::bit_cast<Box>(outline), std::move(embedding)};
 }
 
-FaceDescription Detector::describe_only_face(ByteView picture) {
+void Detector::require_recognition() const {
   if (model_.embedding_length == 0) {
     throw std::runtime_error(fmt::format(
         "the detector {} cannot recognize faces; set video.model_directory to its recognition model",
         model_.version_name));
   }
+}
+
+FaceDescription Detector::describe_only_face(ByteView picture) {
+  require_recognition();
   const auto require_success = [this](auto result) {
     if (!result) {
       throw std::runtime_error(fmt::format("the detector {} failed on the photograph", model_.version_name));

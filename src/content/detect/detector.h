@@ -36,6 +36,8 @@ class Detector {
   // Requires get_model().embedding_length > 0.
   [[nodiscard]] std::optional<FaceDescription> describe_face(ByteView picture, const Box& face);
 
+  // Throws std::runtime_error if the model cannot recognize faces.
+  void require_recognition() const;
   // Throws EnrollmentError unless `picture` has exactly one face, of at least kMinEnrollmentQuality, and
   // std::runtime_error if the model fails or cannot recognize faces.
   [[nodiscard]] FaceDescription describe_only_face(ByteView picture);

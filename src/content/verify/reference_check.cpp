@@ -15,9 +15,8 @@ std::optional<std::string> find_reference_format_error(const Config& config, std
     if (reference.starts_with("EMB1") || decode_reference(reference)) {
       return std::nullopt;
     }
-    return "the reference face is not an embedding (EMB1 or EMB2); `privacy-relay face register` computes "
-           "one from a "
-           "photograph";
+    return "the reference face is not an embedding (EMB1 or EMB2); send photographs to an enroller, or use "
+           "`privacy-relay face register`";
   }
   if (reference.size() > PRIVACY_RELAY_MAX_REFERENCE_BYTES) {
     return fmt::format("the reference face has {} bytes, but a transform takes at most {}", reference.size(),

@@ -24,7 +24,7 @@ std::uint64_t compute_checksum(std::string_view bytes) {
 
 std::uint64_t compute_checksum(const RecordedWrite& write) {
   return compute_checksum(fmt::format("{} {} {} {} {} {}", write.creator_id, write.version, write.is_deletion,
-                                      write.history_id, write.is_import, write.overrides));
+                                      write.history_id, write.is_import, write.content));
 }
 
 std::uint64_t compute_checksum(const RecordSummary& summary) {
@@ -160,7 +160,7 @@ void ChangeRecord::replace_write(const RecordedWrite& write) {
   if (old_version < write.version) {
     const std::uint64_t checksum = compute_checksum(write);
     database_.execute("REPLACE INTO writes VALUES (?, ?, ?, ?, ?, ?, ?)",
-                      {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.overrides,
+                      {write.creator_id, write.version, write.is_deletion ? 1U : 0U, write.content,
                        write.history_id, write.is_import ? 1U : 0U, checksum});
     summary_.writes_checksum ^= old_checksum ^ checksum;
   }

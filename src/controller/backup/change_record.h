@@ -19,7 +19,7 @@ struct RecordedWrite {
   std::uint64_t creator_id = 0;
   std::uint64_t version = 0;
   bool is_deletion = false;
-  std::string overrides;  // Only for kOverridesRecordId: the record's content.
+  std::string content;  // For kOverridesRecordId the record's; otherwise compute_person_digests().
   std::uint64_t history_id = 0;
   bool is_import = false;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/backup/person_digests.h"
 #include "controller/registry/store_format.h"
 #include "foundation/base/write_file.h"
 #include "protocol/direct_overrides.h"
@@ -77,8 +78,8 @@ void ChangeRecorder::record_batch(const wire::LogBatch& batch) {
   for (const wire::FaceRecord& record : batch.records()) {
     const bool has_overrides = CreatorId{record.creator_id()} == kOverridesRecordId;
     queued_writes_.push_back({record.creator_id(), record.version(), record.reference().empty(),
-                              has_overrides ? record.reference() : "", batch.history_id(),
-                              record.is_imported()});
+                              has_overrides ? record.reference() : compute_person_digests(record.reference()),
+                              batch.history_id(), record.is_imported()});
   }
 }
 

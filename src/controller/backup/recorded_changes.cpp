@@ -8,6 +8,7 @@
 
 #include "controller/backup/revision_marker.h"
 #include "controller/leases/stored_groups.h"
+#include "protocol/direct_overrides.h"
 #include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
@@ -151,8 +152,8 @@ void merge_summary(const Record& record, RecordedChanges& changes) {
 }
 
 void merge_write(RecordedWrite write, RecordedChanges& changes) {
-  if (!write.overrides.empty()) {
-    changes.override_lists.push_back(write.overrides);
+  if (CreatorId{write.creator_id} == kOverridesRecordId && !write.content.empty()) {
+    changes.override_lists.push_back(write.content);
   }
   RecordedWrite& newest = changes.newest_writes[write.creator_id];
   if (write.version > newest.version) {

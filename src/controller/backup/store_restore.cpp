@@ -7,6 +7,7 @@
 #include <random>
 #include <stdexcept>
 
+#include "controller/backup/person_digests.h"
 #include "controller/backup/revision_marker.h"
 #include "controller/leases/stored_groups.h"
 #include "controller/records.pb.h"
@@ -234,8 +235,17 @@ class Restore {
         continue;  // The backup was still being copied when this write was committed.
       }
       const bool has_overrides = CreatorId{write.creator_id} == kOverridesRecordId;
+      // With an incomplete record, a later write may have revoked any of them.
+      const UnchangedPersons unchanged =
+          has_overrides || !summary_.incompleteness.empty()
+              ? UnchangedPersons()
+              : select_unchanged_persons(old_record.reference(), write.content);
       if (!has_overrides && write.is_deletion) {
         ++summary_.replayed_deletion_count;
+      } else if (!unchanged.reference.empty()) {
+        if (!unchanged.is_complete) {
+          summary_.lost_guest_creator_ids.push_back(write.creator_id);
+        }
       } else if (!has_overrides) {
         summary_.lost_creator_ids.push_back(write.creator_id);
         if (entries.empty() && write.is_import && !changes_.has_diverged) {
@@ -245,9 +255,9 @@ class Restore {
       wire::FaceRecord record;
       record.set_creator_id(write.creator_id);
       record.set_version(summary_.new_revision);
-      record.set_reference(has_overrides && changes_.has_diverged
-                               ? merge_override_lists(old_record.reference())
-                               : write.overrides);
+      record.set_reference(!has_overrides          ? unchanged.reference
+                           : changes_.has_diverged ? merge_override_lists(old_record.reference())
+                                                   : write.content);
       puts.push_back({key, cipher_.encrypt_value(key, record.SerializeAsString())});
     }
     write_entries(std::move(puts));

@@ -22,7 +22,8 @@ struct RestoreSummary {
   std::uint64_t replayed_deletion_count = 0;
   // Their newest face is not in the backup. They have no face now, rather than an older one.
   std::vector<std::uint64_t> lost_creator_ids;
-  std::string incompleteness;  // Why later changes may be missing; empty if none is.
+  std::vector<std::uint64_t> lost_guest_creator_ids;  // They keep their face, and lack a guest.
+  std::string incompleteness;                         // Why later changes may be missing; empty if none is.
 };
 
 // Restores the store, repeats the later deletions and overrides, and moves the revision and the term past

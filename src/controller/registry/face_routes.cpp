@@ -1,15 +1,13 @@
 #include "controller/registry/face_routes.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "controller/registry/face_update.h"
 #include "foundation/http/api_request.h"
-#include "foundation/security/tokens.h"
 
 namespace privacy_relay::registry {
 namespace {
@@ -25,27 +23,6 @@ std::string check_reference(std::string reference, const ReferenceCheck& find_fo
     throw RequestError(400, *error);
   }
   return reference;
-}
-
-std::optional<FaceVersion> parse_expected_version(const HttpRequest& request) {
-  const auto parameter = request.query_parameters.find("expected_version");
-  if (parameter == request.query_parameters.end()) {
-    return std::nullopt;
-  }
-  const std::optional<CreatorId> number = parse_creator_id(parameter->second);  // The same syntax and range.
-  if (!number) {
-    throw RequestError(400, "expected_version must be a decimal integer below 2^63");
-  }
-  return FaceVersion{to_integer(*number)};
-}
-
-bool parse_stale_conflict(const HttpRequest& request) {
-  const auto parameter = request.query_parameters.find("stale_conflict");
-  if (parameter != request.query_parameters.end() && parameter->second != "true" &&
-      parameter->second != "false") {
-    throw RequestError(400, "stale_conflict must be true or false");
-  }
-  return parameter != request.query_parameters.end() && parameter->second == "true";
 }
 
 std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
@@ -75,26 +52,6 @@ std::vector<FaceWrite> parse_import(const std::string& body, const std::string& 
   return writes;
 }
 
-json describe_version(CreatorId creator, FaceVersion version) {
-  return {{"creator_id", std::to_string(to_integer(creator))},
-          {"version", std::to_string(to_integer(version))}};
-}
-
-HttpResponse make_result_response(CreatorId creator, const FaceResult& result) {
-  json body = describe_version(creator, result.version);
-  if (result.status == FaceStatus::kOk) {
-    return make_json_response(body);
-  }
-  if (result.status == FaceStatus::kConflict) {
-    body["error"] = result.error;
-    if (result.may_have_applied) {
-      body["may_have_applied"] = true;
-    }
-    return make_json_response(body, 409);
-  }
-  return make_error_response(result.status == FaceStatus::kInvalid ? 400 : 503, result.error);
-}
-
 HttpResponse make_read_response(CreatorId creator, const FaceResult& result) {
   if (result.status != FaceStatus::kOk) {
     return make_result_response(creator, result);
@@ -108,24 +65,15 @@ HttpResponse make_read_response(CreatorId creator, const FaceResult& result) {
   return make_json_response(body);
 }
 
-HttpResponse make_redirect_response(const FaceWrite& write, FaceVersion version) {
-  const std::string location = fmt::format("/v1/faces/{}?expected_version={}&request_id={}",
-                                           to_integer(write.creator), to_integer(version), write.request_id);
-  json body = describe_version(write.creator, version);
-  body["error"] = fmt::format("nothing was written; repeat the request at {} (curl: --location)", location);
-  HttpResponse response = make_json_response(body, 307);
-  response.headers["location"] = location;
-  return response;
-}
-
 class FaceRoutes {
  public:
   FaceRoutes(Runtime& runtime, Registry& registry, const Authorizer& authorizer,
-             ReferenceCheck find_format_error)
+             ReferenceCheck find_format_error, ReferenceMerge merge_references)
       : runtime_(runtime),
         registry_(registry),
         authorizer_(authorizer),
-        find_format_error_(std::move(find_format_error)) {}
+        find_format_error_(std::move(find_format_error)),
+        merge_references_(std::move(merge_references)) {}
 
   void handle_read(const HttpRequest& request, const HttpReply& reply) const {
     const CreatorId creator = authorize_creator(request);
@@ -137,39 +85,23 @@ class FaceRoutes {
   void handle_write(const HttpRequest& request, const HttpReply& reply) const {
     const CreatorId creator = authorize_creator(request);
     check_query_parameters(request, {"expected_version", "request_id", "stale_conflict"});
-    const std::optional<FaceVersion> expected_version = parse_expected_version(request);
-    FaceWrite write{
-        .creator = creator,
-        .reference = request.method == "PUT" ? check_reference(request.body, find_format_error_) : "",
-        .expected_version = expected_version.value_or(FaceVersion{}),
-        .request_id = get_request_id(request),
-        .allows_stale_conflict = parse_stale_conflict(request)};
-    if (expected_version) {
-      execute_write(registry_, std::move(write), reply);
-      return;
+    FaceUpdate update = parse_face_update(request, creator, runtime_);
+    if (request.method == "PUT") {
+      update.write.reference = check_reference(request.body, find_format_error_);
     }
-    // This request may have waited in a paused controller while its client gave up and wrote again, so it
-    // must not replace the version that is current now. Only a client that still waits follows a redirect.
-    registry_.read_face(creator, [&registry = registry_, write, reply](const FaceResult& current) mutable {
-      if (current.status != FaceStatus::kOk) {
-        reply(make_result_response(write.creator, current));
-      } else if (current.version == FaceVersion{}) {
-        execute_write(registry, write, reply);
-      } else if (const std::optional<FaceVersion> version =
-                     find_retried_version(write, current.recent_writes)) {
-        // It writes nothing, and waits for the acknowledgment of the first attempt.
-        write.expected_version = *version;
-        execute_write(registry, write, reply);
-      } else {
-        reply(make_redirect_response(write, current.version));
-      }
-    });
+    if (request.method == "PUT" && merge_references_) {
+      update.write.operation = request.body;
+      update.derive_reference = [merge = merge_references_, replacement = request.body](
+                                    const std::string& current) { return merge(current, replacement); };
+    }
+    execute_update(registry_, std::move(update), reply);
   }
 
   void handle_import(const HttpRequest& request, const HttpReply& reply) const {
     authorize_request(authorizer_, request, {Action::kAdmin}, CreatorId{});
     check_query_parameters(request, {"request_id"});
-    std::vector<FaceWrite> writes = parse_import(request.body, get_request_id(request), find_format_error_);
+    std::vector<FaceWrite> writes =
+        parse_import(request.body, get_request_id(request, runtime_), find_format_error_);
     const auto progress = std::make_shared<ImportProgress>(ImportProgress{reply, writes.size()});
     progress->reply_if_complete();
     std::set<CreatorId> creators;
@@ -206,13 +138,6 @@ class FaceRoutes {
     }
   };
 
-  static void execute_write(Registry& registry, FaceWrite write, const HttpReply& reply) {
-    const CreatorId creator = write.creator;
-    registry.write_face(std::move(write), [creator, reply](const FaceResult& result) {
-      reply(make_result_response(creator, result));
-    });
-  }
-
   [[nodiscard]] CreatorId authorize_creator(const HttpRequest& request) const {
     const CreatorId creator = privacy_relay::authorize_creator(authorizer_, request, {Action::kFace});
     // It would count toward the route's limit of waiting requests, which all creators share.
@@ -223,34 +148,18 @@ class FaceRoutes {
     return creator;
   }
 
-  // The ID is copied into a Location header, so it is restricted to characters that need no escaping.
-  [[nodiscard]] std::string get_request_id(const HttpRequest& request) const {
-    const auto parameter = request.query_parameters.find("request_id");
-    if (parameter == request.query_parameters.end()) {
-      return fmt::format("{:016x}", runtime_.generate_random());
-    }
-    const std::string& id = parameter->second;
-    const auto is_allowed = [](char character) {
-      return absl::ascii_isalnum(character) || character == '-' || character == '_';
-    };
-    if (id.empty() || id.size() > kMaxRequestIdBytes || !std::ranges::all_of(id, is_allowed)) {
-      throw RequestError(
-          400, fmt::format("request_id must be 1 to {} letters, digits, '-' or '_'", kMaxRequestIdBytes));
-    }
-    return id;
-  }
-
   Runtime& runtime_;
   Registry& registry_;
   const Authorizer& authorizer_;
   ReferenceCheck find_format_error_;
+  ReferenceMerge merge_references_;
 };
 
 }  // namespace
 
 void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
-                     const ReferenceCheck& find_format_error) {
-  const FaceRoutes routes(runtime, registry, authorizer, find_format_error);
+                     const ReferenceCheck& find_format_error, const ReferenceMerge& merge_references) {
+  const FaceRoutes routes(runtime, registry, authorizer, find_format_error, merge_references);
   const auto add_route = [&](const char* method, const char* pattern, auto handler) {
     server.add_deferred_route(method, pattern, std::bind_front(handler, routes));
   };

@@ -300,7 +300,8 @@ class Registry::Implementation : public ControllerLinks::Observer {
                                  .reference = write.reference(),
                                  .expected_version = FaceVersion{write.expected_version()},
                                  .request_id = write.request_id(),
-                                 .is_probably_new = write.is_import()},
+                                 .is_probably_new = write.is_import(),
+                                 .operation = write.operation()},
                                 [](const FaceResult&) {});
         });
       case MessageType::kConfirmation:
@@ -348,6 +349,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     forwarded.set_reference(write.reference);
     forwarded.set_expected_version(to_integer(write.expected_version));
     forwarded.set_request_id(write.request_id);
+    forwarded.set_operation(write.operation);
     forwarded.set_is_import(write.is_probably_new);
     peers_.send(link_index, MessageType::kForwardedWrite, forwarded);
     return true;

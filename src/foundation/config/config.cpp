@@ -26,6 +26,7 @@ void visit_config(auto& root, auto& config) {
   root.visit_choice("verifier", config.verifier, kVerifierKindNames);
   root.visit_strings("transforms", config.transforms);
   root.visit_strings("relay_addresses", config.relay_addresses);
+  root.visit_strings("enroller_addresses", config.enroller_addresses);
   root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
     table.visit_address("address", controller.address);
     table.visit_address("http_address", controller.http_address);

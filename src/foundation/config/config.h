@@ -130,6 +130,8 @@ struct Config {
   std::vector<StoreAddresses> stores;
   // Any relays, for `admin force-black` while no controller answers.
   std::vector<std::string> relay_addresses;
+  // The enrollers' HTTP addresses, for clients and for the host names in their certificate.
+  std::vector<std::string> enroller_addresses;
   RelayConfig relay;
   WorkerConfig worker;
   AdmissionConfig admission;

@@ -1,5 +1,6 @@
 #include "foundation/http/api_request.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
@@ -8,6 +9,11 @@
 #include "foundation/security/tokens.h"
 
 namespace privacy_relay {
+
+HttpResponse RequestError::make_response() const {
+  return cause == nullptr ? make_error_response(status, what())
+                          : make_json_response({{"error", what()}, {"cause", cause}}, status);
+}
 
 CreatorId parse_creator(std::string_view text) {
   const std::optional<CreatorId> creator = parse_creator_id(text);
@@ -68,6 +74,25 @@ std::optional<Duration> parse_time_parameter(const HttpRequest& request, const s
 
 std::string format_unix_time(Duration time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixNanos(time / 1ns), absl::UTCTimeZone());
+}
+
+std::string encode_path_segment(const std::string& text) {
+  std::string encoded;
+  for (const char character : text) {
+    const auto byte = static_cast<unsigned char>(character);
+    encoded += absl::ascii_isalnum(byte) || byte == '-' || byte == '_' ? std::string(1, character)
+                                                                       : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+std::string format_target(const std::string& path, const std::map<std::string, std::string>& parameters) {
+  std::string target = path;
+  char separator = '?';
+  for (const auto& [name, value] : parameters) {
+    target += std::exchange(separator, '&') + encode_path_segment(name) + '=' + encode_path_segment(value);
+  }
+  return target;
 }
 
 HttpResponse make_json_response(const nlohmann::ordered_json& body, int status) {

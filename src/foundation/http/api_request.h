@@ -11,9 +11,13 @@ namespace privacy_relay {
 
 // A handler may throw it until it has executed anything.
 struct RequestError : std::runtime_error {
-  RequestError(int http_status, const std::string& description)
-      : std::runtime_error(description), status(http_status) {}
+  RequestError(int http_status, const std::string& description, const char* cause_name = nullptr)
+      : std::runtime_error(description), status(http_status), cause(cause_name) {}
+
+  [[nodiscard]] HttpResponse make_response() const;
+
   int status;
+  const char* cause;  // Null, or a literal by which programs tell refusals apart.
 };
 
 [[nodiscard]] CreatorId parse_creator(std::string_view text);
@@ -30,6 +34,11 @@ void authorize_request(const Authorizer& authorizer, const HttpRequest& request,
                                                            const std::string& name);
 // Returns RFC 3339 in UTC, with milliseconds.
 [[nodiscard]] std::string format_unix_time(Duration time);
+
+[[nodiscard]] std::string encode_path_segment(const std::string& text);
+// Returns `path` with the encoded query.
+[[nodiscard]] std::string format_target(const std::string& path,
+                                        const std::map<std::string, std::string>& parameters);
 
 // Invalid UTF-8 is replaced.
 [[nodiscard]] HttpResponse make_json_response(const nlohmann::ordered_json& body, int status = 200);

@@ -38,9 +38,11 @@ std::string format_response_header(const HttpResponse& response, bool is_persist
 }  // namespace
 
 HttpConnection::HttpConnection(Runtime& runtime, std::unique_ptr<ByteStream> stream,
-                               RequestCallback on_request, std::function<void()> on_closed)
+                               std::size_t max_body_bytes, RequestCallback on_request,
+                               std::function<void()> on_closed)
     : runtime_(runtime),
       stream_(std::move(stream)),
+      max_body_bytes_(max_body_bytes),
       on_request_(std::move(on_request)),
       on_closed_(std::move(on_closed)),
       timer_(runtime.create_timer([this] { handle_timeout(); })) {
@@ -50,7 +52,7 @@ HttpConnection::HttpConnection(Runtime& runtime, std::unique_ptr<ByteStream> str
 
 void HttpConnection::on_input(Buffer& input) {
   if (!reader_) {
-    reader_.emplace();
+    reader_.emplace(max_body_bytes_);
     is_persistent_ = false;
     timer_->arm_at(runtime_.now() + kRequestTimeout);
   }

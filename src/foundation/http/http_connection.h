@@ -12,8 +12,8 @@ class HttpConnection final : public ByteStreamHandler {
   using RequestCallback = std::function<void(HttpRequest&)>;
 
   // `on_closed` runs from a timer or from the transport, and must destroy this object.
-  HttpConnection(Runtime& runtime, std::unique_ptr<ByteStream> stream, RequestCallback on_request,
-                 std::function<void()> on_closed);
+  HttpConnection(Runtime& runtime, std::unique_ptr<ByteStream> stream, std::size_t max_body_bytes,
+                 RequestCallback on_request, std::function<void()> on_closed);
 
   void send_response(const HttpResponse& response);
 
@@ -28,6 +28,7 @@ class HttpConnection final : public ByteStreamHandler {
 
   Runtime& runtime_;
   std::unique_ptr<ByteStream> stream_;
+  std::size_t max_body_bytes_;
   RequestCallback on_request_;
   std::function<void()> on_closed_;
   // Set while a part of a request has been read.

@@ -54,12 +54,13 @@ class HttpServer::Implementation {
                                                              }})) {}
 
   Router router;
+  std::size_t max_body_bytes = kMaxHttpRequestBodyBytes;
 
  private:
   void add_connection(std::unique_ptr<ByteStream> stream) {
     const std::uint64_t id = ++last_connection_id_;
     connections_[id] = std::make_shared<HttpConnection>(
-        loop_, std::move(stream),
+        loop_, std::move(stream), max_body_bytes,
         [this, id](HttpRequest& request) { handle_request(connections_.at(id), request); },
         [this, id] { connections_.erase(id); });
   }
@@ -108,6 +109,10 @@ HttpServer::HttpServer(EventLoop& loop, const std::string& address)
 
 HttpServer::~HttpServer() = default;
 
+void HttpServer::set_max_body_bytes(std::size_t byte_count) {
+  implementation_->max_body_bytes = byte_count;
+}
+
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Handler handler) {
   add_deferred_route(method, pattern,
                      [handler = std::move(handler)](const HttpRequest& request, const HttpReply& reply) {
@@ -132,7 +137,7 @@ void HttpServer::add_deferred_route(const std::string& method, const std::string
         try {
           handler(request, [pending](const HttpResponse& response) { pending->send(response); });
         } catch (const RequestError& error) {
-          pending->send(make_error_response(error.status, error.what()));
+          pending->send(error.make_response());
         } catch (const std::exception& error) {
           spdlog::error("the handler of {} {} failed: {}", request.method, pattern, error.what());
           pending->send(make_error_response(500, "internal error; see the node's log"));

@@ -51,6 +51,8 @@ class HttpServer {
   HttpServer& operator=(const HttpServer&) = delete;
   ~HttpServer();
 
+  // Replaces kMaxHttpRequestBodyBytes for later connections.
+  void set_max_body_bytes(std::size_t byte_count);
   // `pattern` is a path in which a segment "{name}" matches any segment, such as "/v1/faces/{creator}".
   void add_route(const std::string& method, const std::string& pattern, Handler handler);
   void add_deferred_route(const std::string& method, const std::string& pattern, DeferredHandler handler);

@@ -19,17 +19,16 @@ HttpResponse make_header_limit_response() {
                                               RequestReader::kMaxHeaderBytes, RequestReader::kMaxFieldCount));
 }
 
-HttpResponse make_body_limit_response() {
-  return make_error_response(413,
-                             fmt::format("the request's body exceeds {} bytes", kMaxHttpRequestBodyBytes));
+HttpResponse make_body_limit_response(std::size_t max_body_bytes) {
+  return make_error_response(413, fmt::format("the request's body exceeds {} bytes", max_body_bytes));
 }
 
-HttpResponse describe_parser_error(const beast::error_code& error) {
+HttpResponse describe_parser_error(const beast::error_code& error, std::size_t max_body_bytes) {
   if (error == beast::http::error::header_limit) {
     return make_header_limit_response();
   }
   if (error == beast::http::error::body_limit) {
-    return make_body_limit_response();
+    return make_body_limit_response(max_body_bytes);
   }
   return make_error_response(400, fmt::format("invalid HTTP request: {}", error.message()));
 }
@@ -38,9 +37,10 @@ HttpResponse describe_parser_error(const beast::error_code& error) {
 
 struct RequestReader::Parser : beast::http::request_parser<beast::http::string_body> {};
 
-RequestReader::RequestReader() : parser_(std::make_unique<Parser>()) {
+RequestReader::RequestReader(std::size_t max_body_bytes)
+    : max_body_bytes_(max_body_bytes), parser_(std::make_unique<Parser>()) {
   parser_->header_limit(kMaxHeaderBytes);
-  parser_->body_limit(kMaxHttpRequestBodyBytes);
+  parser_->body_limit(max_body_bytes_);
 }
 
 RequestReader::~RequestReader() = default;
@@ -58,7 +58,7 @@ RequestReader::Status RequestReader::consume(Buffer& input) {
     const std::size_t byte_count = parser_->put(boost::asio::buffer(rest.data(), rest.size()), error);
     rest.remove_prefix(byte_count);
     if (error && error != beast::http::error::need_more) {
-      return fail(describe_parser_error(error));
+      return fail(describe_parser_error(error, max_body_bytes_));
     }
     // The parser applies its header limit to each call, and none to a chunk's size line or to the trailer.
     header_bytes_ += is_in_header ? byte_count : 0;
@@ -124,8 +124,8 @@ std::optional<HttpResponse> RequestReader::read_header() {
   if (has_other_value("expect", "100-continue")) {
     return make_error_response(417, "the only supported expectation is 100-continue");
   }
-  if (parser_->content_length().value_or(0) > kMaxHttpRequestBodyBytes) {
-    return make_body_limit_response();
+  if (parser_->content_length().value_or(0) > max_body_bytes_) {
+    return make_body_limit_response(max_body_bytes_);
   }
   return read_target();
 }

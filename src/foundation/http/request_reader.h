@@ -18,7 +18,7 @@ class RequestReader {
   // kAwaitsContinue: the client sends the body after "100 Continue". It is returned at most once.
   enum class Status : std::uint8_t { kIncomplete, kAwaitsContinue, kComplete, kInvalid };
 
-  RequestReader();
+  explicit RequestReader(std::size_t max_body_bytes = kMaxHttpRequestBodyBytes);
   RequestReader(const RequestReader&) = delete;
   RequestReader& operator=(const RequestReader&) = delete;
   ~RequestReader();
@@ -42,6 +42,7 @@ class RequestReader {
   [[nodiscard]] std::optional<HttpResponse> read_target();
   [[nodiscard]] Status fail(HttpResponse response);
 
+  std::size_t max_body_bytes_;
   std::unique_ptr<Parser> parser_;
   // Input that the parser cannot consume until more follows.
   std::string unparsed_;

@@ -22,11 +22,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxKeyFileBytes = std::size_t{1} << 20U;
-constexpr std::array<std::string_view, 7> kRoleNames = {"client", "relay", "worker", "controller",
-                                                        "store",  "admin", "gateway"};
+constexpr std::array<std::string_view, 8> kRoleNames = {"client", "relay", "worker",  "controller",
+                                                        "store",  "admin", "gateway", "enroller"};
 constexpr std::array<std::string_view, 5> kActionNames = {"publish", "subscribe", "face", "admin", "backend"};
-constexpr std::array kCertifiedRoles = {Role::kRelay, Role::kWorker, Role::kController,
-                                        Role::kStore, Role::kAdmin,  Role::kGateway};
+constexpr std::array kCertifiedRoles = {Role::kRelay, Role::kWorker,  Role::kController, Role::kStore,
+                                        Role::kAdmin, Role::kGateway, Role::kEnroller};
 constexpr std::size_t kSecretBytes = 32;
 constexpr const char* kAuthorityBundleFile = "ca.crt";
 constexpr std::string_view kNodeAuthorityFile = "node-ca.crt";
@@ -44,7 +44,7 @@ std::string get_token_key_file(Action action) {
 }
 
 std::vector<std::string> get_secret_files(Role role) {
-  if (role == Role::kClient || role == Role::kWorker || role == Role::kStore) {
+  if (role == Role::kClient || role == Role::kWorker || role == Role::kStore || role == Role::kEnroller) {
     return {};
   }
   std::vector<std::string> files = {get_token_key_file(Action::kPublish),
@@ -301,9 +301,9 @@ void issue_node_certificate(const fs::path& key_directory, Role role, const std:
                             const std::vector<std::string>& hosts, const fs::path& certificate_path,
                             const std::string& failure_domain) {
   if (role == Role::kClient || is_store_client(role)) {
-    throw std::invalid_argument(
-        fmt::format("only a relay, worker, gateway or admin can have a certificate of its own, not a {}",
-                    get_role_name(role)));
+    throw std::invalid_argument(fmt::format(
+        "only a relay, worker, gateway, enroller or admin can have a certificate of its own, not a {}",
+        get_role_name(role)));
   }
   const fs::path node_directory = get_node_directory(key_directory, node_name);
   const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain);

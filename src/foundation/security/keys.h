@@ -14,7 +14,7 @@
 
 namespace privacy_relay {
 
-// "client", "relay", "worker", "controller", "store", "admin" or "gateway".
+// "client", "relay", "worker", "controller", "store", "admin", "gateway" or "enroller".
 [[nodiscard]] std::string_view get_role_name(Role role);
 [[nodiscard]] std::optional<Role> parse_role(std::string_view name);
 

@@ -48,10 +48,10 @@ int verify_role(int is_chain_valid, X509_STORE_CTX* verification) {
 }
 
 SSL_verify_cb get_role_verifier(Role role) {
-  constexpr std::array kVerifiers = {verify_role<Role::kClient>, verify_role<Role::kRelay>,
-                                     verify_role<Role::kWorker>, verify_role<Role::kController>,
-                                     verify_role<Role::kStore>,  verify_role<Role::kAdmin>,
-                                     verify_role<Role::kGateway>};
+  constexpr std::array kVerifiers = {verify_role<Role::kClient>,  verify_role<Role::kRelay>,
+                                     verify_role<Role::kWorker>,  verify_role<Role::kController>,
+                                     verify_role<Role::kStore>,   verify_role<Role::kAdmin>,
+                                     verify_role<Role::kGateway>, verify_role<Role::kEnroller>};
   return kVerifiers.at(to_integer(role));
 }
 

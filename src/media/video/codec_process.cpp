@@ -1,6 +1,7 @@
 #include "media/video/codec_process.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <csignal>
 
@@ -16,13 +17,32 @@ constexpr int kPipeBytes = 1 << 20;
 // Longer than the codec's own timeout for a network peer.
 constexpr Duration kExitTimeout = 15s;
 constexpr int kPhotographHeight = 1080;
+constexpr Duration kMaxPhotographCpuTime = 5s;
+constexpr int kCpuCheckPeriodMilliseconds = 100;
+
+Buffer read_photograph(const CodecProcess& decoder, Duration max_cpu_time) {
+  FrameReader reader(decoder.get_pipe_path());
+  bool has_pacing = false;
+  while (!reader.is_at_end() && decoder.get_cpu_time() < max_cpu_time) {
+    pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
+    if (poll(&request, 1, kCpuCheckPeriodMilliseconds) != 1) {
+      continue;
+    }
+    if (InputPacing pacing{}; !std::exchange(has_pacing, true)) {
+      std::ignore = read(reader.get_descriptor(), &pacing, 1);
+    } else if (std::optional<Buffer> picture = reader.read_frame()) {
+      return std::move(*picture);
+    }
+  }
+  throw UndecodablePhotograph("cannot decode the photograph: it is damaged, or has too many pixels");
+}
 
 }  // namespace
 
 std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url,
                                                           const VideoInputOptions& options) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({url},
+  codec->start_process({.url = url, .descriptor = options.input_descriptor},
                        {"decode-paced", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(options.max_height),
                         std::to_string(options.max_frames_per_second), options.ca_path,
                         options.is_creator_only ? "creator-only" : ""},
@@ -98,19 +118,21 @@ bool CodecProcess::finish() {
 }
 
 Buffer decode_photograph(const std::string& location) {
-  const auto decoder =
-      CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, {kPhotographHeight, 1});
-  FrameReader reader(decoder->get_pipe_path());
-  InputPacing pacing{};
-  std::ignore = read(reader.get_descriptor(), &pacing, 1);
-  while (!reader.is_at_end()) {
-    pollfd request{.fd = reader.get_descriptor(), .events = POLLIN};
-    poll(&request, 1, -1);
-    if (std::optional<Buffer> picture = reader.read_frame()) {
-      return std::move(*picture);
-    }
+  return read_photograph(
+      *CodecProcess::start_decoder(location == "-" ? "pipe:0" : "file:" + location, {kPhotographHeight, 1}),
+      Duration::max());
+}
+
+Buffer decode_photograph_bytes(std::string_view file) {
+  const FileDescriptor memory(memfd_create("photograph", MFD_CLOEXEC));
+  if (memory.get() < 0 ||
+      std::cmp_not_equal(pwrite(memory.get(), file.data(), file.size(), 0), file.size())) {
+    throw std::system_error(errno, std::generic_category(), "cannot copy the photograph for its decoder");
   }
-  throw std::runtime_error("cannot decode the photograph");
+  return read_photograph(*CodecProcess::start_decoder("pipe:0", {.max_height = kPhotographHeight,
+                                                                 .max_frames_per_second = 1,
+                                                                 .input_descriptor = memory.get()}),
+                         kMaxPhotographCpuTime);
 }
 
 }  // namespace privacy_relay

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <unistd.h>
+
+#include <stdexcept>
 #include <string>
 
 #include "foundation/base/buffer.h"
@@ -23,6 +26,7 @@ struct VideoInputOptions {
   double max_frames_per_second = 0;
   std::string ca_path;
   bool is_creator_only = false;
+  int input_descriptor = STDIN_FILENO;  // The decoder's standard input.
 };
 
 // What a codec process reads or writes.
@@ -52,6 +56,7 @@ class CodecProcess {
                                                                            bool has_sound);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] Duration get_cpu_time() const { return process_.value().get_cpu_time(); }
   // Thread-safe. A blocked read or write of the pipe then returns.
   void kill_process() const;
   // Like finish(), but returns how the process called `name` has failed, or an empty string.
@@ -69,7 +74,14 @@ class CodecProcess {
   std::optional<ChildProcess> process_;
 };
 
-// Returns the image or the first frame at `location` as a picture. Throws std::runtime_error if it has none.
+struct UndecodablePhotograph : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Returns the image or the first frame at `location` as a picture. Throws UndecodablePhotograph if it has
+// none.
 [[nodiscard]] Buffer decode_photograph(const std::string& location);
+// The same for the content of a file, which is written to no file system. The decoder gets 5 s of CPU time.
+[[nodiscard]] Buffer decode_photograph_bytes(std::string_view file);
 
 }  // namespace privacy_relay

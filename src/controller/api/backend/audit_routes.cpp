@@ -46,10 +46,7 @@ HttpResponse read_page(const Config& config, const audit::Query& query, const st
 
 AuditRoutes::AuditRoutes(EventLoop& loop, HttpServer& server, const Authorizer& authorizer,
                          const Config& config)
-    : loop_(loop),
-      authorizer_(authorizer),
-      config_(config),
-      thread_([this](const std::stop_token& stop_token) { run_queries(stop_token); }) {
+    : loop_(loop), authorizer_(authorizer), config_(config) {
   server.add_deferred_route("GET", "/v1/creators/{creator}/audit",
                             std::bind_front(&AuditRoutes::handle_query, this));
 }
@@ -70,41 +67,26 @@ void AuditRoutes::handle_query(const HttpRequest& request, const HttpReply& repl
   if (first >= now) {
     throw RequestError(400, fmt::format("start is in the future; the time is {}", format_unix_time(now)));
   }
-  if (replies_->size() >= kMaxPendingQueryCount) {
-    throw RequestError(503, fmt::format("{} audit queries are in progress; retry", replies_->size()));
+  if (replies_.size() >= kMaxPendingQueryCount) {
+    throw RequestError(503, fmt::format("{} audit queries are in progress; retry", replies_.size()));
   }
   audit::Query query;
   query.set_creator_id(to_integer(creator));
   query.set_first_unix_nanoseconds(first / 1ns);
   query.set_last_unix_nanoseconds(std::min(*end, now) / 1ns - 1);
-  replies_->push_back(reply);
-  const std::lock_guard lock(mutex_);
-  queries_.push_back(std::move(query));
-  has_query_.notify_one();
-}
-
-void AuditRoutes::run_queries(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  while (has_query_.wait(lock, stop_token, [this] { return !queries_.empty(); }) &&
-         !stop_token.stop_requested()) {
-    const audit::Query query = std::move(queries_.front());
-    queries_.pop_front();
-    lock.unlock();
+  replies_.push_back(reply);
+  thread_.add_job([this, query](std::size_t /*thread_index*/, const std::stop_token& stop_token) {
     HttpResponse response;
     try {
       response = read_page(config_, query, stop_token);
     } catch (const std::runtime_error& error) {
       response = make_error_response(503, error.what());
     }
-    loop_.post([weak_replies = std::weak_ptr(replies_), response = std::move(response)] {
-      if (const auto replies = weak_replies.lock()) {
-        const HttpReply reply = std::move(replies->front());
-        replies->pop_front();
-        reply(response);
-      }
+    loop_.post([this, response = std::move(response)] {
+      replies_.front()(response);
+      replies_.pop_front();
     });
-    lock.lock();
-  }
+  });
 }
 
 }  // namespace privacy_relay::controller

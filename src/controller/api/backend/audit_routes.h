@@ -1,14 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
-#include <mutex>
-#include <thread>
 
 #include "foundation/config/config.h"
 #include "foundation/http/http_server.h"
+#include "foundation/process/job_threads.h"
 #include "foundation/security/authorizer.h"
-#include "relay/audit/audit.pb.h"
 
 namespace privacy_relay::controller {
 
@@ -20,17 +17,13 @@ class AuditRoutes {
 
  private:
   void handle_query(const HttpRequest& request, const HttpReply& reply);
-  void run_queries(const std::stop_token& stop_token);
 
   EventLoop& loop_;
   const Authorizer& authorizer_;
   const Config& config_;
   // In the order of the queries. Only the loop's thread uses it.
-  std::shared_ptr<std::deque<HttpReply>> replies_ = std::make_shared<std::deque<HttpReply>>();
-  std::mutex mutex_;
-  std::condition_variable_any has_query_;
-  std::deque<audit::Query> queries_;
-  std::jthread thread_;
+  std::deque<HttpReply> replies_;
+  JobThreads thread_;
 };
 
 }  // namespace privacy_relay::controller

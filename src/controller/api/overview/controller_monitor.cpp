@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "client/api/admin_client.h"
 #include "client/api/failover_http_client.h"
+#include "foundation/http/api_request.h"
 
 namespace privacy_relay::controller::overview {
 namespace {
@@ -29,15 +29,6 @@ void decode_status(const HttpResult& result, ControllerHealth& controller) {
   } catch (const nlohmann::json::exception& error) {
     controller.error = error.what();
   }
-}
-
-std::string format_target(const HttpRequest& request) {
-  std::string target = request.path;
-  char separator = '?';
-  for (const auto& [name, value] : request.query_parameters) {
-    target += std::exchange(separator, '&') + encode_path_segment(name) + '=' + encode_path_segment(value);
-  }
-  return target;
 }
 
 }  // namespace
@@ -83,7 +74,7 @@ void ControllerMonitor::forward_to_leader(const HttpRequest& request, const Http
   ++forwarded_count_;
   client_.send({.method = request.method,
                 .address = leader.http_address,
-                .target = format_target(request),
+                .target = format_target(request.path, request.query_parameters),
                 .bearer_token = request.get_bearer_token(),
                 .timeout = kRequestTimeout},
                [this, reply, answer_locally = std::move(answer_locally)](const HttpResult& result) {
