@@ -465,6 +465,22 @@ paths:
         '403': {$ref: '#/components/responses/DeniedToken'}
         '413': {$ref: '#/components/responses/BodyTooLarge'}
         '503': {$ref: '#/components/responses/Unavailable'}
+webhooks:
+  events:
+    post:
+      operationId: receiveEvents
+      summary: What the controllers send to events.url, signed by the convention Standard Webhooks
+      security: []
+      parameters:
+        - {name: webhook-id, in: header, required: true, schema: {type: string}}
+        - {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
+        - {name: webhook-signature, in: header, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/EventBatch'}
+      responses:
+        2XX: {description: Any other answer makes the controller repeat the request}
 components:
   securitySchemes:
     adminToken:
@@ -704,6 +720,38 @@ components:
         is_shed: {type: boolean}
         is_forced_black: {type: boolean}
     Time: {type: string, format: date-time}
+    EventBatch:
+      type: object
+      required: [type, timestamp, data]
+      properties:
+        type: {const: events.batch}
+        timestamp: {$ref: '#/components/schemas/Time'}
+        data:
+          type: object
+          required: [events]
+          properties:
+            events: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Event'}}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [id, type, timestamp, data]
+      properties:
+        id: {type: string, description: The same in each delivery of the event}
+        type:
+          enum: [stream.started, stream.ended, stream.refused, stream.black, stream.recovered, stream.creator_hidden,
+            stream.creator_visible, events.dropped]
+        timestamp: {$ref: '#/components/schemas/Time'}
+        data:
+          type: object
+          additionalProperties: false
+          properties:
+            creator_id: {$ref: '#/components/schemas/Decimal', description: Except in events.dropped}
+            stream_id: {$ref: '#/components/schemas/Decimal', description: Except in events.dropped and stream.refused}
+            reason: {type: string, description: 'In stream.ended, stream.refused and stream.black'}
+            frame_count: {type: [integer, 'null'], description: In stream.ended; null unless its publisher has ended it}
+            description: {type: string, description: In stream.refused}
+            retry_after_ms: {type: integer, description: In stream.refused}
+            count: {type: integer, description: In events.dropped}
     CreatorStreamList:
       type: object
       additionalProperties: false

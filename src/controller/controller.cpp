@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "controller/events/record_events.h"
 #include "controller/session.h"
 
 namespace privacy_relay::controller {
@@ -28,7 +29,8 @@ class Controller::Implementation {
                           .local_record = options.local_record,
                           .replaced_address = options.replaced_address,
                           .disk_id = options.disk_id,
-                          .recorded_term = options.recorded_term},
+                          .recorded_term = options.recorded_term,
+                          .encode_events = options.has_events ? events::encode_record_events : nullptr},
         registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
@@ -215,6 +217,10 @@ RequestAuthorizer& Controller::get_request_authorizer() {
   return implementation_->request_authorizer_;
 }
 
+bool Controller::is_leader() const {
+  return implementation_->leader_ != nullptr;
+}
+
 ControllerStatus Controller::get_status() const {
   return implementation_->get_status();
 }
@@ -269,6 +275,12 @@ Overrides& Controller::get_overrides() {
 
 StreamRecords& Controller::get_stream_records() {
   return implementation_->records_;
+}
+
+void Controller::reconcile_creator(CreatorId creator) {
+  if (implementation_->leader_) {
+    implementation_->leader_->handle_record_change(creator);
+  }
 }
 
 void Controller::observe_term(std::uint64_t term) {

@@ -44,6 +44,9 @@ struct ControllerOptions {
   std::uint64_t disk_id = 0;                      // See RegistryOptions.
   // Gets each RelayLoad.stream_reports.
   std::function<void(const std::string& relay_address, const std::string& reports)> on_stream_reports;
+  bool has_events = false;  // Starts and ends are written to the outbox; see docs/events.md.
+  // Gets each refusal of an authorized AdmitRequest, other than NOT_LEADER.
+  std::function<void(CreatorId, const wire::Error&)> on_refusal;
 };
 
 class Controller {
@@ -59,6 +62,7 @@ class Controller {
   void submit_request(ClientRequest request);
   [[nodiscard]] RequestAuthorizer& get_request_authorizer();
 
+  [[nodiscard]] bool is_leader() const;
   [[nodiscard]] ControllerStatus get_status() const;
   [[nodiscard]] std::vector<WorkerSummary> list_workers() const;
   [[nodiscard]] std::vector<RelaySummary> list_relays() const;
@@ -74,6 +78,8 @@ class Controller {
   [[nodiscard]] Overrides& get_overrides();
   [[nodiscard]] StreamRecords& get_stream_records();
 
+  // Makes a leader look at the creator's record, which starts the expiry of an open stream that no relay has.
+  void reconcile_creator(CreatorId creator);
   // Reports a term that another controller has seen. A leader with a lower one steps down.
   void observe_term(std::uint64_t term);
   // Stops admitting and lets another controller take over without waiting for a timeout.

@@ -23,7 +23,7 @@ class ErrorCode(enum.IntEnum):
 
 
 class ClientError(Exception):
-    """The base class of RelayError and ApiError."""
+    """The base class of this package's exceptions."""
 
 
 class RelayError(ClientError):
@@ -63,3 +63,7 @@ class RefusalError(ApiError):
         super().__init__(422, description)
         self.cause = cause
         self.photograph_index = photograph_index
+
+
+class WebhookError(ClientError):
+    """A webhook request is not from the cluster, or is too old."""

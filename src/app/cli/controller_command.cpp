@@ -14,6 +14,8 @@
 #include "controller/api/page/status_page.h"
 #include "controller/backup/change_recorder.h"
 #include "controller/controller.h"
+#include "controller/events/event_service.h"
+#include "controller/events/webhook_client.h"
 #include "controller/frontend/frontend_threads.h"
 #include "controller/registry/face_routes.h"
 #include "foundation/base/lock_file.h"
@@ -58,7 +60,13 @@ void run_controller(const ControllerFlags& flags) {
       node.get_metrics());
   const std::optional<LockFile> lock =
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
-  controller::StreamMonitor stream_monitor(loop);
+  // Empty without events.url. It outlasts the controller, whose destructor refuses the waiting requests.
+  std::optional<events::EventService> event_service;
+  controller::StreamMonitor stream_monitor(loop, [&event_service](const events::Event& event) {
+    if (event_service) {
+      event_service->add_condition(event);
+    }
+  });
   controller::Controller controller(
       loop, *store, authority, config,
       {.index = flags.index,
@@ -70,8 +78,22 @@ void run_controller(const ControllerFlags& flags) {
        .local_record = &change_recorder,
        .replaced_address = flags.replaced_address,
        .disk_id = lock ? lock->get_disk_id() : loop.generate_random(),
-       .on_stream_reports = std::bind_front(&controller::StreamMonitor::add_reports, &stream_monitor)},
+       .on_stream_reports = std::bind_front(&controller::StreamMonitor::add_reports, &stream_monitor),
+       .has_events = !config.events.url.empty(),
+       .on_refusal =
+           [&event_service](CreatorId creator, const wire::Error& error) {
+             if (event_service) {
+               event_service->add_refusal(creator, error);
+             }
+           }},
       node.get_metrics());
+  std::optional<events::WebhookClient> webhook_client;
+  if (!config.events.url.empty()) {
+    event_service.emplace(
+        loop, *store, controller, config.events, face_key,
+        std::bind_front(&events::WebhookClient::send_events, &webhook_client.emplace(loop, config.events)),
+        node.get_metrics());
+  }
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(
         {controller.get_registry().get_status().revision, controller.get_status().term});

@@ -53,14 +53,15 @@ std::string describe_unreadable_record(CreatorId creator) {
 }
 
 ChangeLog::ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
-                     std::string_view face_key, LocalRecord* local_record, Callbacks callbacks,
-                     const Metrics& metrics)
+                     std::string_view face_key, LocalRecord* local_record, EventEncoder encode_events,
+                     Callbacks callbacks, const Metrics& metrics)
     : runtime_(runtime),
       store_(store),
       cache_(cache),
       controller_index_(controller_index),
       cipher_(runtime, face_key),
       local_record_(local_record),
+      encode_events_(encode_events),
       callbacks_(std::move(callbacks)),
       store_error_counter_(metrics.add_counter("registry_store_errors_total", "Failed store transactions.")),
       append_conflict_counter_(metrics.add_counter("registry_append_conflicts_total",
@@ -375,12 +376,21 @@ void ChangeLog::append_batch(std::vector<wire::FaceRecord> records,
     history_id_ = batch.batch_id();
   }
   batch.set_history_id(history_id_);
+  std::string events;
+  const std::uint64_t time_ms = runtime_.get_wall_time() / 1ms;
   for (wire::FaceRecord& record : records) {
+    if (encode_events_ != nullptr) {
+      events += encode_events_(cache_.find_record(CreatorId{record.creator_id()}), record, time_ms);
+    }
     *batch.add_records() = std::move(record);
   }
   // The condition on the head proves that the cache, against which the writes were checked, is current.
   store::StoreTransaction transaction{.conditions = {{get_head_key(), head_store_revision_}},
                                       .puts = encode_batch(cipher_, batch)};
+  if (!events.empty()) {
+    const std::string key = get_outbox_key(get_end_position(batch).revision());
+    transaction.puts.push_back({key, cipher_.encrypt_value(key, events)});
+  }
   for (const CreatorId creator : absent_creators) {
     transaction.conditions.push_back({get_record_key(creator), 0});
   }

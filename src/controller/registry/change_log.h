@@ -10,6 +10,7 @@
 
 #include "controller/registry/local_record.h"
 #include "controller/registry/record_cache.h"
+#include "controller/registry/registry.h"
 #include "controller/registry/store_format.h"
 #include "controller/registry/store_history.h"
 #include "foundation/base/metrics.h"
@@ -33,10 +34,10 @@ class ChangeLog {
     std::function<void(bool is_verified)> on_verification_change;
   };
 
-  // `local_record` may be null.
+  // `local_record` and `encode_events` may be null.
   ChangeLog(Runtime& runtime, store::Store& store, RecordCache& cache, std::size_t controller_index,
-            std::string_view face_key, LocalRecord* local_record, Callbacks callbacks,
-            const Metrics& metrics);
+            std::string_view face_key, LocalRecord* local_record, EventEncoder encode_events,
+            Callbacks callbacks, const Metrics& metrics);
 
   // Starts a store read if one is needed and none is in flight. Call it after requesting records.
   void start_read();
@@ -112,6 +113,7 @@ class ChangeLog {
   std::size_t controller_index_;
   RecordCipher cipher_;
   LocalRecord* local_record_;
+  EventEncoder encode_events_;
   Callbacks callbacks_;
   prometheus::Counter& store_error_counter_;
   prometheus::Counter& append_conflict_counter_;

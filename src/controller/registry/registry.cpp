@@ -56,6 +56,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
         peers_(runtime, get_peer_addresses(options.controller_addresses, options.controller_index),
                make_hello(options)),
         log_(runtime, store, cache_, options.controller_index, options.face_key, options.local_record,
+             options.encode_events,
              {.on_progress = [this] { schedule_step(); },
               .on_gap = [this](std::uint64_t revision) { leases_.reload_faces(revision); },
               .on_commit = [this](const auto& batch) { broadcast_batch(batch); },
@@ -636,6 +637,10 @@ bool Registry::has_local_alarm() const {
          std::ranges::any_of(implementation_->peer_indices_, [this](const auto& peer) {
            return implementation_->quorum_.is_confirming(peer.second);
          });
+}
+
+std::uint64_t Registry::get_revision() const {
+  return implementation_->log_.get_revision();
 }
 
 RegistryStatus Registry::get_status() const {

@@ -16,6 +16,10 @@
 
 namespace privacy_relay::registry {
 
+// Returns the events that a write causes, in a form that can be concatenated. `previous` may be null.
+using EventEncoder = std::string (*)(const wire::FaceRecord* previous, const wire::FaceRecord& next,
+                                     std::uint64_t time_ms);
+
 struct RegistryOptions {
   std::vector<std::string> controller_addresses;  // Wire protocol addresses of all controllers.
   std::size_t controller_index = 0;               // This controller's index in controller_addresses.
@@ -30,7 +34,8 @@ struct RegistryOptions {
   std::string replaced_address;
   // Every earlier process with this ID has exited. With 0, that is assumed of all earlier processes.
   std::uint64_t disk_id = 0;
-  std::uint64_t recorded_term = 0;  // See RegistryHello.
+  std::uint64_t recorded_term = 0;       // See RegistryHello.
+  EventEncoder encode_events = nullptr;  // If set, each batch commits its events under get_outbox_key().
 };
 
 struct RegistryStatus {
@@ -114,6 +119,7 @@ class Registry {
   void set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request);
   // True if this controller has an alarm while another one confirms writes.
   [[nodiscard]] bool has_local_alarm() const;
+  [[nodiscard]] std::uint64_t get_revision() const;
   [[nodiscard]] RegistryStatus get_status() const;
 
  private:

@@ -24,6 +24,10 @@ std::string get_record_key(CreatorId creator) {
   return fmt::format("registry/0/face/{:016x}", to_integer(creator));
 }
 
+std::string get_outbox_key(std::uint64_t revision) {
+  return fmt::format("events/outbox/{:016x}", revision);
+}
+
 std::string get_history_key(std::uint64_t history_id) {
   return fmt::format("{}{:016x}", kHistoryPrefix, history_id);
 }

@@ -19,6 +19,8 @@ inline constexpr std::string_view kHistoryPrefix = "controller/history/";
 // The key of the batch that starts at `first_revision`. Keys sort by revision.
 [[nodiscard]] std::string get_log_key(std::uint64_t first_revision);
 [[nodiscard]] std::string get_record_key(CreatorId creator);
+// The events of the batch that ends at `revision`. Keys sort by revision.
+[[nodiscard]] std::string get_outbox_key(std::uint64_t revision);
 // The last revision of that history, in decimal.
 [[nodiscard]] std::string get_history_key(std::uint64_t history_id);
 // The RestoreList.

@@ -62,6 +62,13 @@ void visit_config(auto& root, auto& config) {
     table.visit_milliseconds("max_outage_ms", registry.max_outage, 0, 3'600'000);
     table.visit_string("deployment_id", registry.deployment_id);
   });
+  root.visit_table("events", [&events = config.events](auto& table) {
+    table.visit_string("url", events.url);
+    table.visit_path("secret_path", events.secret_path);
+    table.visit_path("ca_path", events.ca_path);
+    table.visit_number("max_queue_size", events.max_queue_size, 1, 5'000'000);
+    table.visit_number("max_batch_size", events.max_batch_size, 1, 10'000);
+  });
   root.visit_table("video", [&video = config.video](auto& table) {
     table.visit_choice("policy", video.policy, kPolicyNames);
     table.visit_path("model_directory", video.model_directory);
@@ -150,6 +157,14 @@ Config read_settings(const toml::table& table, const std::filesystem::path& path
   for (std::string& transform : config.transforms) {
     if (transform.find('/') != std::string::npos || transform.ends_with(".so")) {
       transform = directory / transform;
+    }
+  }
+  if (const std::string& url = config.events.url; !url.empty()) {
+    if (!url.starts_with("https://") && !url.starts_with("http://")) {
+      root.fail("events.url", "must start with https:// or http://");
+    }
+    if (config.events.secret_path.empty()) {
+      root.fail("events.url", "requires events.secret_path");
     }
   }
   if (config.worker.service_p99 < config.worker.service_median) {

@@ -117,6 +117,15 @@ struct GatewayConfig {
   std::uint16_t loopback_port = 7190;
 };
 
+// [events], for the controllers' webhooks.
+struct EventsConfig {
+  std::string url;  // Empty turns them off.
+  std::filesystem::path secret_path;
+  std::filesystem::path ca_path;  // Empty selects the system's certificate authorities.
+  std::uint32_t max_queue_size = 500'000;
+  std::uint32_t max_batch_size = 250;
+};
+
 struct Config {
   // Relative paths in the file are resolved against the file's directory.
   std::filesystem::path key_directory;
@@ -136,6 +145,7 @@ struct Config {
   WorkerConfig worker;
   AdmissionConfig admission;
   RegistryConfig registry;
+  EventsConfig events;
   VideoConfig video;
   GatewayConfig gateway;
 

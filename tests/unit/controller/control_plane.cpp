@@ -57,10 +57,22 @@ void ControlPlane::start_controller(std::size_t index) {
   }
   store_clients_[index] =
       store.create_client(host, [this, index] { return index != controller_without_store; });
-  controllers[index] = std::make_unique<Controller>(
-      host, *store_clients_[index], authorizer_, config_,
-      ControllerOptions{.index = index, .ticket_key = "ticket key", .face_key = std::string(32, 'k')},
-      Metrics());
+  controllers[index] =
+      std::make_unique<Controller>(host, *store_clients_[index], authorizer_, config_,
+                                   ControllerOptions{.index = index,
+                                                     .ticket_key = "ticket key",
+                                                     .face_key = std::string(32, 'k'),
+                                                     .has_events = options_.receive_events != nullptr},
+                                   Metrics());
+  if (options_.receive_events) {
+    const auto send_events = [this, &host](const std::vector<events::Event>& batch, const auto& on_done) {
+      host.post_task(5ms, [on_done, is_accepted = options_.receive_events(batch)] {
+        on_done(is_accepted ? "" : "refused");
+      });
+    };
+    event_services[index].emplace(host, *store_clients_[index], *controllers[index], options_.events,
+                                  std::string(32, 'k'), send_events, Metrics());
+  }
 }
 
 void ControlPlane::start_relay(std::size_t index) {
@@ -114,6 +126,7 @@ void ControlPlane::start_worker(std::size_t index) {
 
 void ControlPlane::kill_controller(std::size_t index) {
   controller_hosts[index]->kill();
+  event_services[index].reset();
   controllers[index].reset();
   store_clients_[index].reset();
 }

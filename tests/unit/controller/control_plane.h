@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "controller/controller.h"
+#include "controller/events/event_service.h"
 #include "controller/overrides.h"
 #include "support/memory_store.h"
 #include "support/permissive_authorizer.h"
@@ -22,6 +23,9 @@ struct ControlPlaneOptions {
   std::uint64_t seed = 1;
   std::size_t relays_per_zone = 0;  // Zones are named "0", "1" and so on. 0 gives no relay a zone.
   AdmissionConfig admission;
+  EventsConfig events;
+  // If set, it is the webhooks' receiver, and returns whether it accepts them.
+  std::function<bool(const std::vector<events::Event>&)> receive_events;
 };
 
 class ControlPlane {
@@ -90,6 +94,7 @@ class ControlPlane {
 
  public:
   std::vector<std::unique_ptr<Controller>> controllers;
+  std::array<std::optional<events::EventService>, kControllerCount> event_services;
   std::vector<std::unique_ptr<ScriptedWorker>> workers;
   std::vector<std::unique_ptr<ScriptedRelay>> relays;
 };

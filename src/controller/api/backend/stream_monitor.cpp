@@ -6,6 +6,26 @@
 #include "protocol/stream_report.pb.h"
 
 namespace privacy_relay::controller {
+namespace {
+
+// A relay reports once a second.
+constexpr int kBlackReportCount = 2;
+constexpr int kHiddenReportCount = 5;
+constexpr std::uint64_t kMinVerifiedPerBlackFrame = 9;
+
+enum class Transition : std::uint8_t { kNone, kEntered, kLeft };
+
+// A condition starts after `limit` consecutive bad reports, and ends with a good one.
+Transition update_condition(int& bad_count, int limit, bool is_bad, bool is_good) {
+  if (bad_count == limit) {
+    bad_count = is_good ? 0 : limit;
+    return is_good ? Transition::kLeft : Transition::kNone;
+  }
+  bad_count = is_bad ? bad_count + 1 : 0;
+  return bad_count == limit ? Transition::kEntered : Transition::kNone;
+}
+
+}  // namespace
 
 StreamMonitor::Stream& StreamMonitor::get_stream(StreamId id) {
   const auto [entry, is_new] = streams_.try_emplace(id);
@@ -32,7 +52,39 @@ void StreamMonitor::add_reports(const std::string& relay_address, const std::str
     const std::uint64_t key = relay_key ^ report.counter_id();
     const auto known = std::ranges::find(stream.sources, key, &Source::key);
     Source& source = known != stream.sources.end() ? *known : stream.sources.emplace_back(Source{key});
-    source.counters = read_counters(report);
+    const StreamCounters previous = std::exchange(source.counters, read_counters(report));
+    update_conditions(StreamId{report.stream_id()}, stream, source.counters - previous);
+  }
+}
+
+void StreamMonitor::update_conditions(StreamId id, Stream& stream, const StreamCounters& frames) {
+  using events::Event;
+  const auto report_transition = [&](Transition transition, Event::Type entry_type, Event::Type exit_type) {
+    if (transition == Transition::kNone) {
+      return;
+    }
+    Event event;
+    event.set_type(transition == Transition::kEntered ? entry_type : exit_type);
+    event.set_creator_id(to_integer(stream.creator));
+    event.set_stream_id(to_integer(id));
+    if (event.type() == Event::BLACK) {
+      event.set_reason(std::string(
+          kBlackReasonNames.at(std::ranges::max_element(frames.black_counts) - frames.black_counts.begin())));
+    }
+    on_event_(event);
+  };
+  const std::uint64_t verified_count = frames.verified_count + frames.hedged_count;
+  if (const std::uint64_t black_count = frames.count_black_frames(); verified_count + black_count > 0) {
+    report_transition(
+        update_condition(stream.black_report_count, kBlackReportCount, black_count > verified_count,
+                         verified_count >= kMinVerifiedPerBlackFrame * black_count),
+        Event::BLACK, Event::RECOVERED);
+  }
+  if (frames.verified_count > 0) {
+    report_transition(update_condition(stream.hidden_report_count, kHiddenReportCount,
+                                       frames.creator_hidden_count == frames.verified_count,
+                                       2 * frames.creator_hidden_count < frames.verified_count),
+                      Event::CREATOR_HIDDEN, Event::CREATOR_VISIBLE);
   }
 }
 
