@@ -9,7 +9,7 @@ add_module(thumbnail content/thumbnail detect)
 add_module(video media/video picture process client)
 add_module(enroller enroller detect video api_client transform)
 add_module(ingest media/ingest process)
-add_module(gateway gateway thumbnail video ingest http config)
+add_module(gateway gateway thumbnail video ingest api_client config)
 find_library(seccomp_library seccomp REQUIRED)
 add_module(sandbox media/sandbox ${seccomp_library})
 

@@ -84,6 +84,7 @@ class Controller::Implementation {
                                        : nullptr),
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
+    placement_service_.on_refusal = options.on_refusal;
     registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
   }
 

@@ -45,7 +45,7 @@ struct ControllerOptions {
   // Gets each RelayLoad.stream_reports.
   std::function<void(const std::string& relay_address, const std::string& reports)> on_stream_reports;
   bool has_events = false;  // Starts and ends are written to the outbox; see docs/events.md.
-  // Gets each refusal of an authorized AdmitRequest, other than NOT_LEADER.
+  // Gets each refusal of an authorized AdmitRequest that its client does not retry.
   std::function<void(CreatorId, const wire::Error&)> on_refusal;
 };
 

@@ -144,6 +144,7 @@ std::optional<std::string> Gateway::find_refusal(std::optional<CreatorId> creato
 
 void Gateway::refuse_phone(CreatorId creator, const std::string& cause, const Reply& reply) {
   refused_phones_.Increment();
+  refusal_reporter_.report_refusal(creator, cause);
   spdlog::warn("refused the phone of creator {}: {}", to_integer(creator), cause);
   reply({Answer::kUnavailable, cause});
 }

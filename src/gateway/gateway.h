@@ -8,6 +8,7 @@
 #include "gateway/ingest_process.h"
 #include "gateway/media_authorizer.h"
 #include "gateway/media_server_client.h"
+#include "gateway/refusal_reporter.h"
 
 namespace privacy_relay::gateway {
 
@@ -69,6 +70,7 @@ class Gateway {
 
   GatewayContext context_;
   CapacityEstimator capacity_;
+  RefusalReporter refusal_reporter_{context_.loop, context_.config};
   prometheus::Gauge& stream_gauge_;
   prometheus::Gauge& utilization_gauge_;
   prometheus::Counter& refused_phones_;

@@ -54,3 +54,11 @@ def shared_cluster(tmp_path_factory):
     """Like `cluster`, but shared by the tests of a module, which must leave it healthy."""
     with create_cluster_factory(tmp_path_factory) as factory:
         yield factory()
+
+
+@pytest.fixture
+def receiver(tmp_path):
+    """A receiver of webhooks. Its `settings` are for a cluster."""
+    from webhook_receiver import WebhookReceiver  # It imports a test module, which pytest must see first.
+    with contextlib.closing(WebhookReceiver(tmp_path)) as receiver:
+        yield receiver

@@ -47,8 +47,8 @@ class WebhookReceiver:
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
         # The first secret stands for one that is being replaced.
         (directory / "webhook.secret").write_text(f"whsec_{'A' * 32}\n{self.secret}\n")
-        self.settings = (f'events = {{url = "http://127.0.0.1:{self.server.server_port}/hook", '
-                         f'secret_path = "{directory}/webhook.secret"}}\n')
+        self.settings = (f'[events]\nurl = "http://127.0.0.1:{self.server.server_port}/hook"\n'
+                         f'secret_path = "{directory}/webhook.secret"\n')
 
     def close(self):
         self.is_responsive.set()
@@ -58,6 +58,8 @@ class WebhookReceiver:
     def wait_for_event(self, event_type, creator, timeout=40, **data):
         """Return the first such event."""
         expected = {"creator_id": str(creator), **data}.items()
-        return wait_until(lambda: next((event for event in self.events
-                                        if event.type == event_type and expected <= event.data.items()), None),
-                          timeout, f"{event_type} of creator {creator}")
+
+        def find_event():
+            return next((event for event in self.events
+                         if event.type == event_type and expected <= event.data.items()), None)
+        return wait_until(find_event, timeout, f"{event_type} of creator {creator}")

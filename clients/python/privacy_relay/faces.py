@@ -99,7 +99,7 @@ class FaceRegistry:
         header = f'--{boundary}\r\nContent-Disposition: form-data; name="photograph"\r\n\r\n'.encode()
         content = b"".join(header + file + b"\r\n" for file in photographs) + f"--{boundary}--\r\n".encode()
         if len(content) > _MAX_ENROLLMENT_BYTES:
-            raise ValueError(f"the request has {len(content)} bytes, expected at most {_MAX_ENROLLMENT_BYTES}")
+            raise ValueError(f"the request has {len(content)} bytes, over the limit {_MAX_ENROLLMENT_BYTES}")
         body = await self._enrollers.send_request("PUT", path, parameters, content,
                                                   content_type=f"multipart/form-data; boundary={boundary}",
                                                   attempt_timeout=_ENROLLMENT_ATTEMPT_TIMEOUT)

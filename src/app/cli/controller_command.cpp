@@ -15,6 +15,7 @@
 #include "controller/backup/change_recorder.h"
 #include "controller/controller.h"
 #include "controller/events/event_service.h"
+#include "controller/events/refusal_route.h"
 #include "controller/events/webhook_client.h"
 #include "controller/frontend/frontend_threads.h"
 #include "controller/registry/face_routes.h"
@@ -62,6 +63,12 @@ void run_controller(const ControllerFlags& flags) {
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
   // Empty without events.url. It outlasts the controller, whose destructor refuses the waiting requests.
   std::optional<events::EventService> event_service;
+  const auto report_refusal = [&event_service](CreatorId creator, const wire::Error& error) {
+    if (event_service) {
+      event_service->add_refusal(creator, error);
+    }
+  };
+  events::add_refusal_route(node.get_http_server(), report_refusal);
   controller::StreamMonitor stream_monitor(loop, [&event_service](const events::Event& event) {
     if (event_service) {
       event_service->add_condition(event);
@@ -80,12 +87,7 @@ void run_controller(const ControllerFlags& flags) {
        .disk_id = lock ? lock->get_disk_id() : loop.generate_random(),
        .on_stream_reports = std::bind_front(&controller::StreamMonitor::add_reports, &stream_monitor),
        .has_events = !config.events.url.empty(),
-       .on_refusal =
-           [&event_service](CreatorId creator, const wire::Error& error) {
-             if (event_service) {
-               event_service->add_refusal(creator, error);
-             }
-           }},
+       .on_refusal = report_refusal},
       node.get_metrics());
   std::optional<events::WebhookClient> webhook_client;
   if (!config.events.url.empty()) {

@@ -98,7 +98,16 @@ void PlacementService::handle_request(const ClientRequest& request, Respond resp
   }
 }
 
-void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply) {
+void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& client_reply) {
+  const CreatorId creator{request.creator_id()};
+  const Leader::Reply reply = [this, creator, client_reply](const wire::Assignment* assignment,
+                                                            const wire::Error* refusal) {
+    if (on_refusal && refusal != nullptr && refusal->code() != wire::NOT_LEADER &&
+        refusal->code() != wire::UNAVAILABLE) {
+      on_refusal(creator, *refusal);
+    }
+    client_reply(assignment, refusal);
+  };
   std::optional<wire::Error> error = leader_ ? find_request_error(request, format_) : make_not_leader_error();
   if (!error && !election_.is_sole_leader()) {
     // A successor's earlier streams would have higher IDs.
@@ -114,7 +123,6 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
     send_refusal(reply, *error);
     return;
   }
-  const CreatorId creator{request.creator_id()};
   // One read of the store fetches both the record and the face.
   records_.load_record(creator, [](const wire::StreamRecord*) {});
   registry_.load_face(creator, [this, creator, request, reply](bool is_loaded) {

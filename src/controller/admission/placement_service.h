@@ -25,6 +25,8 @@ class PlacementService {
   // `respond` runs once, possibly inside this call.
   void handle_request(const ClientRequest& request, Respond respond);
 
+  std::function<void(CreatorId, const wire::Error&)> on_refusal;  // See ControllerOptions.
+
  private:
   void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
   void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,

@@ -3,6 +3,7 @@
 //   decode URL MAX_HEIGHT MAX_FRAMES_PER_SECOND [CA_FILE [creator-only]]
 //                                                           writes pictures to standard output
 //   decode-paced, with the same arguments                   writes the byte of an InputPacing before them
+//   decode-sandboxed                                        is decode-paced for the URL pipe:0, in a sandbox
 //   encode URL [CA_FILE [no-audio]]                         reads pictures from standard input
 //   gateway-decode URL SOUND MAX_HEIGHT MAX_FRAMES_PER_SECOND, and gateway-encode URL SOUND
 //                                                           do the same with the records of codec_record.h
@@ -21,6 +22,7 @@
 #include "media/codec/encoder.h"
 #include "media/codec/gateway_codec.h"
 #include "media/codec/libav_log.h"
+#include "media/sandbox/sandbox.h"
 
 namespace privacy_relay {
 namespace {
@@ -84,11 +86,15 @@ void encode_video(const std::string& url, const std::string& ca_path, bool is_au
 
 void run_command(std::vector<std::string> arguments) {
   arguments.emplace_back();  // The default of CA_FILE.
-  if (arguments.size() > 4 && (arguments[0] == "decode" || arguments[0] == "decode-paced")) {
+  if (arguments.size() > 4 &&
+      (arguments[0] == "decode" || arguments[0] == "decode-paced" || arguments[0] == "decode-sandboxed")) {
     DecoderOptions options{resolve_environment_reference(arguments[1]), std::stoi(arguments[2]),
                            std::stod(arguments[3]), arguments[4],
                            arguments.size() > 5 && arguments[5] == "creator-only"};
-    if (arguments[0] == "decode-paced") {
+    if (arguments[0] == "decode-sandboxed") {
+      enter_sandbox(SandboxProfile::kCodec);
+    }
+    if (arguments[0] != "decode") {
       options.on_start = [](InputPacing pacing) { std::putchar(static_cast<char>(pacing)); };
     }
     decode_video(options, write_picture);

@@ -42,11 +42,12 @@ Buffer read_photograph(const CodecProcess& decoder, Duration max_cpu_time) {
 std::unique_ptr<CodecProcess> CodecProcess::start_decoder(const std::string& url,
                                                           const VideoInputOptions& options) {
   auto codec = std::make_unique<CodecProcess>();
-  codec->start_process({.url = url, .descriptor = options.input_descriptor},
-                       {"decode-paced", "env:PRIVACY_RELAY_CODEC_URL", std::to_string(options.max_height),
-                        std::to_string(options.max_frames_per_second), options.ca_path,
-                        options.is_creator_only ? "creator-only" : ""},
-                       true);
+  codec->start_process(
+      {.url = url, .descriptor = options.untrusted_descriptor.value_or(STDIN_FILENO)},
+      {options.untrusted_descriptor ? "decode-sandboxed" : "decode-paced", "env:PRIVACY_RELAY_CODEC_URL",
+       std::to_string(options.max_height), std::to_string(options.max_frames_per_second), options.ca_path,
+       options.is_creator_only ? "creator-only" : ""},
+      true);
   return codec;
 }
 
@@ -131,7 +132,7 @@ Buffer decode_photograph_bytes(std::string_view file) {
   }
   return read_photograph(*CodecProcess::start_decoder("pipe:0", {.max_height = kPhotographHeight,
                                                                  .max_frames_per_second = 1,
-                                                                 .input_descriptor = memory.get()}),
+                                                                 .untrusted_descriptor = memory.get()}),
                          kMaxPhotographCpuTime);
 }
 

@@ -26,7 +26,8 @@ struct VideoInputOptions {
   double max_frames_per_second = 0;
   std::string ca_path;
   bool is_creator_only = false;
-  int input_descriptor = STDIN_FILENO;  // The decoder's standard input.
+  // If set, the URL must be pipe:0. The decoder reads this descriptor, and can open nothing else.
+  std::optional<int> untrusted_descriptor;
 };
 
 // What a codec process reads or writes.

@@ -44,7 +44,8 @@ class MaskGateTest : public testing::Test {
         sequence,
         {{picture.view().begin(), picture.view().end()}, {{{.kind = CodecRecordKind::kSound}, {1, 2, 3, 4}}}},
         hash, now);
-    const Mask mask{shows_scene, {kCreatorFace, kStrangerFace}, {{kCreatorFace, kCreatorFace}}, {kStrangerFace}};
+    const Mask mask{
+        shows_scene, {kCreatorFace, kStrangerFace}, {{kCreatorFace, kCreatorFace}}, {kStrangerFace}};
     return {kStream, sequence, hash, {mask, {kCreatorFace}, shows_scene}};
   }
 
