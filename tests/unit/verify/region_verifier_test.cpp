@@ -7,9 +7,9 @@
 #include "content/detect/portraits.h"
 #include "content/thumbnail/thumbnail.h"
 #include "protocol/codec.h"
+#include "protocol/expiry_clock.h"
 #include "relay/stream/egress.h"
 #include "support/recording_peer.h"
-#include "protocol/expiry_clock.h"
 #include "support/simulated_network.h"
 #include "worker/region_processor.h"
 // Last, because RelayHealth::kGray would shadow its kGray.
