@@ -51,13 +51,16 @@ def format_scenario(options: argparse.Namespace) -> str:
         keys = 'fraction = 1.0\naction = "kill"'
         return scenario + "".join(format_event(start, OUTAGE_SECONDS, target, keys)
                                   for target in ("store", "controller", "relay", "worker"))
-    scenario += f"""
-        [[streams]]
-        count = {round(options.rate * options.seconds)}
-        start_s = {STORM_START_SECONDS}
-        ramp_s = {options.seconds}
-        {frames}
-        """
+    for share, publishes in ((options.publishing_share, "true"), (1 - options.publishing_share, "false")):
+        if share > 0:
+            scenario += f"""
+                [[streams]]
+                count = {round(share * options.rate * options.seconds)}
+                start_s = {STORM_START_SECONDS}
+                ramp_s = {options.seconds}
+                publishes = {publishes}
+                {frames}
+                """
     if options.fault == "kill-leader":
         scenario += format_event(STORM_START_SECONDS + options.seconds / 4, options.seconds + 3, "controller",
                                  'count = 1\nselect = "leader"\naction = "kill"')
@@ -136,7 +139,8 @@ def run_hosts(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
 
 def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict[str, float]:
     interval = report["timeline"]["interval_s"]
-    totals = list(itertools.accumulate(report["timeline"]["started_streams"]))
+    unit = "started_streams" if options.publishing_share == 1 else "grants"
+    totals = list(itertools.accumulate(report["timeline"][unit]))
 
     def count_starts(start: float, end: float) -> int:
         first, last = (totals[min(round((STORM_START_SECONDS + seconds) / interval), len(totals)) - 1]
@@ -148,14 +152,14 @@ def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict
     requests = sum(count for name, count in report["roles"]["controller"]["counters"].items()
                    if name.startswith("placement_requests_total")
                    and "not_leader" not in name and "abandoned" not in name)
-    started_count = report["started_streams"] - options.running_streams
+    completed_count = totals[-1] - options.running_streams
     return {
         "offered": round(options.rate * options.seconds),
-        "started": started_count,
-        "starts_per_s": count_starts(1, options.seconds) / (options.seconds - 1),
+        unit: completed_count,
+        "per_second": count_starts(1, options.seconds) / (options.seconds - 1),
         "p99_admission_ms": report["p99_admission_ms"],
         "p99_start_ms": report["p99_start_ms"],
-        "leader_requests": requests / max(started_count, 1),
+        "leader_requests": requests / max(completed_count, 1),
         "controllers_us": 1e6 * thread_seconds.total() / sampled_count,
         "leader_loop_us": 1e6 * max(seconds for (_, is_main), seconds in thread_seconds.items() if is_main)
         / sampled_count,
@@ -177,6 +181,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=4, help="of the storm; above 1")
     parser.add_argument("--tail-seconds", type=float, default=4, help="of load after the storm")
     parser.add_argument("--running-streams", type=int, default=1000, help="that start before the storm")
+    parser.add_argument("--publishing-share", type=float, default=1,
+                        help="below 1, the other publishers stop at their grant, and grants are counted")
     parser.add_argument("--fps", type=float, default=1)
     parser.add_argument("--relays", type=int, default=100)
     parser.add_argument("--workers", type=int, default=40)

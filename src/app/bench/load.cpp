@@ -29,7 +29,7 @@ Load::Load(Runtime& runtime, const Scenario& scenario, const LoadPlan& plan, Loa
 }
 
 bool Load::is_finished() const {
-  return pending_starts_.empty() && sessions_.empty() && writes_.is_finished();
+  return pending_starts_.empty() && sessions_.empty() && grant_sessions_.empty() && writes_.is_finished();
 }
 
 void Load::start_due_sessions() {
@@ -40,7 +40,10 @@ void Load::start_due_sessions() {
       start_timer_->arm_at(context_.options.start_time + start.session->start);
       return;
     }
-    if (!is_refused_[start.stream - plan_.streams.data()]) {
+    const StreamGroup& group = context_.scenario.stream_groups[start.stream->group_index];
+    if (!group.is_publishing) {
+      grant_sessions_.emplace_back(context_, group, *start.session);
+    } else if (!is_refused_[start.stream - plan_.streams.data()]) {
       sessions_.push_back(
           {start.stream, std::make_unique<StreamSession>(context_, egress_, *start.stream, *start.session)});
     }
@@ -48,6 +51,7 @@ void Load::start_due_sessions() {
 }
 
 void Load::remove_finished_sessions() {
+  grant_sessions_.remove_if(std::mem_fn(&GrantSession::is_finished));
   sessions_.remove_if([this](const ActiveSession& active) {
     if (active.session->is_refused()) {
       is_refused_[active.stream - plan_.streams.data()] = true;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "app/bench/grant_session.h"
 #include "app/bench/stream_session.h"
 #include "app/bench/write_load.h"
 
@@ -39,6 +40,7 @@ class Load {
   std::vector<SessionStart> pending_starts_;  // The earliest is last.
   std::vector<bool> is_refused_;              // By stream index. A refused stream is not replaced.
   std::list<ActiveSession> sessions_;
+  std::list<GrantSession> grant_sessions_;
   WriteLoad writes_;
   std::unique_ptr<Timer> start_timer_;
   PeriodicTimer cleanup_timer_;

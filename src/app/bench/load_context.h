@@ -62,6 +62,11 @@ struct LoadContext {
   [[nodiscard]] std::shared_ptr<ControllerSession> create_controller_session() const {
     return std::make_shared<ControllerSession>(runtime, options.controller_addresses);
   }
+  // `start` is that of the session that has just got its grant.
+  void record_admission(Duration start) {
+    statistics.admission_time.record_duration(get_elapsed_time() - start);
+    ++statistics.get_interval(get_elapsed_time()).grants;
+  }
   void record_error(const std::string& client_name, const wire::Error& error) {
     statistics.record_error(client_name + ": " + wire::ErrorCode_Name(error.code()));
   }

@@ -40,6 +40,7 @@ struct TimelineInterval {
   Duration total_delay{};
   Duration max_delay{};
   Duration max_generator_lag{};
+  std::uint64_t grants = 0;
   std::uint64_t started_streams = 0;  // Their first verified frame has arrived in this interval.
 };
 

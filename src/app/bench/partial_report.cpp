@@ -31,6 +31,7 @@ void add_timeline(PartialReport& report, const std::vector<TimelineInterval>& ti
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     const TimelineInterval& interval = timeline[index];
     report.add_to_series("timeline/published_frames", index, static_cast<double>(interval.published_frames));
+    report.add_to_series("timeline/grants", index, static_cast<double>(interval.grants));
     report.add_to_series("timeline/started_streams", index, static_cast<double>(interval.started_streams));
     report.add_to_series("timeline/total_delay_ms", index, std::round(to_milliseconds(interval.total_delay)));
     record_series_maximum(report.maximum_series["timeline/max_delay_ms"], index,

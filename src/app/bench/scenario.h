@@ -28,6 +28,7 @@ struct StreamGroup {
   std::uint32_t keyframe_interval = 1;
   double keyframe_ratio = 1;
   bool is_hedging = true;
+  bool is_publishing = true;  // Otherwise each session ends with its grant.
   std::uint32_t max_stranger_count = 0;
   std::uint32_t subscriber_count = 0;
   double subscriber_zipf = 0;

@@ -77,6 +77,7 @@ StreamGroup read_stream_group(TableReader& table, const Scenario& scenario) {
   group.mean_frame_bytes = table.read_number("mean_frame_bytes", 1, 1e8).value_or(group.mean_frame_bytes);
   group.keyframe_interval = table.read_integer("keyframe_interval", 1U, kMaxItemCount).value_or(1);
   group.keyframe_ratio = table.read_number("keyframe_ratio", 1, kMaxTileCount).value_or(1);
+  group.is_publishing = table.read_boolean("publishes").value_or(true);
   group.is_hedging = table.read_boolean("hedging").value_or(true);
   group.max_stranger_count = table.read_integer("max_strangers", 0U, kMaxTileCount).value_or(0);
   group.subscriber_count = table.read_integer("subscribers", 0U, kMaxItemCount).value_or(0);

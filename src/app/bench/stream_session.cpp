@@ -46,7 +46,7 @@ void StreamSession::on_admitted(const wire::Placement& placement) {
   LoadStatistics& statistics = context_.statistics;
   ++(&session_ == &stream_.sessions.front() ? statistics.admitted_streams
                                             : statistics.details["streams/replacements"]);
-  statistics.admission_time.record_duration(context_.get_elapsed_time() - session_.start);
+  context_.record_admission(session_.start);
   subscribe_egress();
   start_viewers();
   frame_timer_->arm_at(context_.runtime.now() + kOpenTimeout);
