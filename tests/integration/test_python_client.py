@@ -43,6 +43,39 @@ def test_invalid_frame_is_black_and_a_late_subscriber_receives_every_sequence_nu
     run_test(check_output())
 
 
+def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cluster):
+    creator = 3901
+
+    async def receive_stream(**options):
+        async with create_client(client.Subscriber, shared_cluster, creator, wait=60, **options) as subscriber:
+            return subscriber, [frame.sequence async for frame in subscriber]
+
+    async def publish_stream():
+        async with create_client(client.Publisher, shared_cluster, creator) as publisher:
+            for index in range(3):
+                publisher.publish_frame(create_frame(index))
+        return publisher.stream_id
+
+    async def follow_creator():
+        with pytest.raises(client.RelayError, match="started no stream within 0.3 s"):
+            await create_client(client.Subscriber, shared_cluster, creator, wait=0.3).__aenter__()
+        previous_id = 0
+        for _ in range(2):
+            receiver = asyncio.create_task(receive_stream(previous_stream_id=previous_id))
+            stream_id = await publish_stream()
+            subscriber, sequences = await receiver
+            assert (subscriber.stream_id, subscriber.skipped_stream_id) == (stream_id, None)
+            assert sequences == [0, 1, 2]
+            previous_id = stream_id
+        with pytest.raises(client.RelayError, match="STREAM_REPLACED"):
+            async with create_client(client.Publisher, shared_cluster, creator) as replaced:
+                replaced.publish_frame(create_frame(0))
+                stream_id = await publish_stream()
+        subscriber, _ = await receive_stream(previous_stream_id=previous_id)
+        assert (subscriber.stream_id, subscriber.skipped_stream_id) == (stream_id, replaced.stream_id)
+    run_test(follow_creator())
+
+
 def test_frames_beyond_the_default_rate_raise_an_error(shared_cluster):
     async def publish_large_frames():
         async with create_client(client.Publisher, shared_cluster, 8) as publisher:

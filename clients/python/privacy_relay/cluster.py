@@ -1,6 +1,7 @@
 """The addresses and CA of a cluster, and requests to its leading controller."""
 import os
 import secrets
+import time
 import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ from .trust import TlsContext
 Token = str | Callable[[], str]
 
 _RESPONSE_TIMEOUT = 0.5
+_PENDING_TIMEOUT = 1
 _RETRIED_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE)
 
 
@@ -68,7 +70,21 @@ class Cluster:
     async def request_placement(self, request: AdmitRequest | ResumeRequest | LocateRequest,
                                 timeout: float) -> PlacementResponse:
         """Return the leader's response, or raise its error, or UNAVAILABLE after `timeout` seconds."""
+        response = await self.request_response(request, timeout)
+        if response.error:
+            raise create_exception(response.error)
+        return response
+
+    async def request_response(self, request: AdmitRequest | ResumeRequest | LocateRequest,
+                               timeout: float) -> PlacementResponse:
+        """Return the first final response, which may have an error."""
         request.request_id = create_request_id()
+        response_timeout = _RESPONSE_TIMEOUT
+        if isinstance(request, LocateRequest):
+            response_timeout += request.watch_ms / 1000
+        else:
+            request.accepts_pending = True
+        wait_ms = request.wait_ms if isinstance(request, LocateRequest) else 0
         controller_count = len(self.controller_addresses)
         # Connections stay open after _RESPONSE_TIMEOUT, so a slow leader's response is still accepted.
         connections: dict[int, Connection] = {}
@@ -76,13 +92,22 @@ class Cluster:
 
         def send_request(index: int) -> None:
             def store_response(message: object) -> None:
-                if isinstance(message, PlacementResponse) and message.request_id == request.request_id:
+                nonlocal retry_time
+                if not isinstance(message, PlacementResponse) or message.request_id != request.request_id:
+                    return
+                if not message.is_pending:
                     responses[index] = message
+                elif is_waiting:
+                    retry_time = clock.now + _PENDING_TIMEOUT
 
             if index not in connections or connections[index].error:
                 connections[index] = Connection(self.tls_context, self.controller_addresses[index],
                                                 "controller", store_response)
+            elif index not in responses:
+                return  # That controller still has the request.
             responses.pop(index, None)
+            if isinstance(request, LocateRequest) and wait_ms:
+                request.wait_ms = wait_ms + round(1000 * (time.monotonic() - start_time))
             connections[index].send_message(request)
 
         def get_error(index: int) -> RelayError | None:
@@ -90,9 +115,9 @@ class Cluster:
                 return create_exception(response.error) if response.error else None
             return connections[index].error
 
-        clock, backoff = Clock(), Backoff(0.05, 1)
+        clock, backoff, start_time = Clock(), Backoff(0.05, 1), time.monotonic()
         first_index = current_index = self._preferred_index
-        retry_time, is_waiting = _RESPONSE_TIMEOUT, True
+        retry_time, is_waiting = response_timeout, True
         causes: dict[int, str] = {}
         try:
             send_request(current_index)
@@ -100,11 +125,11 @@ class Cluster:
                 await clock.wait_for_tick()
                 for index in connections:
                     error = get_error(index)
-                    if error and error.code not in _RETRIED_CODES:
+                    is_final = error.code not in _RETRIED_CODES if error else index in responses
+                    if is_final:
                         self._preferred_index = index
-                        raise error
-                    if not error and index in responses:
-                        self._preferred_index = index
+                        if error and index not in responses:
+                            raise error
                         return responses[index]
                 error = get_error(current_index)
                 if is_waiting and (error or clock.now >= retry_time):
@@ -114,7 +139,7 @@ class Cluster:
                         retry_time += backoff.draw_delay()
                 if not is_waiting and clock.now >= retry_time:
                     current_index = (current_index + 1) % controller_count
-                    retry_time, is_waiting = clock.now + _RESPONSE_TIMEOUT, True
+                    retry_time, is_waiting = clock.now + response_timeout, True
                     send_request(current_index)
         finally:
             for connection in connections.values():

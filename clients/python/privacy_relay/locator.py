@@ -2,6 +2,7 @@
 import asyncio
 import dataclasses
 import math
+import time
 
 from . import messages
 from .cluster import Cluster, Token, resolve_token
@@ -11,6 +12,8 @@ from .timing import Backoff, Clock
 _IDLE_LOCATE_INTERVAL = 2
 _UNOPENED_LOCATE_INTERVAL = 0.2
 _UNKNOWN_STREAM_TIMEOUT = 5
+_WATCH_DURATION = 1
+_MIN_WATCH_INTERVAL = 0.1
 
 
 @dataclasses.dataclass
@@ -25,13 +28,18 @@ class DeliveryProgress:
 
 class StreamLocator:
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, timeout: float, clock: Clock,
-                 progress: DeliveryProgress) -> None:
+                 progress: DeliveryProgress, wait: float, previous_stream_id: int) -> None:
         self._cluster = cluster
         self._creator_id = creator_id
         self._token = token
         self._timeout = timeout
         self._clock = clock
         self._progress = progress
+        self._wait = wait
+        self._previous_stream_id = previous_stream_id
+        self._wait_start_time: float | None = None
+        self._wait_start_stream_id = 0  # Every stream that starts within the wait has a higher ID.
+        self.skipped_stream_id: int | None = None
         self.placement = messages.Placement()
         self.stream_token = b""
         self.end_sequence: int | None = None
@@ -39,11 +47,16 @@ class StreamLocator:
         self.has_publisher_end = False  # It takes precedence over a replacement that another relay reports.
 
     async def find_stream(self) -> None:
-        """Locate the creator's current stream, and discard what is known about an earlier one."""
+        """Locate the creator's current or next stream, and discard what is known about an earlier one."""
         self.stream_token, self.is_replaced = b"", False
-        placement = await self._request_location(0)
+        is_waiting = self._wait > 0 or self._previous_stream_id != 0
+        placement = await (self._await_next_stream() if is_waiting else self._request_location(0))
         self.placement = messages.Placement()
         self._adopt_placement(placement)
+
+    def is_new_stream(self) -> bool:
+        """Return whether the located stream follows the previous one, or has started within the wait."""
+        return 0 < (self._previous_stream_id or self._wait_start_stream_id) < self.placement.stream_id
 
     def is_unopened(self) -> bool:
         """Return whether the stream may be a grant that no publisher opens."""
@@ -92,6 +105,31 @@ class StreamLocator:
                     if clock.now - unknown_time >= _UNKNOWN_STREAM_TIMEOUT or self.is_unopened():
                         raise
             locate_time = clock.now
+
+    async def _await_next_stream(self) -> messages.Placement:
+        self._wait_start_time = self._wait_start_time or time.monotonic()
+        while True:
+            request_time = time.monotonic()
+            elapsed = request_time - self._wait_start_time
+            # The first request is answered at once, so that the later ones have a wait_start_stream_id.
+            watch = min(max(self._wait - elapsed, 0), _WATCH_DURATION) if self._wait_start_stream_id else 0
+            request = messages.LocateRequest(
+                token=resolve_token(self._token), creator_id=self._creator_id,
+                previous_stream_id=self._previous_stream_id, wait_ms=max(round(1000 * elapsed), 1),
+                wait_start_stream_id=0 if self._previous_stream_id else self._wait_start_stream_id,
+                watch_ms=round(1000 * watch))
+            response = await self._cluster.request_response(request, self._timeout + watch)
+            self._wait_start_stream_id = self._wait_start_stream_id or response.last_stream_id
+            self.skipped_stream_id = self.skipped_stream_id or response.skipped_stream_id or None
+            if response.placement and response.placement.stream_id > self._previous_stream_id:
+                return response.placement
+            if response.error and response.error.code != ErrorCode.UNKNOWN_STREAM:
+                raise create_exception(response.error)
+            if time.monotonic() - self._wait_start_time >= self._wait:
+                raise RelayError(ErrorCode.UNKNOWN_STREAM,
+                                 f"creator {self._creator_id} started no stream within {self._wait} s")
+            # A controller that has a skipped stream to report does not hold the request.
+            await asyncio.sleep(request_time + _MIN_WATCH_INTERVAL - time.monotonic())
 
     def _adopt_placement(self, placement: messages.Placement | None) -> bool:
         if placement and placement.end_sequence is not None:

@@ -29,8 +29,16 @@ class Subscriber:
     """
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, first_sequence: int | None = None,
-                 timeout: float = 70) -> None:
-        """`first_sequence` defaults to the next frame. `timeout` limits the lookup and each failover."""
+                 timeout: float = 70, wait: float = 0, previous_stream_id: int = 0) -> None:
+        """`first_sequence` defaults to the next frame. `timeout` limits the lookup and each failover.
+
+        If the creator has no stream, or none after `previous_stream_id`, opening waits up to `wait` seconds
+        for one. Such a stream is received from frame 0 by default.
+        """
+        if not wait >= 0:
+            raise ValueError(f"wait is {wait}, expected at least 0")
+        if not 0 <= previous_stream_id < 1 << 64:
+            raise ValueError(f"previous_stream_id is {previous_stream_id}, expected 0 to 2^64 - 1")
         if first_sequence is not None and not 0 <= first_sequence < 1 << 64:
             raise ValueError(f"first_sequence is {first_sequence}, expected 0 to 2^64 - 1")
         self._cluster = cluster
@@ -42,7 +50,8 @@ class Subscriber:
         self._merger: FrameMerger | None = None  # None until the first frame is known.
         self._expected_sequence: int | None = None  # Of the current relay's next frame.
         self._progress = DeliveryProgress()
-        self._locator = StreamLocator(cluster, self._creator_id, token, timeout, self._clock, self._progress)
+        self._locator = StreamLocator(cluster, self._creator_id, token, timeout, self._clock, self._progress,
+                                      wait, previous_stream_id)
         self._last_read_epoch = 0  # The highest that _read_skipped_epoch() need not try.
         self._links: dict[str, SubscriberLink] = {}
         self._current: SubscriberLink
@@ -55,6 +64,11 @@ class Subscriber:
     @property
     def stream_id(self) -> int:
         return self._locator.placement.stream_id
+
+    @property
+    def skipped_stream_id(self) -> int | None:
+        """The first stream that was awaited and cannot be received, because it was replaced or abandoned."""
+        return self._locator.skipped_stream_id
 
     @property
     def _cursor(self) -> int | None:
@@ -120,7 +134,8 @@ class Subscriber:
     async def _follow_stream(self) -> None:
         if not messages.get_addresses(self._locator.placement):
             raise RelayError(ErrorCode.UNKNOWN_STREAM, f"the stream of creator {self._creator_id} has ended")
-        self._start_merger(self._first_sequence)
+        is_from_start = self._first_sequence is None and self._locator.is_new_stream()
+        self._start_merger(0 if is_from_start else self._first_sequence)
         self._current = self._add_link(messages.get_addresses(self._locator.placement)[0])
         locate_task = asyncio.create_task(self._locator.refresh_placement())
         try:
