@@ -121,7 +121,8 @@ bool AdmissionQueue::serve_first_entry(Queue& queue, LeaderState state, TimePoin
   const bool is_busy = !is_lookup && state == LeaderState::kReady &&
                        (running_serials_.size() >= kMaxRunningCount || is_resume_queued);
   const bool awaits_leader =
-      request.accepts_pending() && (state == LeaderState::kExpected || now < next_forward_time_);
+      request.accepts_pending() && (state == LeaderState::kExpected || now < next_forward_time_ ||
+                                    (state == LeaderState::kRenewing && &queue == &queues_[kAdmissionQueue]));
   if ((is_busy || awaits_leader) && !has_expired(request, now) && !is_abandoned(request)) {
     return false;
   }
@@ -218,9 +219,12 @@ void AdmissionQueue::send_pending_notices(LeaderState state, TimePoint now) {
 AdmissionQueue::LeaderState AdmissionQueue::get_leader_state() const {
   const Election& election = context_.election;
   if (context_.leader) {
-    return !election.is_sole_leader()      ? LeaderState::kUnreachable
-           : context_.leader->is_rebuilt() ? LeaderState::kReady
-                                           : LeaderState::kExpected;
+    if (election.is_sole_leader()) {
+      return context_.leader->is_rebuilt() ? LeaderState::kReady : LeaderState::kExpected;
+    }
+    const bool is_only_slow = !election.may_be_replaced() && !election.is_leader_without_relay() &&
+                              election.get_store_error().empty();
+    return is_only_slow ? LeaderState::kRenewing : LeaderState::kUnreachable;
   }
   if (context_.forwarder.can_forward()) {
     return LeaderState::kReady;

@@ -30,8 +30,13 @@ class AdmissionQueue {
   void add_request(ClientRequest request);
 
  private:
-  // Whether a leader can decide.
-  enum class LeaderState : std::uint8_t { kReady, kExpected, kUnreachable };
+  enum class LeaderState : std::uint8_t {
+    kReady,
+    kRenewing,  // This controller leads, and its renewal is late. Until then it resumes streams and admits
+                // none.
+    kExpected,  // An election or a rebuild is in progress.
+    kUnreachable,
+  };
   struct Entry {
     ClientRequest request;
     std::uint64_t serial = 0;

@@ -12,6 +12,14 @@ namespace {
 // Absorbs rounding in the sums of rates.
 constexpr double kMaxUtilization = 1 + 1e-9;
 
+// Consecutive placements choose among the same few relays, so that the messages of a burst share system calls
+// on every controller. Two random choices for each would spread a batch over all relays, and balance less
+// evenly.
+constexpr std::size_t kSampleSize = 16;
+// A sample is replaced after this many selections, or once they have added this utilization to each relay.
+constexpr double kMaxSampleSelectionCount = 128;
+constexpr double kMaxSampleUtilization = 0.01;
+
 // Identifies the largest failure that takes `primary` and leaves `standby`.
 std::uint32_t get_failure_index(const RelayAllocation& primary, const RelayAllocation& standby) {
   return primary.domain_index != standby.domain_index ? primary.domain_index : primary.node_index;
@@ -52,19 +60,30 @@ void account_standby(RelayAllocation& primary, RelayAllocation& standby, const S
   }
 }
 
+// What speaks against a relay, the most important first, and then what decides among equally suitable ones.
+struct Rank {
+  std::array<bool, 6> drawbacks{};
+  std::int64_t standby_count = 0;
+  double utilization = 0;
+  std::string_view address;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+struct Selection {
+  RelayAllocation* relay = nullptr;
+  Rank rank;
+
+  [[nodiscard]] bool is_suitable() const { return relay != nullptr && rank.drawbacks == Rank{}.drawbacks; }
+};
+
 // Returns the relay with the lowest rank among those for which `get_rank` returns one.
-template <typename GetRank>
-RelayAllocation* select_best(std::map<std::string, RelayAllocation>& allocations, GetRank get_rank) {
-  RelayAllocation* best = nullptr;
-  std::invoke_result_t<GetRank, RelayAllocation&> best_rank;
-  for (auto& [address, relay] : allocations) {
-    if (!relay.is_available()) {
-      continue;
-    }
-    const auto rank = get_rank(relay);
-    if (rank && (!best_rank || *rank < *best_rank)) {
-      best = &relay;
-      best_rank = rank;
+Selection select_best(const std::vector<RelayAllocation*>& relays, const auto& get_rank) {
+  Selection best;
+  for (RelayAllocation* relay : relays) {
+    const std::optional<Rank> rank = relay->is_available() ? get_rank(*relay) : std::nullopt;
+    if (rank && (best.relay == nullptr || *rank < best.rank)) {
+      best = {relay, *rank};
     }
   }
   return best;
@@ -166,34 +185,92 @@ void RelayAllocations::erase_unused_allocations() {
   std::erase_if(allocations_, [](const auto& entry) {
     return entry.second.node == nullptr && entry.second.streams.empty();
   });
+  is_index_valid_ = false;
+}
+
+void RelayAllocations::index_relays() {
+  if (!std::exchange(is_index_valid_, true)) {
+    relays_.clear();
+    relays_by_zone_.clear();
+    for (auto& [address, relay] : allocations_) {
+      relays_.push_back(&relay);
+      relays_by_zone_[relay.endpoint.zone()].push_back(&relay);
+    }
+    sample_usage_ = 1;
+  }
+  if (sample_usage_ >= 1) {
+    sample_usage_ = 0;
+    sample_ = draw_sample(relays_);
+  }
+}
+
+// Each member is the less loaded of two random relays, so that one that has just joined soon gets its share.
+RelayAllocations::RelayList RelayAllocations::draw_sample(RelayList& relays) {
+  if (relays.size() <= kSampleSize) {
+    return relays;
+  }
+  for (std::size_t index = 0; index < kSampleSize; ++index) {
+    const auto draw_relay = [&]() -> RelayAllocation*& {
+      return relays[index + random_() % (relays.size() - index)];
+    };
+    RelayAllocation*& first = draw_relay();
+    RelayAllocation*& second = draw_relay();
+    const bool is_first_better =
+        first->primary_load.frames_per_second <= second->primary_load.frames_per_second;
+    std::swap(relays[index], is_first_better ? first : second);
+  }
+  return {relays.begin(), relays.begin() + kSampleSize};
+}
+
+void RelayAllocations::charge_sample(const RelayAllocation* selected, const StreamLoad& load) {
+  // Each placement selects twice.
+  sample_usage_ +=
+      selected == nullptr
+          ? 1
+          : std::max(1 / kMaxSampleSelectionCount,
+                     selected->get_utilization(load) / (2 * kSampleSize * kMaxSampleUtilization));
 }
 
 RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& zone) {
-  RelayAllocation* primary = select_best(allocations_, [&](const RelayAllocation& relay) {
-    return std::optional(std::tuple(
-        !relay.can_load_faces(), !has_primary_capacity(relay, load) || relay.count_connection_room() == 0,
-        !zone.empty() && relay.endpoint.zone() != zone, relay.lacks_workers(), !relay.has_idle_time(),
-        relay.get_utilization(relay.primary_load + load)));
-  });
-  return {primary, primary == nullptr ? nullptr : select_standby(*primary, load)};
+  index_relays();
+  const auto zone_entry = zone.empty() ? relays_by_zone_.end() : relays_by_zone_.find(zone);
+  const bool has_zone = zone_entry != relays_by_zone_.end();
+  const auto get_rank = [&](const RelayAllocation& relay) {
+    return std::optional(Rank{
+        {!relay.can_load_faces(), !has_primary_capacity(relay, load) || relay.count_connection_room() == 0,
+         has_zone && relay.endpoint.zone() != zone, relay.lacks_workers(), !relay.has_idle_time()},
+        0,
+        relay.get_utilization(relay.primary_load + load),
+        relay.endpoint.address()});
+  };
+  Selection primary = select_best(has_zone ? draw_sample(zone_entry->second) : sample_, get_rank);
+  charge_sample(primary.is_suitable() ? primary.relay : nullptr, load);
+  if (!primary.is_suitable()) {
+    primary = select_best(relays_, get_rank);
+  }
+  return {primary.relay, primary.relay == nullptr ? nullptr : select_standby(*primary.relay, load)};
 }
 
 RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load,
                                                   const ViewerLoad& viewers,
                                                   const std::vector<std::uint32_t>& unusable_indexes) {
-  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, std::int64_t, double>;
-  return select_best(allocations_, [&](const RelayAllocation& relay) -> std::optional<Rank> {
+  index_relays();
+  const auto get_rank = [&](const RelayAllocation& relay) -> std::optional<Rank> {
     if (relay.node_index == primary.node_index) {
       return std::nullopt;
     }
     const auto count = primary.standby_counts.find(relay.index);
-    return Rank(std::ranges::count(unusable_indexes, relay.index) > 0, !relay.can_load_faces(),
-                !has_standby_capacity(primary, relay, load) || relay.count_connection_room() == 0,
-                relay.ejection.is_gray(), !relay.can_take_over_viewers(primary, viewers),
-                relay.domain_index == primary.domain_index,
+    return Rank{{std::ranges::count(unusable_indexes, relay.index) > 0, !relay.can_load_faces(),
+                 !has_standby_capacity(primary, relay, load) || relay.count_connection_room() == 0,
+                 relay.ejection.is_gray(), !relay.can_take_over_viewers(primary, viewers),
+                 relay.domain_index == primary.domain_index},
                 count == primary.standby_counts.end() ? 0 : count->second,
-                relay.get_utilization(relay.primary_load + relay.standby_load));
-  });
+                relay.get_utilization(relay.primary_load + relay.standby_load),
+                relay.endpoint.address()};
+  };
+  const Selection standby = select_best(sample_, get_rank);
+  charge_sample(standby.is_suitable() ? standby.relay : nullptr, load);
+  return standby.is_suitable() ? standby.relay : select_best(relays_, get_rank).relay;
 }
 
 bool RelayAllocations::has_capacity(RelayPair pair, const StreamLoad& load) {
@@ -248,6 +325,7 @@ void RelayAllocations::set_endpoint(RelayAllocation& allocation, const wire::Rel
   const auto intern_name = [this](const std::string& name) {
     return name_indexes_.try_emplace(name, static_cast<std::uint32_t>(name_indexes_.size())).first->second;
   };
+  is_index_valid_ = false;
   allocation.endpoint = endpoint;
   allocation.node_index = intern_name("node " + endpoint.node_name());
   allocation.domain_index = intern_name("domain " + endpoint.failure_domain());

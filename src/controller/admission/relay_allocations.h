@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <random>
 #include <string>
 
 #include "controller/admission/ejection_state.h"
@@ -116,9 +117,9 @@ class RelayAllocations {
                                 const StreamLoad& load);
   void erase_unused_allocations();
 
-  // Selects the least loaded available relays, with a primary in `zone` if one has capacity. The standby is
-  // null only if no other process is available, and the primary only if none is. The pair may lack capacity;
-  // see has_capacity().
+  // Selects the least loaded available relays of a random sample, or of all if none there is suitable, with a
+  // primary in `zone` if one has capacity. The standby is null only if no other process is available, and the
+  // primary only if none is. The pair may lack capacity; see has_capacity().
   [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& zone);
   [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load,
                                                 const ViewerLoad& viewers = {},
@@ -134,11 +135,25 @@ class RelayAllocations {
   [[nodiscard]] std::map<std::string, RelayAllocation>& get_all() { return allocations_; }
 
  private:
+  using RelayList = std::vector<RelayAllocation*>;
+
   void set_endpoint(RelayAllocation& allocation, const wire::RelayEndpoint& endpoint);
+  void index_relays();
+  [[nodiscard]] RelayList draw_sample(RelayList& relays);
+  // `selected` is null if no relay of the sample was suitable.
+  void charge_sample(const RelayAllocation* selected, const StreamLoad& load);
 
   std::map<std::string, RelayAllocation> allocations_;  // By address.
   std::map<std::string, std::uint32_t> name_indexes_;
   std::uint32_t next_index_ = 0;
+
+  // Derived from allocations_ by index_relays().
+  bool is_index_valid_ = false;
+  RelayList relays_;
+  absl::btree_map<std::string, RelayList> relays_by_zone_;
+  RelayList sample_;
+  double sample_usage_ = 0;  // The sample is replaced at 1.
+  std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): no peer gains by predicting it.
 };
 
 }  // namespace privacy_relay::controller

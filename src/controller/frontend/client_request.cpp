@@ -59,18 +59,21 @@ std::optional<ClientRequest> parse_client_request(const Message& message) {
 RequestCounters::RequestCounters(Metrics metrics) : metrics_(std::move(metrics)) {
   for (const MessageType type : kRequestTypes) {
     grant_counters_.at(get_request_index(type)) = &get_counter(type, "granted");
+    not_leader_counters_.at(get_request_index(type)) = &get_counter(type, "not_leader");
     // Prometheus cannot see the first increment of a series that did not exist before it.
-    for (const char* outcome : {"not_leader", "unavailable", "no_capacity", "unknown_stream", "abandoned"}) {
+    for (const char* outcome : {"unavailable", "no_capacity", "unknown_stream", "abandoned"}) {
       std::ignore = get_counter(type, outcome);
     }
   }
 }
 
 void RequestCounters::count_response(MessageType type, const wire::PlacementResponse& response) {
-  (response.has_error()
-       ? get_counter(type, absl::AsciiStrToLower(wire::ErrorCode_Name(response.error().code())))
-       : *grant_counters_.at(get_request_index(type)))
-      .Increment();
+  const wire::ErrorCode code = response.error().code();
+  if (!response.has_error() || code == wire::NOT_LEADER) {
+    (response.has_error() ? not_leader_counters_ : grant_counters_).at(get_request_index(type))->Increment();
+  } else {
+    get_counter(type, absl::AsciiStrToLower(wire::ErrorCode_Name(code))).Increment();
+  }
 }
 
 void RequestCounters::count_abandoned_request(MessageType type) {

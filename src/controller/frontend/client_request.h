@@ -56,7 +56,9 @@ class RequestCounters {
   [[nodiscard]] prometheus::Counter& get_counter(MessageType type, const std::string& outcome) const;
 
   Metrics metrics_;
-  std::array<prometheus::Counter*, 3> grant_counters_{};  // Finding a series takes microseconds.
+  // By request type. Finding a series takes microseconds, and these two count nearly every request.
+  std::array<prometheus::Counter*, 3> grant_counters_{};
+  std::array<prometheus::Counter*, 3> not_leader_counters_{};
 };
 
 }  // namespace privacy_relay::controller

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -60,7 +62,7 @@ class LeaseTable {
     std::string identity;
     bool is_replaced = false;  // The relay has opened a later session.
     LastGrant last_grant;
-    std::set<CreatorId> creators;
+    absl::btree_set<CreatorId> creators;
   };
   struct Subscription {
     std::uint64_t id = 0;
@@ -97,7 +99,8 @@ class LeaseTable {
   std::uint64_t last_push_id_ = 0;
   absl::flat_hash_map<const Connection*, SessionId> session_ids_;
   std::map<SessionId, Session> sessions_;
-  std::map<CreatorId, std::map<SessionId, Subscription>> subscribers_;  // Each key is pinned in the cache.
+  absl::btree_map<CreatorId, std::map<SessionId, Subscription>>
+      subscribers_;  // Each key is pinned in the cache.
   std::map<std::uint64_t, PendingPush> pending_pushes_;
   // While a subscribed face is being reloaded, nothing after revision_before_gap_ is confirmed.
   std::set<CreatorId> reloading_creators_;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kEntryOverheadBytes = 320;
 
 // Returns up to `max_count` creators that follow `cursor` cyclically, so that none is starved.
-std::vector<CreatorId> select_round_robin(const std::set<CreatorId>& creators, CreatorId& cursor,
+std::vector<CreatorId> select_round_robin(const absl::btree_set<CreatorId>& creators, CreatorId& cursor,
                                           std::size_t max_count) {
   std::vector<CreatorId> selected(std::min(max_count, creators.size()));
   for (CreatorId& creator : selected) {
@@ -31,7 +31,10 @@ std::size_t RecordCache::estimate_bytes(const Entry& entry) {
 
 RecordCache::Entry& RecordCache::pin_entry(CreatorId creator) {
   const auto [position, is_new] = entries_.try_emplace(creator);
-  Entry& entry = position->second;
+  if (is_new) {
+    position->second = std::make_unique<Entry>();
+  }
+  Entry& entry = *position->second;
   if (is_new) {
     entry.insertion_revision = revision_;
   } else if (entry.pin_count == 0) {
@@ -47,7 +50,7 @@ void RecordCache::pin_creator(CreatorId creator) {
 }
 
 void RecordCache::unpin_creator(CreatorId creator) {
-  Entry& entry = entries_.at(creator);
+  Entry& entry = *entries_.at(creator);
   if (--entry.pin_count > 0) {
     return;
   }
@@ -57,7 +60,7 @@ void RecordCache::unpin_creator(CreatorId creator) {
   idle_bytes_ += estimate_bytes(entry);
   while (idle_bytes_ > max_idle_bytes_) {
     const auto oldest = entries_.find(idle_creators_.front());
-    idle_bytes_ -= estimate_bytes(oldest->second);
+    idle_bytes_ -= estimate_bytes(*oldest->second);
     entries_.erase(oldest);
     idle_creators_.pop_front();
   }
@@ -65,15 +68,15 @@ void RecordCache::unpin_creator(CreatorId creator) {
 
 const wire::FaceRecord* RecordCache::find_record(CreatorId creator) const {
   const auto position = entries_.find(creator);
-  const bool is_valid = position != entries_.end() && position->second.generation == generation_;
-  return is_valid ? &position->second.record : nullptr;
+  const bool is_valid = position != entries_.end() && position->second->generation == generation_;
+  return is_valid ? &position->second->record : nullptr;
 }
 
 const wire::FaceRecord* RecordCache::request_record(CreatorId creator) {
   const wire::FaceRecord* record = find_record(creator);
   if (record == nullptr && missing_creators_.insert(creator).second) {
     load_queue_.insert(creator);
-    has_new_miss_ = true;
+    new_misses_.push_back(creator);
   }
   return record;
 }
@@ -103,7 +106,7 @@ void RecordCache::fill_record(const wire::FaceRecord& record, std::uint64_t read
   }
   // A change after insertion_revision would have filled the entry, so an older read is current if it is
   // not older than that. A newer read is current if the record itself is not newer than revision_.
-  Entry& entry = entries_.at(creator);
+  Entry& entry = *entries_.at(creator);
   if (read_revision >= std::max(entry.insertion_revision, skipped_revision_) &&
       record.version() <= revision_) {
     set_record(entry, record);
@@ -121,9 +124,11 @@ void RecordCache::skip_to_revision(std::uint64_t revision) {
   revision_ = revision;
   skipped_revision_ = revision;
   ++generation_;
+  ++change_count_;
 }
 
 void RecordCache::set_record(Entry& entry, const wire::FaceRecord& record) {
+  ++change_count_;
   entry.record = record;
   entry.generation = generation_;
   missing_creators_.erase(CreatorId{record.creator_id()});

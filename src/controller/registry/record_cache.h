@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <list>
-#include <map>
+#include <memory>
 #include <set>
 #include <utility>
 #include <vector>
@@ -32,8 +35,8 @@ class RecordCache {
   [[nodiscard]] std::vector<CreatorId> take_load_batch(std::size_t max_count);
   // Queues `creator` again if its record is still missing.
   void finish_load(CreatorId creator);
-  // Returns true if a creator has become missing since the previous call.
-  [[nodiscard]] bool take_new_miss_flag() { return std::exchange(has_new_miss_, false); }
+  // Returns the creators that have become missing since the previous call.
+  [[nodiscard]] std::vector<CreatorId> take_new_misses() { return std::exchange(new_misses_, {}); }
   // Returns up to `max_count` missing creators, continuing where the previous call stopped.
   [[nodiscard]] std::vector<CreatorId> get_next_missing_creators(std::size_t max_count);
   // Offers a record that was read at `read_revision`. It is ignored unless it is provably current.
@@ -45,6 +48,8 @@ class RecordCache {
   void skip_to_revision(std::uint64_t revision);
 
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  // Above 0. While it stays the same, so does the result of find_record() for every pinned creator.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
 
  private:
@@ -66,12 +71,13 @@ class RecordCache {
   std::uint64_t skipped_revision_ = 0;
   std::uint64_t generation_ = 1;
   // A tree, because rehashing a table of this size would stall the event loop.
-  std::map<CreatorId, Entry> entries_;
+  absl::btree_map<CreatorId, std::unique_ptr<Entry>> entries_;
   std::list<CreatorId> idle_creators_;  // Least recently used first.
   std::size_t idle_bytes_ = 0;
-  std::set<CreatorId> missing_creators_;  // Pinned, requested and not loaded.
-  std::set<CreatorId> load_queue_;        // The missing creators without a store read in flight.
-  bool has_new_miss_ = false;
+  absl::btree_set<CreatorId> missing_creators_;  // Pinned, requested and not loaded.
+  absl::btree_set<CreatorId> load_queue_;        // The missing creators without a store read in flight.
+  std::vector<CreatorId> new_misses_;
+  std::uint64_t change_count_ = 1;
   CreatorId missing_cursor_{};
   CreatorId load_cursor_{};
 };

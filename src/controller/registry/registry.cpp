@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 #include "controller/leases/lease_table.h"
 #include "controller/leases/membership_guard.h"
 #include "controller/leases/restart_guard.h"
@@ -407,9 +409,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     on_stream_step_(std::exchange(changed_stream_records_, {}));
     requests_.process_requests();
     // Another controller usually has the face of a new stream, so a store outage does not delay it.
-    if (cache_.take_new_miss_flag()) {
-      request_missing_records();
-    }
+    request_records(cache_.take_new_misses());
     log_.start_read();
   }
 
@@ -440,9 +440,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
     quorum_.set_confirmation(controller_index_, std::move(confirmation));
   }
 
-  void request_missing_records() {
+  void request_records(const std::vector<CreatorId>& creators) {
     wire::RecordRequest request;
-    for (const CreatorId creator : cache_.get_next_missing_creators(kMaxRecordsPerRequest)) {
+    for (const CreatorId creator :
+         std::span(creators).first(std::min(creators.size(), kMaxRecordsPerRequest))) {
       request.add_creator_ids(to_integer(creator));
     }
     if (!request.creator_ids().empty() && log_.is_ready()) {
@@ -465,7 +466,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
     }
     leases_.remove_expired_state();
     cache_.request_record(kOverridesRecordId);  // A gap in the log empties the cache.
-    request_missing_records();
+    request_records(cache_.get_next_missing_creators(kMaxRecordsPerRequest));
     record_missing_positions();
     is_confirmation_due_ = true;
     schedule_step();

@@ -172,6 +172,14 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
                                                lacks_majority ? "a majority of controllers" : "the store",
                                                age / 1ms));
   }
+  // A storm has hundreds of these waiting in each step.
+  const bool awaits_only_cache =
+      is_load(request.kind) || (request.kind == Kind::kStreamWrite && is_append_in_flight_ &&
+                                request.barrier_id == 0 && !request.forward_time);
+  const std::uint64_t change_count = awaits_only_cache ? cache_.get_change_count() : 0;
+  if (std::exchange(request.cache_change_count, change_count) == change_count && awaits_only_cache) {
+    return std::nullopt;
+  }
   if (is_write) {
     return advance_write(request, batch);
   }

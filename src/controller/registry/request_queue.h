@@ -53,6 +53,7 @@ class RequestQueue {
     FaceResultCallback on_result;
     TimePoint start_time;
     std::uint64_t barrier_id = 0;
+    std::uint64_t cache_change_count = 0;  // When it last waited only for a change of the cache.
     // An import skips the read of the record: the commit requires that the key is absent.
     Duration restart_allowance{};  // Added to the timeout of a write that waited for restarted controllers.
     bool can_assume_absent = false;

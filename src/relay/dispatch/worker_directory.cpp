@@ -123,14 +123,36 @@ void WorkerDirectory::remove_unlisted_relays(TimePoint now) {
   });
 }
 
-void WorkerDirectory::rank_workers() {
-  ++version_;
-  relay_hashes_.clear();
+// Adjusts each worker's rank for the relays that have joined or left.
+void WorkerDirectory::update_relay_hashes() {
+  std::vector<std::uint64_t> hashes;
   for (const auto& [address, relay] : relays_) {
     if (!relay.removal_time) {
-      relay_hashes_.push_back(relay.address_hash);
+      hashes.push_back(relay.address_hash);
     }
   }
+  std::ranges::sort(hashes);
+  std::vector<std::uint64_t> added;
+  std::vector<std::uint64_t> removed;
+  std::ranges::set_difference(hashes, relay_hashes_, std::back_inserter(added));
+  std::ranges::set_difference(relay_hashes_, hashes, std::back_inserter(removed));
+  relay_hashes_ = std::move(hashes);
+  if (added.empty() && removed.empty()) {
+    return;
+  }
+  for (auto& [incarnation, worker] : workers_) {
+    const auto is_above = [name_hash = worker.name_hash, score = compute_score(worker.name_hash, own_hash_)](
+                              std::uint64_t hash) { return compute_score(name_hash, hash) > score; };
+    // A lower bound stays one without the added relays.
+    const std::int64_t change = (worker.is_rank_exact ? std::ranges::count_if(added, is_above) : 0) -
+                                std::ranges::count_if(removed, is_above);
+    worker.min_rank = static_cast<std::uint32_t>(std::max<std::int64_t>(worker.min_rank + change, 0));
+  }
+}
+
+void WorkerDirectory::rank_workers() {
+  ++version_;
+  update_relay_hashes();
   const std::size_t relay_count = relay_hashes_.size() + 1;
   const std::size_t proportional_count =
       kRecipientCandidateCount * relay_count / std::max<std::size_t>(workers_.size(), 1);
@@ -139,16 +161,21 @@ void WorkerDirectory::rank_workers() {
   candidates_.clear();
   domain_sizes_.clear();
   slot_count_ = 0;
-  for (const auto& [incarnation, worker] : workers_) {
+  for (auto& [incarnation, worker] : workers_) {
     if (worker.is_draining) {
       continue;
     }
-    Candidate& candidate =
-        candidates_.emplace_back(Candidate{0, compute_score(worker.name_hash, own_hash_), &worker});
-    for (auto hash = relay_hashes_.begin(); hash != relay_hashes_.end() && candidate.rank < recipient_count_;
-         ++hash) {
-      candidate.rank += compute_score(worker.name_hash, *hash) > candidate.score ? 1 : 0;
+    const std::uint64_t score = compute_score(worker.name_hash, own_hash_);
+    if (!worker.is_rank_exact && worker.min_rank < recipient_count_) {
+      // Counting further than needed saves the next searches, after some relays have left.
+      auto hash = relay_hashes_.begin();
+      for (worker.min_rank = 0; hash != relay_hashes_.end() && worker.min_rank < 2 * recipient_count_;
+           ++hash) {
+        worker.min_rank += compute_score(worker.name_hash, *hash) > score ? 1 : 0;
+      }
+      worker.is_rank_exact = hash == relay_hashes_.end();
     }
+    candidates_.push_back({std::min(worker.min_rank, recipient_count_), score, &worker});
     ++domain_sizes_[worker.domain_hash];
     slot_count_ += worker.hello.slot_count();
   }

@@ -29,6 +29,9 @@ class WorkerDirectory {
     TimePoint first_listing_time;
     bool is_draining = false;
     ControllerSet listing_controllers;
+    // At least this many relays rank above this one; exactly so if is_rank_exact.
+    std::uint32_t min_rank = 0;
+    bool is_rank_exact = false;
   };
 
   struct Candidate {
@@ -80,6 +83,7 @@ class WorkerDirectory {
                                  TimePoint now);
   [[nodiscard]] bool remove_unlisted_workers();
   void remove_unlisted_relays(TimePoint now);
+  void update_relay_hashes();
   void rank_workers();
 
   std::uint64_t own_hash_;
@@ -92,7 +96,7 @@ class WorkerDirectory {
 
   // Derived by rank_workers().
   std::uint64_t version_ = 0;
-  std::vector<std::uint64_t> relay_hashes_;
+  std::vector<std::uint64_t> relay_hashes_;  // Sorted.
   std::vector<Candidate> candidates_;
   absl::flat_hash_map<std::uint64_t, std::size_t> domain_sizes_;
   std::uint64_t slot_count_ = 0;

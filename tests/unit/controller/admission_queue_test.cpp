@@ -80,6 +80,21 @@ TEST_F(AdmissionQueueTest, QueuedRequestIsSentOnce) {
   EXPECT_EQ(forwarded_request_count, 2000);
 }
 
+TEST_F(AdmissionQueueTest, AdmissionProgressesWhileEveryControllerRunsATenthOfTheTime) {
+  set_store_latency(3ms);
+  for (int period = 0; period < 50; ++period) {
+    std::ranges::for_each(plane.controller_hosts, &SimulatedRuntime::pause);
+    if (period < 30) {
+      start_publishers(20, period % ControlPlane::kControllerCount);
+    }
+    plane.network.run_for(180ms);
+    std::ranges::for_each(plane.controller_hosts, &SimulatedRuntime::resume);
+    plane.network.run_for(20ms);
+  }
+  EXPECT_EQ(grant_count, 600);
+  EXPECT_LE(client_request_count, 2 * 600);
+}
+
 TEST_F(AdmissionQueueTest, FollowerThatIsCutOffFromTheLeaderKeepsNoClientWaiting) {
   plane.network.partition(*plane.controller_hosts[follower], *plane.controller_hosts[leader]);
   plane.network.run_for(1500ms);

@@ -50,6 +50,30 @@ TEST(Placement, PrimariesAreBalancedAndStandbysSpread) {
   expect_consistent_placements(plane, 160);
 }
 
+TEST(Placement, SamplesOfManyRelaysStayBalancedAndFindTheLastRoom) {
+  ControlPlane plane(
+      {.relay_count = 60, .worker_count = 200, .domain_count = 6, .relay_frames_per_second = 1500});
+  plane.network.run_for(2s);
+  std::map<std::string, int> primary_counts;
+  for (int batch = 0; batch < 12; ++batch) {
+    for (const wire::PlacementResponse& grant : plane.admit_streams(100)) {
+      ++primary_counts[grant.placement().primary().address()];
+      EXPECT_NE(grant.placement().primary().failure_domain(), grant.placement().standby().failure_domain());
+    }
+  }
+  ASSERT_EQ(primary_counts.size(), 60);
+  for (const auto& [address, count] : primary_counts) {
+    EXPECT_NEAR(count, 20, 2) << address;
+  }
+  for (const auto& relay : plane.relays) {
+    relay->is_saturated = relay != plane.relays[17];
+  }
+  plane.network.run_for(200ms);
+  const std::vector<wire::PlacementResponse> grants = plane.admit_streams(5);
+  ASSERT_EQ(grants.size(), 5);
+  EXPECT_EQ(grants.back().placement().primary().node_name(), plane.relays[17]->runtime.get_name());
+}
+
 TEST(Placement, SingleRelayHasNoStandbyUntilAnotherStarts) {
   ControlPlane plane({.relay_count = 2});
   plane.relays[1]->runtime.kill();
