@@ -47,7 +47,8 @@ def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cl
     creator = 3901
 
     async def receive_stream(**options):
-        async with create_client(client.Subscriber, shared_cluster, creator, wait=60, **options) as subscriber:
+        subscriber = create_client(client.Subscriber, shared_cluster, creator, wait=60, **options)
+        async with subscriber:
             return subscriber, [frame.sequence async for frame in subscriber]
 
     async def publish_stream():
@@ -59,6 +60,8 @@ def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cl
     async def follow_creator():
         with pytest.raises(client.RelayError, match="started no stream within 0.3 s"):
             await create_client(client.Subscriber, shared_cluster, creator, wait=0.3).__aenter__()
+        with pytest.raises(client.RelayError, match="UNAUTHORIZED"):
+            await create_client(client.Subscriber, shared_cluster, creator, "publish", wait=60).__aenter__()
         previous_id = 0
         for _ in range(2):
             receiver = asyncio.create_task(receive_stream(previous_stream_id=previous_id))

@@ -89,6 +89,9 @@ class Cluster:
         # Connections stay open after _RESPONSE_TIMEOUT, so a slow leader's response is still accepted.
         connections: dict[int, Connection] = {}
         responses: dict[int, PlacementResponse] = {}
+        clock, backoff, start_time = Clock(), Backoff(0.05, 1), time.monotonic()
+        first_index = current_index = self._preferred_index
+        retry_time, is_waiting = response_timeout, True
 
         def send_request(index: int) -> None:
             def store_response(message: object) -> None:
@@ -115,9 +118,6 @@ class Cluster:
                 return create_exception(response.error) if response.error else None
             return connections[index].error
 
-        clock, backoff, start_time = Clock(), Backoff(0.05, 1), time.monotonic()
-        first_index = current_index = self._preferred_index
-        retry_time, is_waiting = response_timeout, True
         causes: dict[int, str] = {}
         try:
             send_request(current_index)

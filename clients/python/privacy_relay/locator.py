@@ -124,7 +124,7 @@ class StreamLocator:
             if response.placement and response.placement.stream_id > self._previous_stream_id:
                 return response.placement
             if response.error and response.error.code != ErrorCode.UNKNOWN_STREAM:
-                raise create_exception(response.error)
+                raise messages.create_exception(response.error)
             if time.monotonic() - self._wait_start_time >= self._wait:
                 raise RelayError(ErrorCode.UNKNOWN_STREAM,
                                  f"creator {self._creator_id} started no stream within {self._wait} s")
