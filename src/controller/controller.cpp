@@ -4,6 +4,7 @@
 
 #include "controller/events/record_events.h"
 #include "controller/session.h"
+#include "controller/streams/history_eraser.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -132,7 +133,8 @@ class Controller::Implementation {
                   if (leader_) {
                     leader_->check_confirmations();
                   }
-                }};
+                },
+            .on_face_deletion = [this](CreatorId creator) { history_eraser_.add_creator(creator); }};
   }
 
   Election::Callbacks create_election_callbacks() {
@@ -183,6 +185,7 @@ class Controller::Implementation {
   PoolCapacity capacity_;
   std::unique_ptr<Leader> leader_;
   StreamRecords records_;
+  HistoryEraser history_eraser_{runtime_, registry_, records_};
   EndWriter stream_ends_;
   Leader::Context leader_context_;
   Election election_;

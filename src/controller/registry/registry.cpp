@@ -325,7 +325,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void publish_record(const wire::FaceRecord& record) {
     leases_.publish_record(record);
-    if (is_stream_record_id(CreatorId{record.creator_id()})) {
+    // A record that is only loaded is older than the log's position, except for the latest write.
+    const bool is_deletion = record.reference().empty() && record.version() != 0 &&
+                             record.version() == cache_.get_revision() &&
+                             !is_canary_id(CreatorId{record.creator_id()});
+    if (is_deletion || is_stream_record_id(CreatorId{record.creator_id()})) {
       changed_stream_records_.push_back(CreatorId{record.creator_id()});
     }
     wire::OverrideList list;

@@ -90,8 +90,8 @@ class Registry {
   void raise_settled_revision(std::uint64_t revision);
   // Empty if the store was never restored.
   [[nodiscard]] const wire::RestoreList::Restore& get_last_restore() const;
-  // `on_step` gets the stream records that have changed or been loaded, whenever is_confirmed() may have
-  // changed.
+  // `on_step` gets the stream records that have changed or been loaded, and the faces that have been deleted,
+  // whenever is_confirmed() may have changed.
   void set_stream_observer(std::function<void(const std::vector<CreatorId>& record_ids)> on_step);
 
   // Null until the record is loaded. Its reference is a serialized OverrideList.

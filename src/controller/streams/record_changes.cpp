@@ -90,6 +90,21 @@ void expire_stream(wire::StreamRecord& record, StreamId id, std::uint64_t time_m
   }
 }
 
+void erase_history(wire::StreamRecord& record) {
+  record.clear_request_id();
+  auto& streams = *record.mutable_streams();
+  while (!streams.empty() && streams[0].stream_id() < record.current_stream_id()) {
+    if (may_have_frames(streams[0])) {
+      record.set_forgotten_stream_id(std::max(record.forgotten_stream_id(), streams[0].stream_id()));
+    }
+    streams.erase(streams.begin());
+  }
+  for (wire::RecordedStream& stream : streams) {
+    stream.clear_start_time_ms();
+    stream.clear_end_time_ms();
+  }
+}
+
 void set_opening_unknown(wire::StreamRecord& record, StreamId id) {
   if (wire::RecordedStream* stream = find_stream(record, id)) {
     stream->set_is_opening_unknown(true);

@@ -19,6 +19,9 @@ void terminate_stream(wire::StreamRecord& record, StreamId id, std::uint64_t tim
 // These two do nothing unless stream `id` is listed. See RecordedStream.is_opening_unknown.
 void set_opening_unknown(wire::StreamRecord& record, StreamId id);
 void set_unopened(wire::StreamRecord& record, StreamId id, bool is_unopened);
+// Keeps only what prevents a closed stream from resuming: the newest ID and its state. Requires no open
+// stream.
+void erase_history(wire::StreamRecord& record);
 
 [[nodiscard]] inline bool may_have_frames(const wire::RecordedStream& stream) {
   return !stream.is_unopened() && (stream.state() != wire::RecordedStream::ENDED || stream.frame_count() > 0);

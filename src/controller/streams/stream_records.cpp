@@ -20,7 +20,11 @@ StreamRecords::StreamRecords(const Runtime& runtime, registry::Registry& registr
     : runtime_(runtime), registry_(registry), observer_(std::move(observer)) {
   registry_.set_stream_observer([this](const std::vector<CreatorId>& record_ids) {
     for (const CreatorId record_id : record_ids) {
-      std::ranges::for_each(list_record_creators(record_id), std::cref(observer_.on_change));
+      if (is_stream_record_id(record_id)) {
+        std::ranges::for_each(list_record_creators(record_id), std::cref(observer_.on_change));
+      } else {
+        observer_.on_face_deletion(record_id);
+      }
     }
     observer_.on_progress();
   });

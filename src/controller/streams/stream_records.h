@@ -26,6 +26,7 @@ class StreamRecords {
     std::function<void(CreatorId)> on_change;
     // is_confirmed() may have changed for any creator.
     std::function<void()> on_progress;
+    std::function<void(CreatorId)> on_face_deletion;
   };
 
   StreamRecords(const Runtime& runtime, registry::Registry& registry, Observer observer);

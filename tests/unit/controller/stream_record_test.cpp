@@ -6,6 +6,7 @@
 
 #include "controller/records.pb.h"
 #include "controller/registry/registry.h"
+#include "controller/streams/stream_records.h"
 #include "unit/controller/control_plane.h"
 
 namespace privacy_relay::controller {
@@ -442,6 +443,26 @@ TEST_F(NextStreamTest, FollowerLocatesALiveStreamAtOnceWhileTheLeaderIsPaused) {
 TEST_F(NextStreamTest, FollowerLocatesNoStreamForANewSubscriberWhileASuccessorIsUnopened) {
   ASSERT_TRUE(plane.send_admit_request(plane.create_admit_request(creator_id)).has_placement());
   EXPECT_EQ(locate_next_stream(0).error().code(), wire::UNAVAILABLE);
+}
+
+TEST_F(NextStreamTest, DeletionOfTheFaceErasesThePastStreamsOnceTheLastHasEnded) {
+  const auto read_record = [this] {
+    return plane.controllers[follower]->get_stream_records().find_record(CreatorId{creator_id}).value();
+  };
+  const wire::Placement newer = open_newer_stream();
+  plane.controllers[follower]->get_registry().write_face(
+      {.creator = CreatorId{creator_id}, .request_id = "1"}, [](const FaceResult&) {});
+  plane.network.run_for(100s);
+  end_stream(newer);
+  plane.network.run_for(50s);
+  EXPECT_EQ(read_record().streams_size(), 2);
+  plane.network.run_for(75s);
+  ASSERT_EQ(read_record().streams_size(), 1);
+  EXPECT_EQ(read_record().streams(0).start_time_ms(), 0);
+  EXPECT_EQ(plane.send_resume_request(grant).error().code(), wire::STREAM_REPLACED);
+  EXPECT_EQ(locate_next_stream(1).skipped_stream_id(), placement.stream_id());
+  EXPECT_EQ(locate_next_stream(newer.stream_id()).skipped_stream_id(), 0);
+  EXPECT_EQ(locate_next_stream(0).error().code(), wire::UNKNOWN_STREAM);
 }
 
 TEST_F(NextStreamTest, FirstRequestFindsAStreamThatEndedWithinItsWaitUnderAnEarlierLeader) {

@@ -41,6 +41,32 @@ std::size_t get_one_of_20_domains(std::size_t worker_index) {
   return worker_index % 20;
 }
 
+TEST(SubsetSelection, RanksAfterChangesOfTheRelaysEqualThoseOfANewDirectory) {
+  const auto list_ranks = [](const WorkerDirectory& directory) {
+    std::vector<std::pair<std::uint64_t, std::uint32_t>> ranks;
+    for (const WorkerDirectory::Candidate& candidate : directory.get_candidates()) {
+      ranks.emplace_back(candidate.worker->hello.incarnation(), candidate.rank);
+    }
+    return ranks;
+  };
+  const auto get_state = [](std::uint64_t) { return WorkerHealth::State::kNew; };
+  WorkerDirectory directory("relay-0", 1, get_state);
+  directory.record_connection(0, {});
+  for (const std::size_t relay_count : {200, 201, 150, 40, 300, 5, 120}) {
+    const Entries listed = create_entries(relay_count, 3000, get_one_of_20_domains);
+    Entries changes = listed;
+    for (std::size_t index = relay_count; index < 300; ++index) {
+      wire::DirectoryEntry& removal = *changes.Add();
+      removal.set_relay_address("relay-" + std::to_string(index));
+      removal.set_is_removed(true);
+    }
+    directory.apply_entries(0, changes, TimePoint(1min));
+    WorkerDirectory expected("relay-0", 1, get_state);
+    expected.apply_entries(0, listed, {});
+    EXPECT_EQ(list_ranks(directory), list_ranks(expected)) << relay_count;
+  }
+}
+
 TEST(SubsetSelection, IsBalancedAndSpreadAtTheTarget) {
   const Entries entries = create_entries(200, 3000, get_one_of_20_domains);
   std::vector<int> user_counts(3000);
