@@ -16,6 +16,7 @@ namespace {
 // See journal/load-threads.md.
 constexpr double kFramesPerSecondPerThread = 6'000;
 constexpr double kBytesPerSecondPerThread = 75e6;
+constexpr double kStartsPerSecondPerThread = 100;  // Each takes three TLS handshakes.
 constexpr double kMaxLoadThreadCount = 16;
 constexpr std::size_t kMinHostCountForDedicatedControl = 16;
 
@@ -136,6 +137,10 @@ std::uint32_t get_load_thread_count(const Scenario& scenario, const RunOptions& 
     thread_count += (group.count + group.subscriber_count / 2.0) *
                     std::max(group.frames_per_second / kFramesPerSecondPerThread,
                              group.get_bytes_per_second() / kBytesPerSecondPerThread);
+  }
+  for (const StreamGroup& group : scenario.stream_groups) {
+    thread_count = std::max(thread_count,
+                            group.count / std::max(to_seconds(group.ramp), 1.0) / kStartsPerSecondPerThread);
   }
   thread_count /= static_cast<double>(options.get_load_hosts().size());
   return static_cast<std::uint32_t>(std::clamp(std::ceil(thread_count), 1.0, kMaxLoadThreadCount));
