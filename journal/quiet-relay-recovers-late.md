@@ -1,14 +1,19 @@
-# A quiet relay recovers late from a fault on every worker
+# A quiet relay recovered late from a fault on every worker
 
-**Open. Found by** restoring the limit of 2 s for each run of `WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces`, which had become a mean of three.
+**Found by** restoring the limit of 2 s for each run of `WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces`, which had become a mean of three.
 
-| Relay | Black time after a fault of 0.2 s, in 48 runs |
-| --- | --- |
-| Busy | 1.76 to 1.86 s |
-| Quiet | Under 1.1 s in 32 runs, and 2.13 to 2.32 s in the 16 in which the leader had no worker left |
+**Cause.** The quarantine and its three canaries take 1.7 s. The episode then ends only after 64 results without a fault. A frame without a safe quorum got two, so
+two streams needed 0.5 s for them.
 
-**Cause, by reading.** The quarantine takes 1.6 s. The episode then ends only after 64 results without a fault, which two streams need 0.5 s for.
+| Black time of four streams after a fault of 0.2 s, in 32 simulated runs | Median | Longest |
+| --- | --- | --- |
+| Before | 2.12 s | 2.28 s |
+| One further result at a time, while fewer than 8 have arrived since the frame began. The retry budget ran out. | 1.95 s | 2.05 s |
+| Four further results at once, two of them outside the budget (chosen) | 1.88 s | 1.92 s |
 
-**Rejected, not built.** Counting the periodic canaries would end it at once. But a fault that spares canaries would then end every episode of a slow stream, and never raise its quorum.
+A busy relay takes 1.76 to 1.86 s, and sends nothing more: its other frames supply the 8 results.
 
-**Test.** That test now limits each busy run to 2 s and each quiet one to 2.6 s, instead of 3 s, and keeps the mean. `tests/regressions/quiet_relay_recovers_late.py` is the expected failure.
+**Rejected, not built.** Counting the periodic canaries would end the episode at once. But a fault that spares canaries would then end every episode of a slow stream,
+and never raise its quorum. A quarantine of 1.2 s would gain 0.4 s, and return a worker that is wrong only at times a quarter sooner.
+
+**Test.** `tests/regressions/quiet_relay_recovers_late.py` limits each of the 32 runs to 2 s.

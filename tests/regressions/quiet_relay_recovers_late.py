@@ -9,7 +9,7 @@ from harness.environment import SOURCE_DIRECTORY, WORK_DIRECTORY
 from harness.simulator import simulate_scenario
 from harness.variant import Variant
 
-VARIANTS = [Variant(seconds=5, xfail="strict")]
+VARIANTS = [Variant(seconds=30)]
 MEASURED_SECONDS, MAX_BLACK_SECONDS = 6, 2
 
 

@@ -67,6 +67,11 @@ Demand WitnessVerifier::get_demand(const Verification& verification) const {
   if (tally.quorum_size == FaultMonitor::kNoSafeQuorum) {
     // The frame will be black. Its first results still measure the fault rate.
     const auto vote_count = std::min<std::uint32_t>(verification.votes.size(), FaultMonitor::kMinQuorumSize);
+    // Only results end an episode, so the frame gets further ones if other frames have supplied few.
+    if (vote_count == FaultMonitor::kMinQuorumSize &&
+        monitor_.get_result_count() - verification.start_index < 2 * FaultMonitor::kMaxQuorumSize) {
+      return {FaultMonitor::kMaxQuorumSize, FaultMonitor::kMaxQuorumSize};
+    }
     return {FaultMonitor::kMinQuorumSize - vote_count, FaultMonitor::kMinQuorumSize};
   }
   return {tally.missing_count, tally.quorum_size, !tally.has_canary,
