@@ -98,6 +98,25 @@ def test_smoke_scenario_passes_and_can_be_plotted(tmp_path):
     assert "CPU per frame" in (tmp_path / "roles.svg").read_text()
 
 
+def test_streams_on_shared_connections_outlast_their_relay(tmp_path):
+    scenario = write_scenario(tmp_path, 5, """
+keyframe_interval = 10
+keyframe_ratio = 8.0
+[[events]]
+at_s = 2
+target = "relay"
+count = 1
+select = "busiest"
+action = "kill"
+[expect]
+min_admitted_streams = 6
+max_blank_ppm = 500000
+""")
+    result = run_bench(tmp_path, scenario, "--share-relay-connections", "--report", "report.json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert read_report(tmp_path)["roles"]["relay"]["counters"]["moved_streams_total"] > 0
+
+
 def test_missed_limit_fails_the_run_and_keeps_the_logs(tmp_path):
     scenario = write_scenario(tmp_path, 3, """
 [[events]]

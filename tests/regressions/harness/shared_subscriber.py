@@ -1,6 +1,7 @@
 """Many subscriptions on one Subscriber of the C++ client library."""
 
 import json
+import platform
 import subprocess
 import threading
 from pathlib import Path
@@ -23,7 +24,7 @@ def compile_client(source_name, directory):
         "c++", "-std=c++20", "-DNDEBUG", "-I", CHECKOUT / "src", "-I", build_directory / "generated",
         Path(__file__).parent / source_name, "-o", program_path, "-L", build_directory,
         *(f"-l{name}" for name in "client net security protocol wire transform frame base".split()), *flags,
-        "-lprometheus-cpp-core",
+        "-lprometheus-cpp-core", *(["-lIPSec_MB"] if platform.machine() == "x86_64" else []),
     )
     return program_path
 
