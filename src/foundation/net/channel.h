@@ -71,6 +71,11 @@ class Channel {
   }
   // The object itself should be in the CPU cache for these.
   void prefetch_for_reading() const { working_set_.prefetch(); }
+  void prefetch_for_writing() const {
+    if (tls_ && send_queue_.get_byte_count() > 0) {
+      tls_->prefetch_sealing_key();
+    }
+  }
   // Records what the next read_input() will access.
   void update_working_set();
 

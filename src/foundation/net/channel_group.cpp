@@ -51,14 +51,12 @@ std::size_t ChannelGroup::read_channels() {
 
 void ChannelGroup::service_channels(const std::function<void(Channel&)>& destroy_channel) {
   const auto channel_count = std::ssize(scheduled_channels_);
-  visit_channels(
-      scheduled_channels_, [](Channel& /*channel*/) {},
-      [&](Channel& channel) {
-        poller_.invoke_guarded([&] { channel.service(); });
-        if (channel.is_destructible()) {
-          destroy_channel(channel);
-        }
-      });
+  visit_channels(scheduled_channels_, std::mem_fn(&Channel::prefetch_for_writing), [&](Channel& channel) {
+    poller_.invoke_guarded([&] { channel.service(); });
+    if (channel.is_destructible()) {
+      destroy_channel(channel);
+    }
+  });
   scheduled_channels_.erase(scheduled_channels_.begin(), scheduled_channels_.begin() + channel_count);
 }
 

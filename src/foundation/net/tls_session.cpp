@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 
+#include "foundation/security/cipher_provider.h"
 #include "foundation/security/openssl_support.h"
 
 namespace privacy_relay {
@@ -146,6 +147,7 @@ bool TlsSession::seal_records(SendQueue& queue, OutputCursor& output) {
       static_cast<void>(fail());
       return false;
     }
+    sealing_key_memory_ = get_last_sealing_key_memory();
   }
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "foundation/base/prefetch.h"
 #include "foundation/net/send_queue.h"
 #include "foundation/security/tls_context.h"
 
@@ -43,6 +44,7 @@ class TlsSession {
   // Seals records until `queue` is empty or `output` has no room for another one. Returns false on failure.
   [[nodiscard]] bool seal_records(SendQueue& queue, OutputCursor& output);
   void seal_close_notification(OutputCursor& output);
+  void prefetch_sealing_key() const { prefetch_bytes(sealing_key_memory_); }
 
   [[nodiscard]] bool has_partial_record() const { return partial_record_bytes_ > 0; }
   [[nodiscard]] const SSL* get_native_session() const { return session_.get(); }
@@ -66,6 +68,7 @@ class TlsSession {
   std::uint64_t record_count_ = 0;
   std::uint64_t max_records_per_key_;
   std::size_t handshake_bytes_ = 0;
+  ByteView sealing_key_memory_;
   std::string error_;
 };
 

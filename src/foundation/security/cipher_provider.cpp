@@ -21,6 +21,8 @@
 namespace privacy_relay {
 namespace {
 
+thread_local ByteView last_sealing_key_memory;
+
 template <typename Function>
 OSSL_DISPATCH make_dispatch_entry(int function_id, Function* function) {
   return {function_id, reinterpret_cast<void (*)()>(function)};
@@ -92,6 +94,9 @@ class GcmContext {
     if (phase_ != Phase::kHasNonce || !has_key_) {
       phase_ = Phase::kIdle;
       return false;
+    }
+    if (is_encrypting_) {
+      last_sealing_key_memory = {reinterpret_cast<const std::uint8_t*>(this), sizeof(*this)};
     }
     gcm_context_data scratch;
     (is_encrypting_ ? functions_->gcm128_enc : functions_->gcm128_dec)(
@@ -268,6 +273,10 @@ int initialize_cipher_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISP
   *provider_functions = functions.data();
   *provider_context = nullptr;
   return 1;
+}
+
+ByteView get_last_sealing_key_memory() {
+  return last_sealing_key_memory;
 }
 
 OSSL_LIB_CTX* get_tls_library_context() {

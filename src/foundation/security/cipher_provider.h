@@ -6,6 +6,8 @@
 #include <openssl/core.h>
 #include <openssl/types.h>
 
+#include "foundation/base/types.h"
+
 namespace privacy_relay {
 
 // The property query that prefers the provider's cipher.
@@ -19,5 +21,9 @@ int initialize_cipher_provider(const OSSL_CORE_HANDLE* core, const OSSL_DISPATCH
 // Returns the library context that holds this provider and OpenSSL's default one. It is not the process's
 // default context, so libcurl, libav and the application never select this cipher. Thread-safe.
 [[nodiscard]] OSSL_LIB_CTX* get_tls_library_context();
+
+// Returns the memory of the key that this thread has last encrypted with, or an empty view. It may have been
+// freed, so it is only for prefetching.
+[[nodiscard]] ByteView get_last_sealing_key_memory();
 
 }  // namespace privacy_relay
