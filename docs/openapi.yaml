@@ -810,9 +810,10 @@ components:
         last_time: {$ref: '#/components/schemas/Time'}
         outcome: {enum: [verified, black]}
         reason: {type: [string, 'null'], description: Of black frames}
-        shows_scene: {type: boolean}
+        shows_scene: {type: [boolean, 'null']}
         shown:
-          type: array
+          type: [array, 'null']
+          description: Null, like shows_scene, if the records do not say, as for synthetic frames
           items:
             type: object
             additionalProperties: false

@@ -2,7 +2,6 @@
 import json
 import signal
 import subprocess
-import time
 from datetime import datetime, timedelta, timezone
 
 import pytest
@@ -44,7 +43,7 @@ def test_backend_token_manages_faces_but_cannot_view_publish_or_administer(share
 
 @pytest.mark.sanitized
 def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_cluster):
-    start_time = int(time.time())
+    start_time = datetime.now(timezone.utc)
     follower, leader = find_follower(shared_cluster), shared_cluster.find_leader()
     publisher = start_admitted_publisher(shared_cluster, 2)
     subscriber = shared_cluster.start_command("subscribe", "--creator", 2, "--format", "json",
@@ -74,8 +73,8 @@ def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_clust
     assert frame_count == last_frame["sequence"] + 1
 
     def read_confirmed_audit():
-        page = send_backend_request(follower, "GET", AUDIT, creator=2,
-                                    query={"start": start_time, "end": start_time + 3600}).json()
+        query = {"start": start_time.isoformat(), "end": (start_time + timedelta(hours=1)).isoformat()}
+        page = send_backend_request(follower, "GET", AUDIT, creator=2, query=query).json()
         return page if page["is_confirmed"] else None
     audit = wait_until(read_confirmed_audit)
     # The standby may have a hedged frame that the primary has not read.
@@ -83,7 +82,7 @@ def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_clust
     assert {"forced", None} <= {interval["reason"] for interval in audit["intervals"]}
     assert all(datetime.fromisoformat(interval["last_time"]) <= end_time
                for interval in audit["intervals"] if interval["outcome"] == "verified")
-    result = shared_cluster.run_command("stream", "audit", "--creator", 2, "--start", start_time,
+    result = shared_cluster.run_command("stream", "audit", "--creator", 2, "--start", start_time.isoformat(),
                                         "--end", end_time.isoformat())
     assert json.loads(result.stdout.splitlines()[0])["first_sequence"] == 0
 
@@ -121,6 +120,7 @@ def test_paused_publisher_cannot_resume_its_ended_stream(shared_cluster):
             (ended.stream_id, "terminated")]
         audit = await streams.read_audit(start - timedelta(minutes=59), start + timedelta(minutes=1))
         assert {interval["stream_id"] for interval in audit.intervals} == {str(ended.stream_id)}
+        assert not audit.is_confirmed  # No controller knows which relays ran before the cluster's start.
         with pytest.raises(client.ApiError, match="HTTP 404"):
             await streams.end_stream(1)
     run_test(run())

@@ -188,6 +188,11 @@ void add_bench_command(CLI::App& app) {
           [&options](double value) { options.relay.coalescing_interval = from_seconds(value / 1000); },
           "Sets relay.coalescing_interval_ms")
       ->check(CLI::Range(0.0, 10.0));
+  command.add_option("--events-url", options.events.url, "Sets events.url")
+      ->needs(command
+                  .add_option("--events-secret", options.events.secret_path,
+                              "Sets events.secret_path; an absolute path")
+                  ->check(CLI::ExistingFile));
   command.add_option("--relay-threads", options.relay.thread_count, "Event loops of each relay")
       ->check(CLI::Range(1, 256));
   for (const auto& [name, value] : std::map<std::string, double*>{

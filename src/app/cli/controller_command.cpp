@@ -5,20 +5,14 @@
 #include "app/cli/command.h"
 #include "app/node/node.h"
 #include "app/node/node_flags.h"
-#include "content/verify/reference_check.h"
 #include "controller/api/admin_routes.h"
-#include "controller/api/backend/audit_routes.h"
-#include "controller/api/backend/guest_routes.h"
-#include "controller/api/backend/stream_routes.h"
+#include "controller/api/backend/backend_api.h"
 #include "controller/api/overview/overview_service.h"
 #include "controller/api/page/status_page.h"
 #include "controller/backup/change_recorder.h"
 #include "controller/controller.h"
-#include "controller/events/event_service.h"
-#include "controller/events/refusal_route.h"
-#include "controller/events/webhook_client.h"
 #include "controller/frontend/frontend_threads.h"
-#include "controller/registry/face_routes.h"
+#include "controller/registry/registry.h"
 #include "foundation/base/lock_file.h"
 #include "foundation/security/keys.h"
 #include "foundation/security/tokens.h"
@@ -61,59 +55,26 @@ void run_controller(const ControllerFlags& flags) {
       node.get_metrics());
   const std::optional<LockFile> lock =
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
-  // Empty without events.url. It outlasts the controller, whose destructor refuses the waiting requests.
-  std::optional<events::EventService> event_service;
-  const auto report_refusal = [&event_service](CreatorId creator, const wire::Error& error) {
-    if (event_service) {
-      event_service->add_refusal(creator, error);
-    }
-  };
-  events::add_refusal_route(node.get_http_server(), report_refusal);
-  controller::StreamMonitor stream_monitor(loop, [&event_service](const events::Event& event) {
-    if (event_service) {
-      event_service->add_condition(event);
-    }
-  });
+  controller::BackendApi backend_api(loop, node.get_http_server(), authority, config);
   controller::Controller controller(
       loop, *store, authority, config,
-      {.index = flags.index,
-       .is_listening = false,
-       .ticket_key = load_ticket_key(config.key_directory),
-       .face_key = face_key,
-       .recorded_term = change_recorder.get_initial_term(),
-       .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
-       .local_record = &change_recorder,
-       .replaced_address = flags.replaced_address,
-       .disk_id = lock ? lock->get_disk_id() : loop.generate_random(),
-       .on_stream_reports = std::bind_front(&controller::StreamMonitor::add_reports, &stream_monitor),
-       .has_events = !config.events.url.empty(),
-       .on_refusal = report_refusal},
+      backend_api.add_observers(
+          {.index = flags.index,
+           .is_listening = false,
+           .ticket_key = load_ticket_key(config.key_directory),
+           .face_key = face_key,
+           .recorded_term = change_recorder.get_initial_term(),
+           .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
+           .local_record = &change_recorder,
+           .replaced_address = flags.replaced_address,
+           .disk_id = lock ? lock->get_disk_id() : loop.generate_random()}),
       node.get_metrics());
-  std::optional<events::WebhookClient> webhook_client;
-  if (!config.events.url.empty()) {
-    event_service.emplace(
-        loop, *store, controller, config.events, face_key,
-        std::bind_front(&events::WebhookClient::send_events, &webhook_client.emplace(loop, config.events)),
-        node.get_metrics());
-  }
+  backend_api.start_services(controller, *store, face_key, node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
     change_recorder.record_progress(
         {controller.get_registry().get_status().revision, controller.get_status().term});
   });
   controller::add_admin_routes(node.get_http_server(), controller, authority);
-  controller::StreamRoutes stream_routes(loop, node.get_http_server(), authority,
-                                         controller.get_stream_records(), stream_monitor,
-                                         config.registry.lease);
-  controller::AuditRoutes audit_routes(loop, node.get_http_server(), authority, config);
-  registry::add_face_routes(
-      node.get_http_server(), loop, controller.get_registry(), authority,
-      [&config](std::string_view reference) {
-        return verify::find_reference_format_error(config, reference);
-      },
-      config.verifier == VerifierKind::kRegions ? controller::create_guest_merge(loop) : nullptr);
-  if (config.verifier == VerifierKind::kRegions) {
-    controller::add_guest_routes(node.get_http_server(), loop, controller.get_registry(), authority);
-  }
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
   // A group renews the last lease for max_outage, and its own last grant is shorter than a lease.

@@ -22,6 +22,10 @@ void PeriodReport::add_window(const Report& report, const SourceErrors& errors) 
   report.visit_frames(std::bind_front(&PeriodReport::add_frame, this));
   std::vector<std::string> reasons =
       list_unconfirmed_reasons(report.summarize_frames(), errors.incomplete_sources);
+  if (errors.may_precede_lists) {
+    reasons.emplace_back(
+        "the cluster did not run yet, or most controllers have lost their list of its relays then");
+  }
   if (reasons.empty()) {
     return;
   }
@@ -42,6 +46,7 @@ void PeriodReport::add_frame(std::span<const Record* const> copies) {
   for (const Record* copy : copies) {
     if (!copy->has_black_reason()) {
       frame.black_reason.reset();
+      frame.lacks_disclosure = frame.lacks_disclosure || !copy->has_disclosure();
     }
     frame.shows_scene = frame.shows_scene || copy->disclosure().shows_scene();
     for (const RevealedFace& face : copy->disclosure().faces()) {
@@ -53,6 +58,7 @@ void PeriodReport::add_frame(std::span<const Record* const> copies) {
   if (last == nullptr || last->stream_id != frame.stream_id ||
       last->first_sequence + last->frame_count != frame.first_sequence ||
       last->black_reason != frame.black_reason || last->shows_scene != frame.shows_scene ||
+      last->lacks_disclosure != frame.lacks_disclosure ||
       !std::ranges::equal(last->max_distances, frame.max_distances,
                           [](const auto& left, const auto& right) { return left.first == right.first; })) {
     intervals_.push_back(std::move(frame));
@@ -86,8 +92,8 @@ Json PeriodReport::describe_frames() const {
          {"outcome", interval.black_reason ? "black" : "verified"},
          {"reason",
           interval.black_reason ? Json(get_name(static_cast<BlackReason>(*interval.black_reason))) : Json()},
-         {"shows_scene", interval.shows_scene},
-         {"shown", std::move(persons)}});
+         {"shows_scene", interval.lacks_disclosure ? Json() : Json(interval.shows_scene)},
+         {"shown", interval.lacks_disclosure ? Json() : std::move(persons)}});
   }
   Json unconfirmed = Json::array();
   for (const UnconfirmedPeriod& period : unconfirmed_periods_) {

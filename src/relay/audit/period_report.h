@@ -25,6 +25,7 @@ class PeriodReport {
     std::uint64_t last_time = 0;
     std::optional<std::uint32_t> black_reason;
     bool shows_scene = false;
+    bool lacks_disclosure = false;  // It is no picture, or its record is from 02fe6bb or earlier.
     std::map<std::string, float> max_distances;  // By guest ID, which is empty for the creator.
   };
   struct UnconfirmedPeriod {

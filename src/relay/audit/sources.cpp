@@ -149,12 +149,14 @@ SourceErrors ClusterReader::query_relays(Report& report) {
     errors.failures.push_back(failure);
   }
   errors.incomplete_sources = list_incomplete_relays(known_, std::move(coverage), report.get_query());
-  // The period itself may begin before the cluster's first start.
-  const std::uint64_t first_time =
-      std::max(report.get_first_record_time(), report.get_query().first_unix_nanoseconds());
-  const auto list_count =
-      std::ranges::count_if(known_.list_start_times, [&](std::uint64_t time) { return time <= first_time; });
-  if (std::cmp_less_equal(2 * list_count, known_.lists.size())) {
+  const auto precedes_lists = [this](std::uint64_t time) {
+    const auto list_count = std::ranges::count_if(
+        known_.list_start_times, [time](std::uint64_t start_time) { return start_time <= time; });
+    return std::cmp_less_equal(2 * list_count, known_.lists.size());
+  };
+  const std::uint64_t first_time = report.get_query().first_unix_nanoseconds();
+  errors.may_precede_lists = precedes_lists(first_time);
+  if (precedes_lists(std::max(report.get_first_record_time(), first_time))) {
     errors.incomplete_sources.emplace_back("the list of relays on a majority of the controllers");
   }
   return errors;

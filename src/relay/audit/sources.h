@@ -13,6 +13,9 @@ struct SourceErrors {
   std::vector<std::string> failures;
   // Those that may lack records of the period, whether or not they have answered.
   std::vector<std::string> incomplete_sources;
+  // Relays that no controller remembers may have run in the period, unless it precedes the cluster's first
+  // start.
+  bool may_precede_lists = false;
 };
 
 // The union of the controllers' lists.

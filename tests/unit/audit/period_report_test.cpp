@@ -23,7 +23,7 @@ void add_face(Record& record, const std::string& guest_id, float distance) {
 }
 
 // Two windows of 10 frames each.
-nlohmann::ordered_json describe_logs(const std::vector<Records>& logs) {
+nlohmann::ordered_json describe_logs(const std::vector<Records>& logs, const SourceErrors& errors = {}) {
   PeriodReport period;
   for (const std::uint64_t first_sequence : {0, 10}) {
     Query query;
@@ -39,7 +39,7 @@ nlohmann::ordered_json describe_logs(const std::vector<Records>& logs) {
       evidence.mutable_block()->set_records(logs[index].SerializeAsString());
       report.add_evidence(evidence, "relay");
     }
-    period.add_window(report, {});
+    period.add_window(report, errors);
   }
   return period.describe_frames();
 }
@@ -59,6 +59,20 @@ TEST(PeriodReportTest, IntervalSpansWindowsAndEndsWhenThePersonsChange) {
   EXPECT_EQ(intervals[0].at("shown").dump(), R"([{"person":"creator","guest_id":null,"max_distance":0.75}])");
   EXPECT_EQ(intervals[1].at("first_sequence"), 15);
   EXPECT_EQ(intervals[1].at("shown").at(1).at("guest_id"), "ann");
+}
+
+TEST(PeriodReportTest, RecordWithoutDisclosureDoesNotDenyThatAFaceWasShown) {
+  Records records;
+  add_record(records, 0);
+  add_record(records, 1).mutable_disclosure();
+  const auto intervals = describe_logs({records}).at("intervals");
+  EXPECT_TRUE(intervals.at(0).at("shown").is_null() && intervals.at(0).at("shows_scene").is_null());
+  EXPECT_EQ(intervals.at(1).at("shown").dump(), "[]");
+}
+
+TEST(PeriodReportTest, PeriodWithoutRecordsIsConfirmedOnlyIfItsRelaysAreKnown) {
+  EXPECT_EQ(describe_logs({}).at("is_confirmed"), true);
+  EXPECT_EQ(describe_logs({}, {.may_precede_lists = true}).at("unconfirmed").size(), 1);
 }
 
 TEST(PeriodReportTest, HedgedCopyInTheNextWindowCountsOnceAndNamesWhomItShowed) {

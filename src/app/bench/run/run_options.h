@@ -18,6 +18,7 @@ struct RunOptions {
   std::filesystem::path directory;
   std::filesystem::path key_directory;  // Empty generates keys in `directory`.
   RelayConfig relay;
+  EventsConfig events;
   std::string transform = "stand-in";
   std::uint32_t load_thread_count = 0;  // For each load host. 0 derives it from the scenario.
   bool shows_progress = true;
