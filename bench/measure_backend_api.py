@@ -34,14 +34,16 @@ SCENARIO = """
 seed = 1
 duration_s = {seconds}
 warmup_s = 1
-cluster = {{relays = 4, workers = 8, failure_domains = 2}}
+cluster = {{relays = {relay_count}, workers = 8, failure_domains = 2}}
 worker = {{slots = 512, service_median_ms = 1, service_p99_ms = 2}}
 registry = {{creators = {stream_count}}}
 [[streams]]
 count = {stream_count}
-ramp_s = {ramp_seconds}
+start_s = 2
+ramp_s = 1
 fps = {frame_rate}
 mean_frame_bytes = 1200
+publishes = {publishes}
 """
 
 
@@ -122,7 +124,8 @@ def measure_streams(arguments: argparse.Namespace, directory: Path) -> None:
     """The audit's time is proportional to the period and to each relay's frame rate."""
     for stream_count in (RUN_COUNT, 800):
         (directory / "run.toml").write_text(
-            SCENARIO.format(seconds=100, stream_count=stream_count, ramp_seconds=1, frame_rate=30))
+            SCENARIO.format(seconds=100, relay_count=4, stream_count=stream_count, frame_rate=30,
+                            publishes="true"))
         cluster_directory = directory / str(stream_count)
         with run_program(arguments.binary, "bench", directory / "run.toml", "--quiet", "--directory",
                          cluster_directory):
@@ -144,8 +147,9 @@ def measure_streams(arguments: argparse.Namespace, directory: Path) -> None:
 def measure_events(arguments: argparse.Namespace, directory: Path) -> None:
     secret = "whsec_" + base64.b64encode(os.urandom(32)).decode()
     (directory / "secret").write_text(secret)
-    (directory / "run.toml").write_text(SCENARIO.format(seconds=8, stream_count=16_000, ramp_seconds=2,
-                                                        frame_rate=0.6))
+    # The grants are never opened, so they expire at the same rate 10 s later.
+    (directory / "run.toml").write_text(
+        SCENARIO.format(seconds=17, relay_count=12, stream_count=8000, frame_rate=0.1, publishes="false"))
     delays: dict[tuple[str, str], float] = {}
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -164,12 +168,14 @@ def measure_events(arguments: argparse.Namespace, directory: Path) -> None:
         for has_events in (False, True) * 3:
             delays.clear()
             subprocess.run([arguments.binary, "bench", directory / "run.toml", "--quiet", "--report",
-                            directory / "report.json", "--share-controller-connections",
+                            directory / "report.json", "--load-threads", "3",
                             *(options if has_events else [])], stdout=subprocess.DEVNULL)
             report = json.loads((directory / "report.json").read_text())
-            print(json.dumps(report) if not has_events and os.environ.get("DUMP") else "")
-            print(f"events {has_events}: {dict(Counter(name for name, _ in delays))}, "
-                  f"delay at most {max(delays.values(), default=0):.2f} s")
+            cpu_seconds = {role: report["roles"][role]["cpu_seconds"] for role in ("controller", "store")}
+            print(f"events {has_events}: {report['admitted_streams']} grants, "
+                  f"p99 {report['p99_admission_ms']} ms, CPU seconds {cpu_seconds}, "
+                  f"received {dict(Counter(name for name, _ in delays))} "
+                  f"within {max(delays.values(), default=0):.2f} s", flush=True)
         server.shutdown()
 
 
