@@ -22,6 +22,8 @@ constexpr std::size_t kMaxAnonymousClients = 4096;
 constexpr std::size_t kMaxAuthenticatedClients = 8192;
 // For loops without authenticated clients: those of a reconnect storm that wait through an election.
 constexpr std::size_t kMaxSharedAnonymousClients = 16'384;
+// Each is pending for a round trip, which takes a phone up to 1 s while its carrier recovers.
+constexpr std::size_t kMaxSharedPendingHandshakes = 4096;
 constexpr std::size_t kMaxAnonymousBufferedBytes = std::size_t{64} << 20U;
 constexpr std::size_t kMaxAuthenticatedBufferedBytes = std::size_t{192} << 20U;
 // Reading this many nodes takes about half a millisecond.
@@ -161,7 +163,7 @@ void LoopCore::set_coalescing_policy(const CoalescingPolicy& policy) {
 
 void LoopCore::share_anonymous_limits(std::size_t loop_count) {
   max_pending_handshakes =
-      std::max<std::size_t>(limit_by_descriptors(kMaxPendingHandshakes, 8) / loop_count, 1);
+      std::max<std::size_t>(limit_by_descriptors(kMaxSharedPendingHandshakes, 8) / loop_count, 1);
   anonymous_clients.set_limits(limit_by_descriptors(kMaxSharedAnonymousClients, 2) / loop_count,
                                kMaxAnonymousBufferedBytes / loop_count);
 }
