@@ -111,9 +111,6 @@ A sweep of 437 random seeds, from seed 13 on, had six failures:
 
 ## Left to do
 
-- Let followers answer with the relays of a running stream while there is a leader too. That takes the subscribers' lookups off the leader in a storm, and would
-  fix `election_blanks_first_frames_of_subscription.py`, in which followers forward to a paused leader for 1 s.
-- A subscriber that is woken by its watch gets `UNAVAILABLE` until the relays have confirmed the stream, and retries after 100 ms. The leader could hold that lookup instead.
-- The Python client cannot wait for a creator's next stream.
-- Records of creators who never return stay in the store, at up to about 400 bytes each.
+[reconnect-storm.md](reconnect-storm.md) has the lookups on followers, the crossing of an opening with its closure, and the records of deleted creators.
+
 - `RequestQueue::process_requests()` visits every waiting request in each step, and `PlacementReconciler::has_room_to_resume()` every stream of a relay.

@@ -275,6 +275,9 @@ void PlacementReconciler::release_duplicate_grant(const AdmittedStream& opened) 
 }
 
 bool PlacementReconciler::has_room_to_resume(const RelayAllocation& relay, const StreamLoad& load) const {
+  if (relay.get_utilization(relay.primary_load + relay.standby_load + load) <= 1) {
+    return true;
+  }
   StreamLoad total = load;
   for (const absl::btree_set<StreamId>* ids : {&relay.streams, &relay.candidate_streams}) {
     for (const StreamId id : *ids) {

@@ -45,6 +45,10 @@ void UnopenedGrants::write_results(const wire::StreamRecord& record) {
 void UnopenedGrants::check_grants() {
   for (auto entry = grants_.begin(); entry != grants_.end();) {
     auto& [id, grant] = *entry;
+    if (!grant.is_awaited && runtime_.now() - grant.release_time <= kMinRetention) {
+      ++entry;
+      continue;
+    }
     const std::optional<wire::StreamRecord> record = records_.find_record(grant.creator);
     const wire::RecordedStream* stream = record ? find_recorded_stream(*record, id) : nullptr;
     const bool is_needed =
@@ -62,7 +66,8 @@ void UnopenedGrants::write_result(StreamId id, Grant& grant, const wire::StreamR
   // The closure is committed, so no later leader assigns the stream to further relays. None has done so
   // before if this one is still the only leader.
   const bool is_decided = grant.was_opened || (grant.unconfirmed_relays.empty() && is_sole_leader_());
-  if (stream == nullptr || !stream->is_opening_unknown() || !is_decided || grant.is_writing) {
+  grant.is_awaited = stream != nullptr && stream->is_opening_unknown();
+  if (!grant.is_awaited || !is_decided || grant.is_writing) {
     return;
   }
   grant.is_writing = true;

@@ -31,6 +31,7 @@ class UnopenedGrants {
     TimePoint release_time;
     std::vector<std::string> unconfirmed_relays;  // Addresses.
     bool was_opened = false;
+    bool is_awaited = false;  // Its record has is_opening_unknown.
     bool is_writing = false;
   };
 
