@@ -43,6 +43,8 @@ the frontend, so that a controller that has lost its leader or hangs stops sendi
 A client sends its request when a handshake completes, on the first one that does, and closes the others. The server polls for that close before it computes a ServerHello. Closing the connection of a *sent* request after 500 ms was rejected: with controllers that run a tenth of the time, every answer is a late one.
 So a second copy exists only after 500 ms of real silence.
 
+Each controller keeps an idle connection to the others, so that forwarding to a new leader needs no handshake in the middle of its clients'.
+
 A faster takeover when the leader's port refuses connections was rejected. `is_sole_leader()` relies on the 1.4 s, and a firewall can refuse too.
 
 ### Placement
@@ -72,11 +74,3 @@ The Spin model has no notion of unopened grants, so only unit tests and the simu
 ### Records of deleted creators
 
 Deleting the key would let the ticket of a replaced stream resume as an unrecorded grant, and versions would restart at 0. The record shrinks to its newest ID instead, as a face leaves a tombstone.
-
-## Results
-
-RESULTS
-
-## Left to do
-
-LEFT

@@ -5,6 +5,7 @@
 #include "controller/events/record_events.h"
 #include "controller/session.h"
 #include "controller/streams/history_eraser.h"
+#include "protocol/controller_links.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -48,7 +49,7 @@ class Controller::Implementation {
                         [this] { return election_.is_sole_leader(); },
                         options.ticket_key},
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
-        forwarder_(runtime,
+        forwarder_(runtime, get_peer_addresses(config.get_controller_addresses(), options.index),
                    [this, addresses = config.get_controller_addresses()] {
                      const std::size_t index = election_.find_other_leader().value_or(addresses.size());
                      return index < addresses.size() ? std::optional(addresses[index]) : std::nullopt;

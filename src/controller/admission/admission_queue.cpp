@@ -117,12 +117,15 @@ bool AdmissionQueue::serve_first_entry(Queue& queue, LeaderState state, TimePoin
   const EntryPointer entry = queue.begin()->second;
   const ClientRequest& request = entry->request;
   const bool is_lookup = &queue == &queues_[kLookupQueue];
-  const bool is_resume_queued = &queue == &queues_[kAdmissionQueue] && !queues_[kResumeQueue].empty();
+  const bool is_admission = &queue == &queues_[kAdmissionQueue];
+  const bool is_paced =
+      request.accepts_pending() && context_.leader && context_.leader->get_pool().has_pacing_backlog();
   const bool is_busy = !is_lookup && state == LeaderState::kReady &&
-                       (running_serials_.size() >= kMaxRunningCount || is_resume_queued);
+                       (running_serials_.size() >= kMaxRunningCount ||
+                        (is_admission && (is_paced || !queues_[kResumeQueue].empty())));
   const bool awaits_leader =
       request.accepts_pending() && (state == LeaderState::kExpected || now < next_forward_time_ ||
-                                    (state == LeaderState::kRenewing && &queue == &queues_[kAdmissionQueue]));
+                                    (state == LeaderState::kRenewing && is_admission));
   if ((is_busy || awaits_leader) && !has_expired(request, now) && !is_abandoned(request)) {
     return false;
   }

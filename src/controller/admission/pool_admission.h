@@ -41,6 +41,10 @@ class PoolAdmission {
   void record_resume(double frames_per_second) { previous_frames_per_second_ -= frames_per_second; }
   // Returns false if the new stream may start now. Otherwise take_due_stream() returns it later.
   [[nodiscard]] bool defer_stream(StreamId id, double frames_per_second);
+  // True once half of the time for which streams can be deferred is used.
+  [[nodiscard]] bool has_pacing_backlog() const {
+    return pacer_.is_full(runtime_.now() - GrantPacer::kMaxDelay / 2);
+  }
   [[nodiscard]] std::optional<StreamId> take_due_stream() { return pacer_.take_due_stream(runtime_.now()); }
 
   [[nodiscard]] bool is_capacity_known() const;

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
-RequestForwarder::RequestForwarder(Runtime& runtime,
+RequestForwarder::RequestForwarder(Runtime& runtime, const std::vector<std::string>& peer_addresses,
                                    std::function<std::optional<std::string>()> get_leader_address)
     : runtime_(runtime),
       get_leader_address_(std::move(get_leader_address)),
@@ -23,7 +23,12 @@ RequestForwarder::RequestForwarder(Runtime& runtime,
         expire_requests();
         follow_leader();
         send_ping();
-      }) {}
+        open_spare_connections();
+      }) {
+  for (const std::string& address : peer_addresses) {
+    spare_connections_[address] = nullptr;
+  }
+}
 
 void RequestForwarder::forward_request(const ClientRequest& request, const wire::PlacementResponse& refusal,
                                        Respond respond) {
@@ -48,14 +53,14 @@ void RequestForwarder::on_connected(Connection& connection) {
   connection.limit_retransmission(kResponseTimeout);
 }
 
-void RequestForwarder::on_message(Connection& /*connection*/, const Message& message) {
+void RequestForwarder::on_message(Connection& connection, const Message& message) {
   const auto header = parse_header<ForwardHeader>(message);
   const auto response =
       header && message.type == MessageType::kForwardedResponse
           ? parse_proto<wire::PlacementResponse>({header->type, message.body.slice(sizeof(*header))})
           : std::nullopt;
-  if (!header || !response) {
-    disconnect();
+  if (!header || !response || &connection != connection_.get()) {
+    on_closed(connection, {});
     return;
   }
   answer_time_ = message.arrival_time;
@@ -67,8 +72,17 @@ void RequestForwarder::on_message(Connection& /*connection*/, const Message& mes
   }
 }
 
-void RequestForwarder::on_closed(Connection& /*connection*/, const std::string& /*reason*/) {
-  disconnect();
+void RequestForwarder::on_closed(Connection& connection, const std::string& /*reason*/) {
+  if (&connection == connection_.get()) {
+    disconnect();
+    return;
+  }
+  for (auto& [address, spare] : spare_connections_) {
+    if (spare.get() == &connection) {
+      spare.reset();
+      return;
+    }
+  }
 }
 
 void RequestForwarder::expire_requests() {
@@ -87,6 +101,9 @@ void RequestForwarder::follow_leader() {
   if (address != address_) {
     disconnect();
     address_ = address;
+    if (const auto spare = spare_connections_.find(address); spare != spare_connections_.end()) {
+      connection_ = std::move(spare->second);
+    }
     change_time_ = runtime_.now();
     send_ping();
   }
@@ -98,6 +115,14 @@ void RequestForwarder::send_ping() {
   }
   if (connection_ && connection_->get_queued_bytes() <= kMaxQueuedBytes) {
     send_header(*connection_, MessageType::kForwardedRequest, ForwardHeader{.type = MessageType::kPing});
+  }
+}
+
+void RequestForwarder::open_spare_connections() {
+  for (auto& [address, spare] : spare_connections_) {
+    if (!spare && address != address_) {
+      spare = runtime_.connect(address, Role::kController, *this);
+    }
   }
 }
 

@@ -3,9 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "controller/frontend/client_request.h"
 #include "protocol/runtime.h"
@@ -39,7 +41,8 @@ class RequestForwarder : private ConnectionHandler {
   using Respond = std::function<void(const wire::PlacementResponse&)>;
 
   // `get_leader_address` returns nullopt while no other controller is known to lead.
-  RequestForwarder(Runtime& runtime, std::function<std::optional<std::string>()> get_leader_address);
+  RequestForwarder(Runtime& runtime, const std::vector<std::string>& peer_addresses,
+                   std::function<std::optional<std::string>()> get_leader_address);
 
   // Passes the leader's response to `respond`, or `refusal` if there is none in time.
   void forward_request(const ClientRequest& request, const wire::PlacementResponse& refusal, Respond respond);
@@ -64,12 +67,16 @@ class RequestForwarder : private ConnectionHandler {
   void on_closed(Connection& connection, const std::string& reason) override;
   void expire_requests();
   void send_ping();
+  void open_spare_connections();
   void disconnect();
 
   Runtime& runtime_;
   std::function<std::optional<std::string>()> get_leader_address_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  // Idle ones to the other controllers, by address; null until the next attempt. In a storm, a handshake with
+  // the next leader would wait behind those of its clients.
+  std::map<std::string, std::unique_ptr<Connection>> spare_connections_;
   // At most the leader's clock minus this controller's. Empty until the leader has answered.
   std::optional<Duration> clock_offset_;
   absl::btree_map<std::uint32_t, PendingRequest> requests_;

@@ -95,6 +95,23 @@ TEST_F(AdmissionQueueTest, AdmissionProgressesWhileEveryControllerRunsATenthOfTh
   EXPECT_LE(client_request_count, 2 * 600);
 }
 
+TEST_F(AdmissionQueueTest, RequestsWaitForSlowFaceLoadsInsteadOfPolling) {
+  for (const auto& relay : plane.relays) {
+    relay->fill_pool_report = [fill_report = relay->fill_pool_report](wire::PoolReport& report) {
+      fill_report(report);
+      report.set_face_load_seconds(0.02);
+    };
+  }
+  plane.network.run_for(2s);
+  for (int count = 0; count < 15; ++count) {
+    start_publishers(100, leader);
+    plane.network.run_for(100ms);
+  }
+  EXPECT_FALSE(plane.wait_until([this] { return grant_count == 1500; }, 1500ms));
+  EXPECT_TRUE(plane.wait_until([this] { return grant_count == 1500; }, 6s));
+  EXPECT_LE(client_request_count, 1800);  // The last ones wait for over 3 s, and are refused once.
+}
+
 TEST_F(AdmissionQueueTest, FollowerThatIsCutOffFromTheLeaderKeepsNoClientWaiting) {
   plane.network.partition(*plane.controller_hosts[follower], *plane.controller_hosts[leader]);
   plane.network.run_for(1500ms);
