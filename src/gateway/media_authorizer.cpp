@@ -68,6 +68,9 @@ Decision authorize_phone_side(std::string_view body, const TokenAuthority& token
                ? Decision(Permission{})
                : request.create_denial("only the gateway may read from the phones' server");
   }
+  if (request.get_field("protocol") == "rtsp") {
+    return request.create_denial("the RTSP port is only for the gateway's decoders");
+  }
   const bool is_srt = request.get_field("protocol") == ingest::kSrtProtocol;
   const std::optional<std::string> token =
       is_srt ? recover_token(tokens, request.get_token()) : request.get_token();

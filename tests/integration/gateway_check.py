@@ -335,8 +335,9 @@ def start_gateway(start_cluster, frame_rate, stream_count, policy="creator_only"
                    detector="sface" if YUNET_DIRECTORY else "dlib")
 
 
-def generate_faults(names, seed, seconds):
+def generate_faults(names, seed, seconds, warm_up_seconds=0):
     """Yield `names` in one random order after another, for `seconds`."""
+    time.sleep(warm_up_seconds)
     generator, end_time = random.Random(seed), time.monotonic() + seconds
     while True:
         for name in generator.sample(names, len(names)):
@@ -350,6 +351,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=Check.list_faults(), default=Check.list_faults())
+    parser.add_argument("--warm-up-seconds", type=float, default=0, help="before the first fault")
     parser.add_argument("--idle-seconds", type=float, default=1, help="before each fault")
     parser.add_argument("--fps", type=int, choices=[10, 15, 25, 30], default=15)
     parser.add_argument("--height", type=int, choices=[360, 720], default=360)
@@ -376,7 +378,8 @@ def main():
         check = Check(gateway, clip, Options(arguments.seed, arguments.creators, arguments.protocol,
                                              arguments.sound_lag_ms / 1000, arguments.browser))
         violations, figures = check.run_faults(
-            generate_faults(arguments.faults, arguments.seed, arguments.seconds), arguments.idle_seconds)
+            generate_faults(arguments.faults, arguments.seed, arguments.seconds, arguments.warm_up_seconds),
+            arguments.idle_seconds)
     print(*violations, json.dumps(figures), f"{len(violations)} violations", sep="\n")
     if not violations:
         shutil.rmtree(directory)

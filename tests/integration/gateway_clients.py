@@ -67,7 +67,8 @@ class Phone:
 
     def send_tags(self, start_seconds):
         self.process.stdin.write(FLV_HEADER + b"".join(tag.encode() for tag in self.clip.header_tags))
-        tracks = (self.generate_tags(tag_type, start_seconds) for tag_type in (VIDEO_TAG, AUDIO_TAG))
+        tracks = (self.generate_tags(tag_type, start_seconds)
+                  for tag_type in {tag.type for tag in self.clip.tags})
         for send_time, seconds, tag in heapq.merge(*tracks, key=lambda entry: entry[0]):
             time.sleep(max(0, max(send_time, self.stall_end_time) - time.monotonic()))
             if self.is_stopped:

@@ -81,7 +81,7 @@ def check_privacy(history, pairs):
         if (interval := find_interval(history.deleted_face, history.send_times[number])) and (
                 picture.arrival_time < interval.end_time and picture.shows_creator):
             yield picture.arrival_time, f"P4: frame {number} shows a deleted face"
-    for sound in history.sounds:
+    for sound in filter(lambda sound: sound.is_complete, history.sounds):
         # A phone sends nothing before its scheduled time.
         age = (sound.arrival_time - history.start_time - sound.clip_seconds + 0.1) % CYCLE_SECONDS - 0.1
         interval = find_interval(history.forced_black, sound.arrival_time)

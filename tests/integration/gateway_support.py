@@ -1,5 +1,7 @@
 """A cluster with a gateway, ffmpeg as its phones and viewers, and the analysis of what a viewer receives."""
+import copy
 import hashlib
+import re
 import subprocess
 import tomllib
 from dataclasses import dataclass
@@ -9,7 +11,8 @@ import numpy
 import pytest
 from PIL import Image
 
-from cluster import start_child, wait_until
+from cluster import Node, start_child, wait_until
+from coded_clip import VIDEO_TAG, Tag
 from video_support import MEDIAMTX, get_video_options, probe_video, run_ffmpeg
 
 import clip
@@ -38,6 +41,31 @@ class Gateway:
                                      up_arguments=["--gateway", *up_arguments])
         self.node = self.cluster.get_node("gateway-0")
         self.config = tomllib.loads(self.cluster.config_path.read_text())["gateway"]
+
+    def start_second_gateway(self):
+        """Return another Gateway of the cluster. Its ports are in the unused end of the cluster's block."""
+        def shift_port(match):
+            return f"{match[1]}{int(match[2]) + 16}"
+        other, directory = copy.copy(self), self.cluster.directory / "second"
+        directory.mkdir()
+        text = re.sub(r"(_port = )([1-9]\d*)", shift_port, self.cluster.config_path.read_text())
+        text = f'state_directory = "{directory}"\n' + re.sub(r"(?m)^state_directory = .*", "", text)
+        (config_path := self.cluster.directory / "second.toml").write_text(text)
+        other.config = tomllib.loads(text)["gateway"]
+        address = re.sub(r"(:)(\d+)", shift_port, self.node.http_address)
+        for arguments in (["media-server", "--side", "phones"], ["media-server", "--side", "viewers"],
+                          ["viewer-authorizer"],
+                          ["gateway", "--name", "gateway-1", "--http-listen", address]):
+            with (log_path := directory / f"{arguments[0]}.log").open("a") as log:
+                process = self.cluster.start_command(*arguments, "--config", config_path, stdout=log,
+                                                     stderr=log, process_group=0)
+        other.node = Node(self.cluster, {"name": "gateway-1", "role": "gateway", "pid": process.pid,
+                                         "http_address": address, "log_path": log_path, "data_directory": ""})
+        self.cluster.nodes.append(other.node)
+        other.node.wait_until_ready()
+        authorizer_address = f"127.0.0.1:{other.config['loopback_port'] + 3}"
+        wait_until(lambda: self.cluster.send_request(authorizer_address, "GET", "/readyz").status == 200)
+        return other
 
     def format_push_url(self, creator=42, token=None, query=""):
         token = self.cluster.issue_token("publish", creator) if token is None else token
@@ -167,6 +195,25 @@ def read_pictures(path):
         pictures.append(
             Picture(time, numpy.mean(output), is_black, shows_creator, shows_stranger, shows_scene))
     return pictures
+
+
+def encode_h265_tags(directory, seconds):
+    """Return the scene as Enhanced RTMP, which FFmpeg 5.1 cannot write, with B-frames and one key frame."""
+    mp4_path, h265_path = directory / "scene.mp4", directory / "h265.mp4"
+    write_scene_clip(mp4_path)
+    run_ffmpeg("-stream_loop", -1, "-i", mp4_path, "-t", seconds, "-an", "-c:v", "libx265", "-crf", 18,
+               "-preset", "ultrafast", "-x265-params", "log-level=error:keyint=-1:scenecut=0",
+               h265_path)
+    content = h265_path.read_bytes()
+    position = content.rindex(b"hvcC")
+    configuration = content[position + 4:position - 4 + int.from_bytes(content[position - 4:position], "big")]
+    tags = [Tag(VIDEO_TAG, 0, b"\x90hvc1" + configuration)]
+    for index, packet in enumerate(probe_video(h265_path)["packets"]):
+        offset = round(1000 * (float(packet["pts_time"]) - float(packet["dts_time"]))).to_bytes(3, "big")
+        frame = content[int(packet["pos"]):][:int(packet["size"])]
+        first_byte = b"\xa1" if index else b"\x91"
+        tags.append(Tag(VIDEO_TAG, index / FRAME_RATE, first_byte + b"hvc1" + offset + frame))
+    return tags
 
 
 def read_loud_times(path):

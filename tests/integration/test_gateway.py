@@ -210,3 +210,24 @@ def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, cl
     assert not any(picture.shows_stranger for picture in pictures)
     assert sum(picture.is_black for picture in pictures[paused_count:resumed_count]) >= FRAME_RATE - 1
     assert all(picture.shows_creator for picture in pictures[-3:])
+
+
+def test_full_gateway_drains_to_a_second_one(start_cluster, clip_path):
+    gateway = Gateway(start_cluster, "core_count = 0.01\ndrain_seconds = 600")
+    second_gateway = gateway.start_second_gateway()
+    assert gateway.node.send_request("GET", "/v1/admission").status == 200
+    phone = gateway.start_phone(clip_path)
+    gateway.wait_for_frames(1)
+    assert "% of its 0.01 cores" in gateway.read_refusal(clip_path, gateway.format_push_url(43))
+
+    gateway.node.send_signal(signal.SIGTERM)
+    wait_until(lambda: not gateway.node.is_ready())
+    assert "the gateway is draining" in gateway.read_refusal(clip_path, gateway.format_push_url())
+    gateway.wait_for_frames(FRAME_RATE)
+    assert phone.poll() is None
+
+    second_gateway.start_phone(clip_path)
+    second_gateway.wait_for_frames(FRAME_RATE)
+    assert gateway.node.wait_for_exit() == 0 and phone.wait(20) != 0
+    assert "has failed" not in gateway.node.log_path.read_text()
+    second_gateway.start_viewer("viewer.ts").stop()

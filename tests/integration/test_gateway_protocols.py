@@ -1,13 +1,23 @@
-"""The gateway's protocols other than RTMPS: SRT with H.265 and HLS with ffmpeg, and WebRTC with Chromium."""
+"""H.265, SRT, HLS and plain RTMP with ffmpeg, and WHIP and WebRTC with Chromium."""
+import http.server
+import json
+import os
+import socketserver
+import threading
+import time
+import types
+
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
 
-from cluster import wait_until
+from cluster import start_child, wait_until
+from coded_clip import CYCLE_SECONDS
 from gateway_browser import start_browser
-from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
-                             write_scene_clip)
-from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, run_ffmpeg
+from gateway_clients import Phone
+from gateway_support import (FRAME_RATE, Gateway, encode_h265_tags, read_loud_times, read_pictures,
+                             requires_mediamtx, write_scene_clip)
+from video_support import IMAGE_DIRECTORY, MEDIAMTX, MODEL_DIRECTORY, run_ffmpeg
 
 pytestmark = [pytest.mark.cpu_intensive, requires_mediamtx]
 # Calls back with the peak of the page's sound over 1.5 s, and the number of pictures decoded so far.
@@ -49,6 +59,24 @@ def test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase(s
     assert_viewer_gets_creator_and_sound(gateway, "hls")
 
 
+def test_rtmps_with_h265_reaches_a_public_rtmp_viewer_from_its_first_key_frame(start_cluster, tmp_path):
+    header_tag, *tags = encode_h265_tags(tmp_path, CYCLE_SECONDS)
+    gateway = start_gateway(start_cluster, "public_streams = true\nviewer_rtmp_port = 1")
+    clip = types.SimpleNamespace(frame_rate=FRAME_RATE, header_tags=[header_tag], tags=tags)
+    phone = Phone(clip, gateway.format_push_url(), time.monotonic(), tmp_path / "phone.log")
+    try:
+        gateway.wait_for_log("is live")
+        assert len(phone.send_times) < len(tags), "the picture has waited for the second key frame"
+        viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(token="", protocol="rtmp"))
+        gateway.wait_for_frames(3 * FRAME_RATE)
+        viewer.stop()
+    finally:
+        phone.stop()
+    pictures = read_pictures(viewer.path)
+    assert not any(picture.shows_stranger for picture in pictures)
+    assert sum(picture.shows_creator for picture in pictures) >= FRAME_RATE
+
+
 def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_path):
     write_scene_clip(tmp_path / "clip.mp4")
     run_ffmpeg("-i", tmp_path / "clip.mp4", tmp_path / "camera.y4m", tmp_path / "microphone.wav")
@@ -67,3 +95,50 @@ def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_
         wait_until(lambda: browser.execute_script("return document.querySelector('video').videoWidth"))
         peak, picture_count = browser.execute_async_script(MEASURE_PLAYBACK)
         assert peak > 0.03 and picture_count >= FRAME_RATE
+
+
+def test_decoder_that_may_read_another_whip_phone_shows_nothing(start_cluster, tmp_path, monkeypatch):
+    """A decoder reads whichever phone has the server's path, and that one may have a narrower policy.
+
+    The phones' server is replaced by one without authorization, and its API by one that names the phone.
+    """
+    write_scene_clip(tmp_path / "clip.mp4")
+    gateway = Gateway(start_cluster)
+    gateway.cluster.get_node("phones-0").kill()
+    port = gateway.config["loopback_port"]
+    (tmp_path / "server.yml").write_text(json.dumps({
+        **dict.fromkeys(["rtmp", "hls", "webrtc", "srt"], False), "rtspAddress": f"127.0.0.1:{port}",
+        "rtspTransports": ["tcp"], "paths": {"all_others": {}}}))
+    with (tmp_path / "server.log").open("w") as log:
+        gateway.cluster.processes.append(start_child([MEDIAMTX, tmp_path / "server.yml"], stdout=log))
+    wait_until(lambda: "listener opened" in (tmp_path / "server.log").read_text())
+    gateway.start_ffmpeg("-re", "-stream_loop", -1, "-i", tmp_path / "clip.mp4", "-c", "copy",
+                         "-rtsp_transport", "tcp", "-f", "rtsp", f"rtsp://127.0.0.1:{port}/live/42")
+    wait_until(lambda: "is publishing" in (tmp_path / "server.log").read_text())
+    source_ids = {False: "first", True: "second"}  # By whether a decoder runs.
+
+    class PathList(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            source = {"id": source_ids[bool(gateway.list_codec_pids("gateway-decode"))]}
+            body = json.dumps({"items": [{"name": "live/42", "ready": True, "source": source}]})
+            self.wfile.write(f"HTTP/1.0 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+
+        do_POST = do_GET
+
+    def admit_first_phone():
+        request = {"action": "publish", "path": "live/42", "protocol": "webrtc", "id": "first",
+                   "token": gateway.cluster.issue_token("publish", 42)}
+        wait_until(lambda: gateway.cluster.send_request(
+            f"127.0.0.1:{port + 2}", "POST", "/v1/authorize", request).status == 200)
+
+    monkeypatch.chdir(gateway.cluster.directory / "data/gateway")  # The whole path is too long for a socket.
+    os.unlink("phones.sock")
+    with socketserver.UnixStreamServer("phones.sock", PathList) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        admit_first_phone()
+        gateway.wait_for_log("another connection has replaced it")
+        assert gateway.count_frames("verified") + gateway.count_frames("black") == 0
+        source_ids[True] = "first"
+        admit_first_phone()
+        gateway.wait_for_frames(1)
+        server.shutdown()

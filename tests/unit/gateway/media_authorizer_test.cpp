@@ -106,6 +106,7 @@ TEST_F(MediaAuthorizerTest, MalformedRequestsAndOtherPathsAreDenied) {
   for (const char* body : {"", "[]", R"({"path": 42})"}) {
     EXPECT_THAT(authorize_phone_side(body, tokens, config, secrets[0]), VariantWith<Denial>(_));
   }
+  EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"protocol", "rtsp"}}), VariantWith<Denial>(_));
   for (const char* path : {"live", "live/", "live/042", "live/42/x", "evil/42", "live/9223372036854775808"}) {
     EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"path", path}}), VariantWith<Denial>(_)) << path;
   }
