@@ -141,12 +141,12 @@ def measure_recoveries(history, pairs):
     """Return a time and the seconds from the phone's connection to its first picture, for each restart."""
     recoveries = []
     for restart in history.restarts:
-        connection_time = next((time for time in history.connection_times if time > restart), math.inf)
         arrival_time = next((picture.arrival_time for number, picture in pairs
                              if history.send_times.get(number, 0) > restart), math.inf)
-        # An earlier connection may still have succeeded.
-        recoveries.append((restart, max(0, arrival_time - connection_time) if arrival_time < math.inf
-                           else math.inf))
+        # A connection that began just before the restart may still have succeeded.
+        earlier_times = [time for time in history.connection_times if time < arrival_time]
+        connection_time = next((time for time in earlier_times if time > restart), earlier_times[-1])
+        recoveries.append((restart, arrival_time - connection_time))
     return recoveries
 
 
