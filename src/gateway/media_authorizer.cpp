@@ -9,6 +9,7 @@
 #include "foundation/http/router.h"
 #include "foundation/security/openssl_support.h"
 #include "gateway/srt_credential.h"
+#include "gateway/withdrawal.h"
 #include "media/ingest/control_socket.h"
 #include "protocol/stream_token.h"
 
@@ -111,6 +112,10 @@ Decision authorize_viewer_side(std::string_view body, const Authorizer& tokens, 
                         ? std::nullopt
                         : tokens.find_denial(request.get_token(), Action::kSubscribe, *request.creator)) {
     return request.create_denial(std::move(*denial));
+  }
+  if (request.get_field("protocol") == "hls" && is_output_withdrawn(config, *request.creator)) {
+    return request.create_denial(
+        fmt::format("HLS pauses for {} s after a force-black or a termination", kWithdrawalDuration.count()));
   }
   return Permission{};
 }

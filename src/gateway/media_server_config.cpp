@@ -7,6 +7,7 @@
 #include "foundation/base/address.h"
 #include "foundation/security/keys.h"
 #include "foundation/security/tokens.h"
+#include "gateway/withdrawal.h"
 #include "media/video/codec_record.h"
 
 namespace privacy_relay::gateway {
@@ -25,8 +26,12 @@ bool is_wildcard(const std::string& host) {
 
 }  // namespace
 
+std::filesystem::path get_media_directory(const Config& config) {
+  return config.state_directory / "gateway";
+}
+
 std::filesystem::path create_media_directory(const Config& config) {
-  std::filesystem::path directory = config.state_directory / "gateway";
+  std::filesystem::path directory = get_media_directory(config);
   std::filesystem::create_directories(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   return directory;
@@ -37,7 +42,7 @@ std::string get_socket_name(MediaSide side) {
 }
 
 std::filesystem::path get_encoder_secret_path(const Config& config) {
-  return create_media_directory(config) / "encoder.secret";
+  return get_media_directory(config) / "encoder.secret";
 }
 
 const std::filesystem::path& get_certificate_path(const GatewayConfig& config) {
@@ -103,6 +108,7 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       {"hlsAddress", get_public_address(config.viewer_hls_port)},
       // MPEG-TS segments cannot have both AAC and Opus.
       {"hlsVariant", "fmp4"},
+      {"hlsSegmentCount", kHlsSegmentCount},
       {"webrtcEncryption", true},
       {"webrtcAddress", webrtc_address},
       {"webrtcLocalUDPAddress", webrtc_address},

@@ -15,6 +15,7 @@ enum class MediaSide : std::uint8_t { kPhones, kViewers };
 }
 
 // Holds the servers' configuration files and API sockets. Only its owner may enter it.
+[[nodiscard]] std::filesystem::path get_media_directory(const Config& config);
 [[nodiscard]] std::filesystem::path create_media_directory(const Config& config);
 // Within that directory.
 [[nodiscard]] std::string get_socket_name(MediaSide side);

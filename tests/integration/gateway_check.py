@@ -21,13 +21,14 @@ from cluster import Cluster, wait_until
 from coded_clip import KEY_FRAME_SECONDS, CodedClip, decode_sounds
 from gateway_browser import BrowserPhone, BrowserViewer
 from gateway_clients import Phone, Viewer
-from gateway_history import History, Interval, judge_history, judge_playback
+from gateway_history import History, Interval, find_interval, judge_history, judge_playback
 from gateway_support import Gateway
 from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY
 
 FIRST_CREATOR = 42
 RELAY_COUNT, WORKER_COUNT = 2, 3
 QUARANTINE_LIMIT_SECONDS = 2
+HLS_PAUSE_SECONDS = 15  # 9 s, the 2 s of MediaMTX's refusal, and the frames that queue in a fault.
 FAULT_SECONDS = (0.3, 1, 3)
 # Until the phone's next key frame, and the gateway's first picture from it.
 RECONNECTION_SECONDS = 2 * KEY_FRAME_SECONDS + 1
@@ -40,6 +41,7 @@ class Options:
     protocol: str = "rtmps"
     sound_lag_seconds: float = 0  # That of Phone.
     has_browser_viewer: bool = False
+    has_opus_viewer: bool = False
 
 
 class Check:
@@ -50,7 +52,7 @@ class Check:
         self.random = random.Random(options.seed)
         self.creators = range(FIRST_CREATOR, FIRST_CREATOR + options.creator_count)
         self.histories = {creator: History(clip.frame_rate) for creator in self.creators}
-        self.browser_viewer = None
+        self.browser_viewer = self.opus_viewer = None
         self.phones, self.viewers, self.violations, self.quarantine_seconds = {}, {}, [], []
         self.is_finished = threading.Event()
         self.start_time = time.monotonic()
@@ -81,7 +83,8 @@ class Check:
             self.is_finished.set()
             for history in self.histories.values():
                 history.outages.append(Interval("end", time.monotonic()))
-            for client in filter(None, (*self.viewers.values(), self.browser_viewer, *self.phones.values())):
+            viewers = filter(None, (*self.viewers.values(), self.browser_viewer, self.opus_viewer))
+            for client in (*viewers, *self.phones.values()):
                 client.stop()
         hls_viewer.join()
         return self.judge_histories()
@@ -98,6 +101,10 @@ class Check:
         if self.options.has_browser_viewer:
             self.browser_viewer = BrowserViewer(self.gateway.format_page_url("viewer"),
                                                 self.cluster.directory / "viewer-profile")
+        if self.options.has_opus_viewer:
+            self.opus_viewer = Viewer(
+                f"rtsp://127.0.0.1:{self.gateway.config['loopback_port'] + 1}/live/{FIRST_CREATOR}"
+                f"?token={self.cluster.issue_token('subscribe', FIRST_CREATOR)}", self.cluster.directory / "opus.flv")
 
     def start_phone(self, creator):
         if self.options.protocol == "whip":
@@ -110,11 +117,11 @@ class Check:
 
     def poll_playlist(self):
         """An HLS viewer has no connection, and gives up if its requests fail."""
-        address = f"127.0.0.1:{self.gateway.config['viewer_hls_port']}"
-        path = self.gateway.format_watch_url(FIRST_CREATOR, protocol="hls").partition(address)[2]
         while not self.is_finished.wait(0.5):
-            if (status := self.cluster.send_request(address, "GET", path, timeout=30).status) == 401:
-                self.violations.append(f"an HLS viewer got the status {status}")
+            status = self.gateway.request_playlist(FIRST_CREATOR).status
+            if status == 401 and not find_interval(self.histories[FIRST_CREATOR].withdrawals, time.monotonic(),
+                                                   after=HLS_PAUSE_SECONDS):
+                self.violations.append("an HLS viewer was refused")
 
     def judge_histories(self):
         figures = {"quarantines in s": self.quarantine_seconds}
@@ -127,12 +134,17 @@ class Check:
             verdict = judge_history(history)
             self.violations += [f"creator {creator}, {violation}" for violation in verdict.violations]
             figures[f"creator {creator}"] = verdict.figures
-        if self.browser_viewer:
-            verdict = judge_playback(dataclasses.replace(
-                self.histories[FIRST_CREATOR], pictures=self.browser_viewer.pictures,
-                sounds=self.browser_viewer.sounds))
-            self.violations += [f"browser, {violation}" for violation in verdict.violations]
-            figures["browser"] = verdict.figures
+        playbacks = {}
+        if viewer := self.browser_viewer:
+            playbacks["browser"] = viewer.pictures, viewer.sounds
+        if viewer := self.opus_viewer:
+            playbacks["opus"] = (self.clip.decode_pictures(viewer.path, viewer.tags),
+                                 decode_sounds(viewer.path, viewer.tags))
+        for name, (pictures, sounds) in playbacks.items():
+            verdict = judge_playback(
+                dataclasses.replace(self.histories[FIRST_CREATOR], pictures=pictures, sounds=sounds))
+            self.violations += [f"{name}, {violation}" for violation in verdict.violations]
+            figures[name] = verdict.figures
         return self.violations, figures
 
     @contextlib.contextmanager
@@ -180,7 +192,7 @@ class Check:
 
     @contextlib.contextmanager
     def force_black(self, creator):
-        with self.record_interval("outages", [creator]):
+        with self.record_interval("outages", [creator]), self.record_interval("withdrawals", [creator]):
             self.cluster.run_command("admin", "force-black", creator)
             with self.record_interval("forced_black", [creator]):
                 yield
@@ -362,6 +374,8 @@ def main():
     parser.add_argument("--sound-lag-ms", type=float, default=0,
                         help="by which the phones send sound after its picture; it may be negative")
     parser.add_argument("--browser", action="store_true", help="also watch with WebRTC in Chromium")
+    parser.add_argument("--opus", action="store_true",
+                        help="also watch with the track and the timing of WebRTC, without a browser's buffers")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="gateway-check-"))
     print(f"directory: {directory}", flush=True)
@@ -376,7 +390,7 @@ def main():
         clip.raw_path.unlink()
         gateway = start_gateway(start_cluster, arguments.fps, arguments.creators, arguments.policy)
         check = Check(gateway, clip, Options(arguments.seed, arguments.creators, arguments.protocol,
-                                             arguments.sound_lag_ms / 1000, arguments.browser))
+                                             arguments.sound_lag_ms / 1000, arguments.browser, arguments.opus))
         violations, figures = check.run_faults(
             generate_faults(arguments.faults, arguments.seed, arguments.seconds, arguments.warm_up_seconds),
             arguments.idle_seconds)

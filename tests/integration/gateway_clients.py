@@ -84,12 +84,19 @@ class Phone:
 
 
 class Viewer:
-    """Records an RTMP or RTMPS URL to the FLV file `path`. It never connects again."""
+    """Records an RTMP, RTMPS or RTSP URL to the FLV file `path`. It never connects again.
+
+    From RTSP it takes the Opus track, and aligns the tracks by the same sender reports that WebRTC has.
+    """
 
     def __init__(self, url, path):
         self.path = path
         self.tags = []  # With the first two bytes of each body.
-        self.process = start_child([*FFMPEG, *RAW_INPUT, url, *RAW_OUTPUT, "-"], stdout=subprocess.PIPE)
+        arguments = [*RAW_INPUT, url, *RAW_OUTPUT]
+        if url.startswith("rtsp"):
+            arguments = ["-probesize", 1 << 20, "-analyzeduration", 1_500_000, "-rtsp_transport", "tcp", "-i", url,
+                         "-map", "0:v", "-map", "0:a:1", "-c:v", "copy", "-c:a", "aac", "-f", "flv"]
+        self.process = start_child([*FFMPEG, *arguments, "-"], stdout=subprocess.PIPE)
         self.thread = threading.Thread(target=self.record_tags, daemon=True)
         self.thread.start()
 

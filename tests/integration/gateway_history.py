@@ -16,7 +16,7 @@ MAX_SOUND_OFFSET_SECONDS = 0.045
 SOUND_RESOLUTION_SECONDS = 0.045
 MAX_RECOVERY_SECONDS = 3
 MAX_LOST_FRACTION = 0.001
-PLAYBACK_SETTLING_SECONDS = 5
+PLAYBACK_SETTLING_SECONDS = 10  # The period of the sender reports of RTSP.
 
 
 @dataclass
@@ -40,7 +40,8 @@ class History:
     corruptions: list = field(default_factory=list)  # The phone sent malformed frames.
     restarts: list = field(default_factory=list)  # From when the phone's next connection can succeed.
     forced_black: list = field(default_factory=list)  # From the acknowledgment to the request that undoes it.
-    deleted_face: list = field(default_factory=list)  # The same.
+    withdrawals: list = field(default_factory=list)  # From the request of a force-black to its undoing.
+    deleted_face: list = field(default_factory=list)  # Like forced_black.
 
 
 @dataclass
@@ -155,7 +156,7 @@ def compute_percentiles(seconds, percentages):
 
 
 def judge_playback(history):
-    """For a browser, whose jitter buffers make single offsets vary, and which needs seconds to align them."""
+    """Judges only the sound's offset, for a viewer that aligns the tracks by RTCP and needs seconds for it."""
     pairs = [(number, picture) for number, picture in identify_pictures(history)
              if not find_interval(history.outages, picture.arrival_time, 0, PLAYBACK_SETTLING_SECONDS)]
     windows = collections.defaultdict(list)
@@ -165,7 +166,7 @@ def judge_playback(history):
     violations = [f"{seconds:.2f} s: sound: {1000 * offset:.0f} ms after its picture"
                   for seconds, offset in offsets.items() if abs(offset) > MAX_SOUND_OFFSET_SECONDS]
     delays = [picture.arrival_time - history.send_times[number] for number, picture in pairs]
-    return Verdict(violations if offsets else ["coverage: the browser played no picture with sound"], {
+    return Verdict(violations if offsets else ["coverage: the viewer has no picture with sound"], {
         "pictures": len(pairs), "delay in ms (p50, p99, max)": compute_percentiles(delays, [50, 99, 100]),
         "sound offset in ms (min, p50, max)": compute_percentiles(list(offsets.values()), [0, 50, 100])})
 

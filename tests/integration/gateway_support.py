@@ -115,6 +115,11 @@ class Gateway:
         wait_until(lambda: path.exists() and path.stat().st_size > 0, description=f"the recording {name}")
         return Viewer(viewer, path)
 
+    def request_playlist(self, creator=42):
+        address = f"127.0.0.1:{self.config['viewer_hls_port']}"
+        path = self.format_watch_url(creator, protocol="hls").partition(address)[2]
+        return self.cluster.send_request(address, "GET", path, timeout=60)
+
     def count_frames(self, outcome):
         return self.node.get_metric("gateway_frames_total", outcome=outcome)
 

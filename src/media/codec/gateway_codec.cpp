@@ -1,5 +1,7 @@
 #include "media/codec/gateway_codec.h"
 
+#include <thread>
+
 extern "C" {
 #include <libswresample/swresample.h>
 }
@@ -89,6 +91,30 @@ class SoundDecoder {
   bool has_failed_ = false;
 };
 
+// Blocks a phone that sends faster than real time, whose codecs would take the cores of other streams.
+class InputThrottle {
+ public:
+  void wait_for_picture(Duration timestamp) {
+    const Duration now = read_clock(CLOCK_BOOTTIME);
+    const Duration step = std::min(timestamp - std::exchange(previous_timestamp_, timestamp), kMaxStep);
+    due_time_ =
+        std::max(due_time_.value_or(now - kInitialCredit), now - kMaxCredit) + step * 100 / kMaxSpeedPercent;
+    std::this_thread::sleep_for(*due_time_ - now);
+  }
+
+ private:
+  // For the frames that wait while the decoder starts, and for those of a stall.
+  static constexpr Duration kInitialCredit = 2s;
+  static constexpr Duration kMaxCredit = 15s;
+  // A jump of the timestamps must not delay a live input.
+  static constexpr Duration kMaxStep = 1s;
+  // A phone's clock may be fast.
+  static constexpr int kMaxSpeedPercent = 101;
+
+  Duration previous_timestamp_{};
+  std::optional<Duration> due_time_;
+};
+
 // Enters the sandbox before it reads any of the phone's media.
 std::unique_ptr<Demuxer> open_input(const std::string& url, bool has_sound) {
   if (is_rtp_url(url)) {
@@ -111,14 +137,16 @@ std::unique_ptr<Demuxer> open_input(const std::string& url, bool has_sound) {
 void decode_to_records(DecoderOptions options, bool has_sound) {
   // The ingest process does not pass on the sequence numbers of SRT.
   options.is_creator_only = options.url == kTransportStreamInput;
+  InputThrottle throttle;
   TrackInterleaver output;
   SoundDecoder sound(output);
   if (has_sound) {
     options.on_audio_packet = std::bind_front(&SoundDecoder::decode_packet, &sound);
   }
-  decode_video(options, *open_input(options.url, has_sound), [&output](const Buffer& picture) {
-    output.add_picture(parse_picture_header(picture.view()).value().timestamp,
-                       [picture] { write_record({}, picture.view()); });
+  decode_video(options, *open_input(options.url, has_sound), [&](const Buffer& picture) {
+    const auto timestamp = parse_picture_header(picture.view()).value().timestamp;
+    throttle.wait_for_picture(timestamp);
+    output.add_picture(timestamp, [picture] { write_record({}, picture.view()); });
   });
   output.finish();
 }

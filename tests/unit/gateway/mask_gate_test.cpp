@@ -111,6 +111,18 @@ TEST_F(MaskGateTest, MaskExpiresAtEveryStage) {
   EXPECT_EQ(encode_next_frame(kFrameDeadline + 1ms), kBlackFrame);
 }
 
+TEST_F(MaskGateTest, FrameThatExpiresInTheGateHoldsNoPicture) {
+  const BoundMask mask = add_frame();
+  gate.resolve_frame(mask.sequence, mask, now);
+  EXPECT_TRUE(gate.pop_frame(now + kFrameDeadline + 1ms).value().is_black());
+}
+
+TEST_F(MaskGateTest, BlackAnswerIsFinal) {
+  const BoundMask mask = add_frame();
+  gate.resolve_frame(mask.sequence, std::nullopt, now);
+  EXPECT_EQ(complete_frame(mask), kBlackFrame);
+}
+
 TEST_F(MaskGateTest, FrameWithoutRegionsHidesTheNextTen) {
   for (int index = 0; index <= 10; ++index) {
     EXPECT_EQ(complete_frame(add_frame(true)), index < 10 ? kCreatorFrame : kSceneFrame) << index;

@@ -85,6 +85,8 @@ void RtmpsListener::set_certificate(const std::string& pem) {
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  // librtmp with GnuTLS takes a session ticket for a failed read.
+  SSL_CTX_set_num_tickets(context.get(), 0);
   const auto certificates = open_pem();
   const auto read_certificate = [&] {
     return CertificatePointer(PEM_read_bio_X509(certificates.get(), nullptr, nullptr, nullptr));
