@@ -8,9 +8,35 @@
 namespace privacy_relay::gateway {
 namespace {
 
-// Sound that no picture follows is discarded beyond this: 2 s of samples.
-constexpr std::size_t kMaxWaitingSoundBytes =
-    sizeof(std::int16_t) * kSoundChannelCount * kSoundSampleRate * 2;
+// Keeps each piece of sound for the picture of its time, so that it does not overtake a backlog of pictures.
+class SoundQueue {
+ public:
+  void add_piece(CodecRecord piece) {
+    byte_count_ += count_bytes(piece);
+    pieces_.push_back(std::move(piece));
+    for (; byte_count_ > kMaxBytes; pieces_.pop_front()) {
+      byte_count_ -= count_bytes(pieces_.front());
+    }
+  }
+
+  [[nodiscard]] std::vector<CodecRecord> take_pieces(std::chrono::microseconds last_timestamp) {
+    std::vector<CodecRecord> taken;
+    for (; !pieces_.empty() && pieces_.front().header.timestamp <= last_timestamp; pieces_.pop_front()) {
+      byte_count_ -= count_bytes(pieces_.front());
+      taken.push_back(std::move(pieces_.front()));
+    }
+    return taken;
+  }
+
+ private:
+  // 2 s of samples.
+  static constexpr std::size_t kMaxBytes = sizeof(std::int16_t) * kSoundChannelCount * kSoundSampleRate * 2;
+
+  static std::size_t count_bytes(const CodecRecord& piece) { return sizeof(piece) + piece.bytes.size(); }
+
+  std::deque<CodecRecord> pieces_;
+  std::size_t byte_count_ = 0;
+};
 
 // Waits for input, and if `pacer` has a picture, at most until that is due.
 bool wait_for_input(int descriptor, const FramePacer& pacer) {
@@ -77,8 +103,7 @@ void InputStage::read_frames(EmbedderPool& embedders) {
                            options_.decoy_secret);
   const double rate = config_.gateway.max_frames_per_second;
   FramePacer pacer(rate, rate * kMaxFrameBytes, InputPacing::kArrival, read_boot_clock());
-  std::vector<CodecRecord> sound;
-  std::size_t sound_bytes = 0;
+  SoundQueue sound;
   while (true) {
     if (wait_for_input(decoder_->get_descriptor(), pacer)) {
       std::optional<CodecRecord> record = read_codec_record(decoder_->get_descriptor());
@@ -90,16 +115,15 @@ void InputStage::read_frames(EmbedderPool& embedders) {
           throw std::runtime_error("the decoder has written an invalid picture");
         }
         pacer.push_frame(Buffer::copy_from(record->bytes));
-      } else if (config_.gateway.is_sound_enabled && sound_bytes < kMaxWaitingSoundBytes) {
-        sound_bytes += sizeof(CodecRecord) + record->bytes.size();
-        sound.push_back(std::move(*record));
+      } else if (config_.gateway.is_sound_enabled) {
+        sound.add_piece(std::move(*record));
       }
     }
     if (const std::optional<Buffer> picture =
             pacer.is_empty() ? std::nullopt : pacer.pop_frame(read_boot_clock())) {
       const ByteView bytes = picture->view();
-      sound_bytes = 0;
-      callbacks_.on_frame({.source = {{bytes.begin(), bytes.end()}, std::exchange(sound, {})},
+      const auto timestamp = parse_picture_header(bytes).value().timestamp;
+      callbacks_.on_frame({.source = {{bytes.begin(), bytes.end()}, sound.take_pieces(timestamp)},
                            .thumbnail = builder.build_thumbnail(bytes, options_.policy, get_face_hint())});
     }
   }

@@ -123,7 +123,9 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
   }
   // The gateway adds the viewers' paths.
   if (is_phone_side) {
-    settings["paths"]["all_others"] = nlohmann::json::object();
+    // The server would otherwise align a phone's tracks by their arrival, and a browser's video is often
+    // late.
+    settings["paths"]["all_others"]["useAbsoluteTimestamp"] = config.is_sound_enabled;
   }
   return settings.dump(2);
 }

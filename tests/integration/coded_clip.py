@@ -174,7 +174,8 @@ def decode_sounds(path, tags):
     """The arguments are those of CodedClip.decode_pictures()."""
     frame_tags = [tag for tag in tags if tag.type == AUDIO_TAG and tag.is_frame()]
     samples = numpy.frombuffer(
-        run_ffmpeg("-i", path, "-vn", "-ac", 1, "-ar", ANALYSIS_SAMPLE_RATE, "-f", "s16le", "-"), numpy.int16)
+        run_ffmpeg("-i", path, "-vn", "-af", "asetpts=N/SR/TB", "-ac", 1, "-ar", ANALYSIS_SAMPLE_RATE,
+                   "-f", "s16le", "-"), numpy.int16)
     windows = samples[:len(samples) // WINDOW_SAMPLE_COUNT * WINDOW_SAMPLE_COUNT].reshape(
         -1, WINDOW_SAMPLE_COUNT)
     assert abs(len(windows) - len(frame_tags)) <= 1, "the recording has sound that cannot be decoded"

@@ -102,9 +102,9 @@ class Check:
             self.browser_viewer = BrowserViewer(self.gateway.format_page_url("viewer"),
                                                 self.cluster.directory / "viewer-profile")
         if self.options.has_opus_viewer:
-            self.opus_viewer = Viewer(
-                f"rtsp://127.0.0.1:{self.gateway.config['loopback_port'] + 1}/live/{FIRST_CREATOR}"
-                f"?token={self.cluster.issue_token('subscribe', FIRST_CREATOR)}", self.cluster.directory / "opus.flv")
+            port, token = self.gateway.config["loopback_port"] + 1, self.cluster.issue_token("subscribe", 42)
+            self.opus_viewer = Viewer(f"rtsp://127.0.0.1:{port}/live/42?token={token}",
+                                      self.cluster.directory / "opus.flv")
 
     def start_phone(self, creator):
         if self.options.protocol == "whip":
@@ -118,9 +118,9 @@ class Check:
     def poll_playlist(self):
         """An HLS viewer has no connection, and gives up if its requests fail."""
         while not self.is_finished.wait(0.5):
-            status = self.gateway.request_playlist(FIRST_CREATOR).status
-            if status == 401 and not find_interval(self.histories[FIRST_CREATOR].withdrawals, time.monotonic(),
-                                                   after=HLS_PAUSE_SECONDS):
+            is_refused = self.gateway.request_playlist(FIRST_CREATOR).status == 401
+            withdrawals = self.histories[FIRST_CREATOR].withdrawals
+            if is_refused and not find_interval(withdrawals, time.monotonic(), after=HLS_PAUSE_SECONDS):
                 self.violations.append("an HLS viewer was refused")
 
     def judge_histories(self):
@@ -375,7 +375,7 @@ def main():
                         help="by which the phones send sound after its picture; it may be negative")
     parser.add_argument("--browser", action="store_true", help="also watch with WebRTC in Chromium")
     parser.add_argument("--opus", action="store_true",
-                        help="also watch with the track and the timing of WebRTC, without a browser's buffers")
+                        help="also watch with WebRTC's track and timing, without a browser's buffers")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="gateway-check-"))
     print(f"directory: {directory}", flush=True)
@@ -391,9 +391,9 @@ def main():
         gateway = start_gateway(start_cluster, arguments.fps, arguments.creators, arguments.policy)
         check = Check(gateway, clip, Options(arguments.seed, arguments.creators, arguments.protocol,
                                              arguments.sound_lag_ms / 1000, arguments.browser, arguments.opus))
-        violations, figures = check.run_faults(
-            generate_faults(arguments.faults, arguments.seed, arguments.seconds, arguments.warm_up_seconds),
-            arguments.idle_seconds)
+        faults = generate_faults(arguments.faults, arguments.seed, arguments.seconds,
+                                 arguments.warm_up_seconds)
+        violations, figures = check.run_faults(faults, arguments.idle_seconds)
     print(*violations, json.dumps(figures), f"{len(violations)} violations", sep="\n")
     if not violations:
         shutil.rmtree(directory)

@@ -94,8 +94,9 @@ class Viewer:
         self.tags = []  # With the first two bytes of each body.
         arguments = [*RAW_INPUT, url, *RAW_OUTPUT]
         if url.startswith("rtsp"):
-            arguments = ["-probesize", 1 << 20, "-analyzeduration", 1_500_000, "-rtsp_transport", "tcp", "-i", url,
-                         "-map", "0:v", "-map", "0:a:1", "-c:v", "copy", "-c:a", "aac", "-f", "flv"]
+            arguments = ["-probesize", 1 << 20, "-analyzeduration", 1_500_000, "-rtsp_transport", "tcp",
+                         "-i", url, "-map", "0:v", "-map", "0:a:1", "-c:v", "copy", "-c:a", "aac",
+                         "-f", "flv"]
         self.process = start_child([*FFMPEG, *arguments, "-"], stdout=subprocess.PIPE)
         self.thread = threading.Thread(target=self.record_tags, daemon=True)
         self.thread.start()

@@ -16,7 +16,7 @@ MAX_SOUND_OFFSET_SECONDS = 0.045
 SOUND_RESOLUTION_SECONDS = 0.045
 MAX_RECOVERY_SECONDS = 3
 MAX_LOST_FRACTION = 0.001
-PLAYBACK_SETTLING_SECONDS = 10  # The period of the sender reports of RTSP.
+PLAYBACK_SETTLING_SECONDS = 11  # RTSP has a sender report every 10 s.
 
 
 @dataclass
@@ -156,7 +156,7 @@ def compute_percentiles(seconds, percentages):
 
 
 def judge_playback(history):
-    """Judges only the sound's offset, for a viewer that aligns the tracks by RTCP and needs seconds for it."""
+    """Judges only the sound's offset, for a viewer that aligns the tracks by RTCP after some seconds."""
     pairs = [(number, picture) for number, picture in identify_pictures(history)
              if not find_interval(history.outages, picture.arrival_time, 0, PLAYBACK_SETTLING_SECONDS)]
     windows = collections.defaultdict(list)

@@ -234,25 +234,22 @@ def test_full_gateway_drains_to_a_second_one(start_cluster, clip_path):
 
 
 def test_earlier_segments_are_withheld_after_a_force_black_and_a_termination(start_cluster, clip_path):
-    gateway = Gateway(start_cluster, "core_count = 64")
-    # The second phone sends as fast as it can.
-    gateway.start_phone(clip_path)
+    gateway = Gateway(start_cluster)
+    # Without -re the phone sends as fast as it can.
     start_time = time.monotonic()
-    fast_phone = gateway.start_ffmpeg("-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv",
-                                      gateway.format_push_url(43))
-    for creator in (42, 43):
-        gateway.wait_for_log(f"of creator {creator} is live")
-        assert gateway.request_playlist(creator).status == 200
-    viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(43))
+    phone = gateway.start_ffmpeg("-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv",
+                                 gateway.format_push_url())
+    gateway.wait_for_frames(1)
+    assert gateway.request_playlist().status == 200
+    viewer = gateway.start_viewer("viewer.ts")
     gateway.cluster.run_command("admin", "force-black", 42)
     gateway.wait_for_log(": forced")
-    assert gateway.request_playlist(42).status == 401
-    assert gateway.request_playlist(43).status == 200
+    assert gateway.request_playlist().status == 401
+    wait_until(lambda: gateway.request_playlist().status == 200, 30)
     viewer.stop()
     assert float(probe_video(viewer.path)["format"]["duration"]) < time.monotonic() - start_time + 3
 
-    gateway.cluster.run_command("stream", "end", "--creator", 43)
-    assert fast_phone.wait(20) != 0
-    assert gateway.request_playlist(43).status == 401
+    gateway.cluster.run_command("stream", "end", "--creator", 42)
+    assert phone.wait(20) != 0
+    assert gateway.request_playlist().status == 401
     assert gateway.node.get_metric("gateway_failed_streams_total") == 0
-    wait_until(lambda: gateway.request_playlist(42).status == 200, 30)

@@ -55,8 +55,9 @@ def test_each_planted_violation_is_reported(leaked_history):
 
 @pytest.mark.cpu_intensive
 @requires_mediamtx
-def test_promises_hold_at_the_viewer_under_faults(start_cluster, clip):
-    check = Check(start_gateway(start_cluster, FRAME_RATE, 1), clip, Options(creator_count=1))
+def test_promises_hold_at_the_viewer_under_faults(start_cluster, tmp_path):
+    gateway = start_gateway(start_cluster, frame_rate=5, stream_count=1)
+    check = Check(gateway, CodedClip(tmp_path, frame_rate=5), Options(creator_count=1))
     violations, figures = check.run_faults(["lying_worker", "relay_pause", "gateway_kill", "face_deletion",
                                             "codec_pause", "gateway_partition"], idle_seconds=0)
     print(figures)

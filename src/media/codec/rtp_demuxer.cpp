@@ -8,6 +8,8 @@ namespace privacy_relay {
 namespace {
 
 constexpr int kFirstDynamicPayloadType = 96;
+constexpr std::uint64_t kRtcpSenderReportType = 200;
+constexpr std::size_t kSenderReportBytes = 28;
 constexpr std::uint64_t kRtcpGoodbyeType = 203;
 
 // Receives at an rtp:// URL. Without a description, the payload type must be a static one, as for MPEG-TS.
@@ -104,6 +106,7 @@ void RtpDemuxer::receive_datagram() {
     receiver.sequencer.push_packet(std::move(*packet), now);
   } else {
     has_ended_ = datagram->track_index == 0 && has_rtcp_goodbye(datagram->bytes);
+    read_sender_report(datagram->bytes, receivers_.at(datagram->track_index));
   }
   for (Receiver& receiver : receivers_) {
     while (const auto packet =
@@ -113,6 +116,19 @@ void RtpDemuxer::receive_datagram() {
     if (has_ended_) {
       receiver.track.flush_frame();
     }
+  }
+}
+
+// See RFC 3550, 6.4.1. A report is first in its compound packet.
+void RtpDemuxer::read_sender_report(std::string_view bytes, Receiver& receiver) {
+  if (bytes.size() < kSenderReportBytes || consume_big_endian(bytes, 2) % 0x100 != kRtcpSenderReportType) {
+    return;
+  }
+  consume_bytes(bytes, 6);  // The length and the source.
+  const std::chrono::seconds seconds(consume_big_endian(bytes, 4));
+  const std::chrono::microseconds fraction(consume_big_endian(bytes, 4) * 1'000'000 >> 32U);
+  if (const auto time = receiver.track.find_time(static_cast<std::uint32_t>(consume_big_endian(bytes, 4)))) {
+    receiver.clock_offset = seconds + fraction - *time;
   }
 }
 
@@ -129,6 +145,12 @@ bool RtpDemuxer::pop_video_frame(AVPacket& packet) {
         return true;
       }
       if (&stream == audio_stream_ && on_audio_packet) {
+        // Only the sound follows the reports, so that a step of the sender's clock moves no picture.
+        if (const auto video_offset = receivers_.front().clock_offset;
+            video_offset && receiver.clock_offset && &receiver != &receivers_.front()) {
+          packet.pts += av_rescale_q((*receiver.clock_offset - *video_offset).count(), kMicrosecondTimeBase,
+                                     stream.time_base);
+        }
         on_audio_packet(stream, packet);
       }
     }

@@ -27,9 +27,12 @@ class RtpDemuxer final : public Demuxer {
 
     RtpSequencer sequencer;
     RtpTrack track;
+    // From the track's times to the sender's wall clock, by its latest sender report.
+    std::optional<std::chrono::microseconds> clock_offset;
   };
 
   void receive_datagram();
+  static void read_sender_report(std::string_view bytes, Receiver& receiver);
   // Returns false if no frame of the video is complete.
   [[nodiscard]] bool pop_video_frame(AVPacket& packet);
 

@@ -61,6 +61,14 @@ void RtpTrack::set_time_origin(std::uint32_t timestamp, std::chrono::microsecond
       is_transport_stream_ ? 0 : av_rescale_q(delay.count(), kMicrosecondTimeBase, get_stream(0).time_base);
 }
 
+std::optional<std::chrono::microseconds> RtpTrack::find_time(std::uint32_t timestamp) const {
+  if (!timestamp_ || is_transport_stream_) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(av_rescale_q(time_ + static_cast<std::int32_t>(timestamp - *timestamp_),
+                                                input_->streams[0]->time_base, kMicrosecondTimeBase));
+}
+
 void RtpTrack::push_packet(const RtpPacket& packet) {
   // A gap may hold the end of one frame and the start of another.
   lost_count_ = std::min(lost_count_ + packet.lost_count, RtpSequencer::kMaxDistance);

@@ -18,6 +18,8 @@ class RtpTrack {
 
   // Call it before the first packet. The RTP timestamp `timestamp` is `delay` after the start of the session.
   void set_time_origin(std::uint32_t timestamp, std::chrono::microseconds delay);
+  // Returns the time from the start of the session of a recent RTP timestamp, if the track has an origin.
+  [[nodiscard]] std::optional<std::chrono::microseconds> find_time(std::uint32_t timestamp) const;
   [[nodiscard]] bool has_time_origin() const { return timestamp_.has_value(); }
 
   // Throws std::runtime_error if a frame is too large.
