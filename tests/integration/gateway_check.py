@@ -389,8 +389,9 @@ def main():
         clip = CodedClip(directory, arguments.fps, arguments.height)
         clip.raw_path.unlink()
         gateway = start_gateway(start_cluster, arguments.fps, arguments.creators, arguments.policy)
-        check = Check(gateway, clip, Options(arguments.seed, arguments.creators, arguments.protocol,
-                                             arguments.sound_lag_ms / 1000, arguments.browser, arguments.opus))
+        options = Options(arguments.seed, arguments.creators, arguments.protocol,
+                          arguments.sound_lag_ms / 1000, arguments.browser, arguments.opus)
+        check = Check(gateway, clip, options)
         faults = generate_faults(arguments.faults, arguments.seed, arguments.seconds,
                                  arguments.warm_up_seconds)
         violations, figures = check.run_faults(faults, arguments.idle_seconds)

@@ -92,6 +92,16 @@ def test_discarded_padding_between_frames_is_no_loss(tmp_path, encoder):
         assert re.fullmatch(expected, clip.classify_reception(packets))
 
 
+def test_discarded_probe_is_no_loss_unless_the_timestamps_leave_room_for_one(tmp_path):
+    """Chromium probes the bandwidth with about 18 packets of padding every 5 s."""
+    clip = Clip(tmp_path, "h264")
+    for pause_frame_count, expected in (0, "i{60}"), (16, "i{8}o{4}i{48}"):
+        packets = [packet._replace(sequence_number=packet.sequence_number + 18,
+                                   timestamp=packet.timestamp + 3000 * pause_frame_count)
+                   if packet.frame_index >= 8 else packet for packet in clip.packets]
+        assert re.fullmatch(expected, clip.classify_reception(packets, is_restriction_allowed=True))
+
+
 @pytest.mark.parametrize("encoder", ["h264", "h265"])
 def test_frame_that_the_sender_abandons_is_obscured(tmp_path, encoder):
     """Chromium does that for a key frame, without a gap in the sequence numbers."""

@@ -10,6 +10,8 @@ namespace {
 constexpr double kMaxDeclaredRate = 480;
 // A phone's 4K recording at 60 frames/s needs nearly this many cores.
 constexpr int kThreadCount = 4;
+// Until then the usual step of the timestamps is unknown.
+constexpr int kMinTimedPacketCount = 4;
 
 CodecContext create_decoder(const AVStream& stream) {
   const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
@@ -170,8 +172,12 @@ void VideoDecoder::prepare_packet(AVPacket& packet) {
   packet.flags &= ~AV_PKT_FLAG_DISCARD;
   const auto headers = checker_ ? checker_->check_headers(units) : BitstreamChecker::HeaderResult{};
   // A media server discards a browser's padding packets, which leaves a gap without a loss.
-  const bool is_gap_checked =
-      loss_count > 0 && (loss_count <= headers.max_visible_loss_count || headers.is_self_contained);
+  // A probe of the bandwidth has more packets than the bitstream can vouch for, but it takes no time.
+  const int visible_count = headers.max_visible_loss_count;
+  const bool has_time_for_hidden_loss = packet_times_.add_frame(packet.pts, false, visible_count) ||
+                                        packet_index_ <= kMinTimedPacketCount || decoder_->has_b_frames > 0;
+  const bool is_gap_checked = loss_count > 0 && (loss_count <= visible_count || headers.is_self_contained ||
+                                                 (visible_count > 0 && !has_time_for_hidden_loss));
   const ZeroRun zero_run = is_recording_ ? find_zero_run(units) : ZeroRun::kNone;
   pending_packets_.push_back(
       {.index = packet_index_,

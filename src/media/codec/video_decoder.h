@@ -57,6 +57,7 @@ class VideoDecoder {
   DamageTracker damage_;
   DamageTracker possible_damage_;  // From the losses that intact video can resemble.
   TimestampGapChecker timestamp_gaps_;
+  TimestampGapChecker packet_times_;  // For gaps in the sequence numbers.
   bool is_recording_;
   std::size_t length_prefix_bytes_ = 0;
   std::int64_t packet_index_ = 0;
