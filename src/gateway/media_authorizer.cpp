@@ -1,6 +1,7 @@
 #include "gateway/media_authorizer.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
 
@@ -49,6 +50,15 @@ struct MediaRequest {
   std::optional<CreatorId> creator = parse_media_path(get_field("path"));
 };
 
+// A backend limits one creator with the claim `policy`. Any value but "strangers" does. `token` is valid.
+bool permits_strangers(const std::string& token) {
+  const std::vector<std::string> segments = absl::StrSplit(token, '.');
+  std::string text;
+  absl::WebSafeBase64Unescape(segments.at(1), &text);
+  const nlohmann::json claims = nlohmann::json::parse(text, nullptr, false);
+  return claims.is_object() && (!claims.contains("policy") || claims["policy"] == "strangers");
+}
+
 }  // namespace
 
 std::string generate_codec_secret() {
@@ -82,6 +92,10 @@ Decision authorize_phone_side(std::string_view body, const TokenAuthority& token
     return request.create_denial(std::move(*denial));
   }
   const std::string& policy = request.query["policy"];
+  const bool is_token_limited = !permits_strangers(*token);
+  if (policy == "strangers" && is_token_limited) {
+    return request.create_denial("policy=strangers is not permitted by the token's claim policy");
+  }
   if (policy == "strangers" && config.video.policy != MaskingPolicy::kStrangers) {
     return request.create_denial(
         R"(policy=strangers is not permitted, because video.policy is "creator_only")");
@@ -90,11 +104,12 @@ Decision authorize_phone_side(std::string_view body, const TokenAuthority& token
     return request.create_denial("the query parameter policy must be creator_only or strangers");
   }
   // The decoder does not get the sequence numbers of SRT, so it cannot see all of its losses.
-  return PhoneRequest{
-      .creator = *request.creator,
-      .policy = policy == "creator_only" || is_srt ? MaskingPolicy::kCreatorOnly : config.video.policy,
-      .connection_id = request.get_field("id"),
-      .srt_passphrase = is_srt ? derive_srt_credential(*token).passphrase : ""};
+  return PhoneRequest{.creator = *request.creator,
+                      .policy = policy == "creator_only" || is_token_limited || is_srt
+                                    ? MaskingPolicy::kCreatorOnly
+                                    : config.video.policy,
+                      .connection_id = request.get_field("id"),
+                      .srt_passphrase = is_srt ? derive_srt_credential(*token).passphrase : ""};
 }
 
 Decision authorize_viewer_side(std::string_view body, const Authorizer& tokens, const Config& config,

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "foundation/process/system_call.h"
+#include "gateway/withdrawal.h"
 
 namespace privacy_relay::gateway {
 namespace {
@@ -73,6 +74,7 @@ void MediaServerClient::add_viewer_path(CreatorId creator) {
 }
 
 void MediaServerClient::remove_viewer_path(CreatorId creator) {
+  forget_withdrawal(config_, creator);
   send_call(MediaSide::kViewers,
             {.method = "DELETE", .target = "/v3/config/paths/delete/" + get_media_path(creator)});
 }

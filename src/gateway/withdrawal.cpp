@@ -22,6 +22,11 @@ void withdraw_output(const Config& config, CreatorId creator) {
   }
 }
 
+void forget_withdrawal(const Config& config, CreatorId creator) {
+  std::error_code error;
+  std::filesystem::remove(get_marker_path(config, creator), error);
+}
+
 bool is_output_withdrawn(const Config& config, CreatorId creator) {
   std::error_code error;
   const auto time = std::filesystem::last_write_time(get_marker_path(config, creator), error);

@@ -13,5 +13,7 @@ inline constexpr std::chrono::seconds kWithdrawalDuration{kHlsSegmentCount + 2};
 // The two are called by different processes. A failure is logged.
 void withdraw_output(const Config& config, CreatorId creator);
 [[nodiscard]] bool is_output_withdrawn(const Config& config, CreatorId creator);
+// For a path that the server no longer has.
+void forget_withdrawal(const Config& config, CreatorId creator);
 
 }  // namespace privacy_relay::gateway

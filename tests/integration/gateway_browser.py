@@ -14,7 +14,7 @@ from coded_clip import (AMPLITUDE, CODE_CHROMA_OFFSET, CODE_LUMA, CYCLE_SECONDS,
 RECORD_PLAYBACK = """
     const [amplitude, chromaOffset] = arguments, video = document.querySelector("video");
     const context = new OffscreenCanvas(32, 18).getContext("2d", {willReadFrequently: true});
-    window.pictures = [], window.sounds = [];
+    window.pictures = [], window.sounds = [], window.firstStream = video.srcObject;
     function recordPicture(now, metadata) {
         context.drawImage(video, 0, 0, 32, 18);
         const chroma = [[0, 0], [31, 0], [0, 17], [31, 17]].flatMap(([x, y]) => {
@@ -116,8 +116,15 @@ class BrowserViewer:
         wait_until(lambda: self.browser.execute_script("return document.querySelector('video').videoWidth"))
         self.browser.execute_script(RECORD_PLAYBACK, AMPLITUDE, CODE_CHROMA_OFFSET)
 
-    def stop(self):
+    def is_connected(self):
+        """The page's player would connect again, with other tracks."""
+        return self.browser.execute_script("return document.querySelector('video').srcObject === firstStream")
+
+    def decode_recording(self, clip):
         """Only the times and the indexes of the pictures are known."""
+        return self.pictures, self.sounds
+
+    def stop(self):
         with self.browser:
             self.pictures = [Picture(seconds, seconds, index, False, True, False)
                              for seconds, index in read_records(self.browser, "pictures")]

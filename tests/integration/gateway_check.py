@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 from cluster import Cluster, wait_until
-from coded_clip import KEY_FRAME_SECONDS, CodedClip, decode_sounds
+from coded_clip import KEY_FRAME_SECONDS, CodedClip
 from gateway_browser import BrowserPhone, BrowserViewer
 from gateway_clients import Phone, Viewer
 from gateway_history import History, Interval, find_interval, judge_history, judge_playback
@@ -40,8 +40,7 @@ class Options:
     creator_count: int = 2
     protocol: str = "rtmps"
     sound_lag_seconds: float = 0  # That of Phone.
-    has_browser_viewer: bool = False
-    has_opus_viewer: bool = False
+    extra_viewers: tuple = ()  # Of "browser", "opus" and "hls".
 
 
 class Check:
@@ -52,7 +51,7 @@ class Check:
         self.random = random.Random(options.seed)
         self.creators = range(FIRST_CREATOR, FIRST_CREATOR + options.creator_count)
         self.histories = {creator: History(clip.frame_rate) for creator in self.creators}
-        self.browser_viewer = self.opus_viewer = None
+        self.extra_viewers = {}  # Of the first creator.
         self.phones, self.viewers, self.violations, self.quarantine_seconds = {}, {}, [], []
         self.is_finished = threading.Event()
         self.start_time = time.monotonic()
@@ -77,14 +76,14 @@ class Check:
                 with self.record_interval("faults", self.creators, name):
                     getattr(self, f"inject_{name}")(creator, seconds)
             time.sleep(idle_seconds + 2)
-            self.violations += [f"the viewer of creator {creator} was disconnected"
-                                for creator, viewer in self.viewers.items() if not viewer.is_connected()]
+            self.violations += [f"the viewer {name} was disconnected"
+                                for name, viewer in (self.viewers | self.extra_viewers).items()
+                                if not viewer.is_connected()]
         finally:
             self.is_finished.set()
             for history in self.histories.values():
                 history.outages.append(Interval("end", time.monotonic()))
-            viewers = filter(None, (*self.viewers.values(), self.browser_viewer, self.opus_viewer))
-            for client in (*viewers, *self.phones.values()):
+            for client in (*self.viewers.values(), *self.extra_viewers.values(), *self.phones.values()):
                 client.stop()
         hls_viewer.join()
         return self.judge_histories()
@@ -98,13 +97,16 @@ class Check:
             self.viewers[creator] = Viewer(self.gateway.format_watch_url(creator),
                                            self.cluster.directory / f"viewer-{creator}.flv")
         wait_until(lambda: all(len(viewer.tags) > 10 for viewer in self.viewers.values()))
-        if self.options.has_browser_viewer:
-            self.browser_viewer = BrowserViewer(self.gateway.format_page_url("viewer"),
-                                                self.cluster.directory / "viewer-profile")
-        if self.options.has_opus_viewer:
-            port, token = self.gateway.config["loopback_port"] + 1, self.cluster.issue_token("subscribe", 42)
-            self.opus_viewer = Viewer(f"rtsp://127.0.0.1:{port}/live/42?token={token}",
-                                      self.cluster.directory / "opus.flv")
+        for name in self.options.extra_viewers:
+            self.extra_viewers[name] = self.start_extra_viewer(name)
+
+    def start_extra_viewer(self, name):
+        if name == "browser":
+            return BrowserViewer(self.gateway.format_page_url("viewer"), self.cluster.directory / "profile")
+        port, token = self.gateway.config["loopback_port"] + 1, self.cluster.issue_token("subscribe", 42)
+        url = (self.gateway.format_watch_url(protocol="hls") if name == "hls"
+               else f"rtsp://127.0.0.1:{port}/live/42?token={token}")
+        return Viewer(url, self.cluster.directory / f"{name}.flv")
 
     def start_phone(self, creator):
         if self.options.protocol == "whip":
@@ -129,18 +131,12 @@ class Check:
             phone, viewer = self.phones[creator], self.viewers[creator]
             history.start_time, history.send_times = phone.start_time, phone.send_times
             history.connection_times = phone.connection_times
-            history.pictures = self.clip.decode_pictures(viewer.path, viewer.tags)
-            history.sounds = decode_sounds(viewer.path, viewer.tags)
+            history.pictures, history.sounds = viewer.decode_recording(self.clip)
             verdict = judge_history(history)
             self.violations += [f"creator {creator}, {violation}" for violation in verdict.violations]
             figures[f"creator {creator}"] = verdict.figures
-        playbacks = {}
-        if viewer := self.browser_viewer:
-            playbacks["browser"] = viewer.pictures, viewer.sounds
-        if viewer := self.opus_viewer:
-            playbacks["opus"] = (self.clip.decode_pictures(viewer.path, viewer.tags),
-                                 decode_sounds(viewer.path, viewer.tags))
-        for name, (pictures, sounds) in playbacks.items():
+        for name, viewer in self.extra_viewers.items():
+            pictures, sounds = viewer.decode_recording(self.clip)
             verdict = judge_playback(
                 dataclasses.replace(self.histories[FIRST_CREATOR], pictures=pictures, sounds=sounds))
             self.violations += [f"{name}, {violation}" for violation in verdict.violations]
@@ -373,9 +369,8 @@ def main():
     parser.add_argument("--creators", type=int, default=2)
     parser.add_argument("--sound-lag-ms", type=float, default=0,
                         help="by which the phones send sound after its picture; it may be negative")
-    parser.add_argument("--browser", action="store_true", help="also watch with WebRTC in Chromium")
-    parser.add_argument("--opus", action="store_true",
-                        help="also watch with WebRTC's track and timing, without a browser's buffers")
+    parser.add_argument("--extra-viewers", nargs="+", choices=["browser", "opus", "hls"], default=(),
+                        help="beside RTMPS; opus has WebRTC's track and timing without a browser's buffers")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="gateway-check-"))
     print(f"directory: {directory}", flush=True)
@@ -390,7 +385,7 @@ def main():
         clip.raw_path.unlink()
         gateway = start_gateway(start_cluster, arguments.fps, arguments.creators, arguments.policy)
         options = Options(arguments.seed, arguments.creators, arguments.protocol,
-                          arguments.sound_lag_ms / 1000, arguments.browser, arguments.opus)
+                          arguments.sound_lag_ms / 1000, arguments.extra_viewers)
         check = Check(gateway, clip, options)
         faults = generate_faults(arguments.faults, arguments.seed, arguments.seconds,
                                  arguments.warm_up_seconds)

@@ -9,7 +9,8 @@ import threading
 import time
 
 from cluster import start_child
-from coded_clip import AUDIO_TAG, CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag, read_tags
+from coded_clip import (AUDIO_TAG, CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag,
+                        decode_sounds, read_tags)
 
 FFMPEG = ["ffmpeg", "-nostdin", "-v", "error", "-probesize", 32, "-analyzeduration", 1]
 # With these, ffmpeg passes FLV between a pipe and RTMP without parsing or delaying it.
@@ -84,7 +85,7 @@ class Phone:
 
 
 class Viewer:
-    """Records an RTMP, RTMPS or RTSP URL to the FLV file `path`. It never connects again.
+    """Records an RTMP, RTMPS, HLS or RTSP URL to the FLV file `path`. It never connects again.
 
     From RTSP it takes the Opus track, and aligns the tracks by the same sender reports that WebRTC has.
     """
@@ -93,10 +94,12 @@ class Viewer:
         self.path = path
         self.tags = []  # With the first two bytes of each body.
         arguments = [*RAW_INPUT, url, *RAW_OUTPUT]
+        probe_options = ["-probesize", 1 << 20, "-analyzeduration", 1_500_000]
         if url.startswith("rtsp"):
-            arguments = ["-probesize", 1 << 20, "-analyzeduration", 1_500_000, "-rtsp_transport", "tcp",
-                         "-i", url, "-map", "0:v", "-map", "0:a:1", "-c:v", "copy", "-c:a", "aac",
-                         "-f", "flv"]
+            arguments = [*probe_options, "-rtsp_transport", "tcp", "-i", url, "-map", "0:v", "-map", "0:a:1",
+                         "-c:v", "copy", "-c:a", "aac", "-f", "flv"]
+        elif url.startswith("https"):
+            arguments = [*probe_options, "-i", url, "-map", "0:v", "-map", "0:a:0", "-c", "copy", "-f", "flv"]
         self.process = start_child([*FFMPEG, *arguments, "-"], stdout=subprocess.PIPE)
         self.thread = threading.Thread(target=self.record_tags, daemon=True)
         self.thread.start()
@@ -107,6 +110,9 @@ class Viewer:
             for tag in read_tags(self.process.stdout):
                 self.tags.append(Tag(tag.type, tag.seconds, tag.body[:2], time.monotonic()))
                 file.write(tag.encode())
+
+    def decode_recording(self, clip):
+        return clip.decode_pictures(self.path, self.tags), decode_sounds(self.path, self.tags)
 
     def is_connected(self):
         return self.thread.is_alive()

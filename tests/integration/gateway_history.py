@@ -167,6 +167,8 @@ def judge_playback(history):
                   for seconds, offset in offsets.items() if abs(offset) > MAX_SOUND_OFFSET_SECONDS]
     delays = [picture.arrival_time - history.send_times[number] for number, picture in pairs]
     return Verdict(violations if offsets else ["coverage: the viewer has no picture with sound"], {
+        "recoveries in s": [round(seconds, 2)
+                            for _, seconds in measure_recoveries(history, identify_pictures(history))],
         "pictures": len(pairs), "delay in ms (p50, p99, max)": compute_percentiles(delays, [50, 99, 100]),
         "sound offset in ms (min, p50, max)": compute_percentiles(list(offsets.values()), [0, 50, 100])})
 

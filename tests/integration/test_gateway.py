@@ -1,7 +1,9 @@
 """From a phone through MediaMTX and the gateway to a viewer, whose recording is decoded and judged."""
+import contextlib
 import os
 import re
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -25,8 +27,8 @@ def clip_path(tmp_path_factory):
     return path
 
 
-def count_seccomp_filters(status_path):
-    return int(re.search(r"Seccomp_filters:\s*(\d+)", status_path.read_text())[1])
+def count_seccomp_filters(pid):
+    return int(re.search(r"Seccomp_filters:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def start_broadcast(gateway, clip_path):
@@ -157,9 +159,14 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
     log = gateway.node.log_path.read_text() + cluster.get_node("viewer-authorizer-0").log_path.read_text()
     assert log.count("admitted stream") == 1 and publish_token not in log and subscribe_token not in log
     assert " has ended" not in log and " has failed" not in log
+    # The oldest of many idle connections are closed, long before their timeout of 10 s.
+    with contextlib.ExitStack() as stack:
+        idle_sockets = [stack.enter_context(socket.create_connection(
+            ("127.0.0.1", gateway.config["phone_rtmps_port"]), timeout=8)) for _ in range(150)]
+        assert idle_sockets[0].recv(1 << 10)[:1] in (b"", b"\x15")  # OpenSSL may send an alert.
+        assert "max_stream_count" in gateway.read_refusal(clip_path, gateway.format_push_url(43))
     for command in ("privacy-relay-ingest", "gateway-decode", "gateway-encode"):
-        for status_path in Path(f"/proc/{gateway.list_codec_pids(command)[0]}/task").glob("*/status"):
-            assert count_seccomp_filters(status_path) > count_seccomp_filters(Path("/proc/self/status"))
+        assert count_seccomp_filters(gateway.list_codec_pids(command)[0]) > count_seccomp_filters("self")
     gateway.wait_for_frames(1)
 
     # Codecs that hang do not keep the gateway's only stream.

@@ -1,5 +1,6 @@
 #include "gateway/media_authorizer.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -57,6 +58,22 @@ TEST_F(MediaAuthorizerTest, QueryAndSrtOnlyNarrowThePolicy) {
   EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"id", "2"}}), has_policy(MaskingPolicy::kCreatorOnly));
   EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"query", query + "&policy=strangers"}}),
               VariantWith<Denial>(_));
+}
+
+TEST_F(MediaAuthorizerTest, ClaimOfTheTokenLimitsThePolicy) {
+  for (const nlohmann::json& claim :
+       {nlohmann::json("strangers"), nlohmann::json("creator_only"), nlohmann::json(7)}) {
+    const nlohmann::json claims = {{"sub", "42"}, {"action", "publish"}, {"exp", 1e12}, {"policy", claim}};
+    query =
+        "token=" + tokens.append_signature(Action::kPublish, token.substr(0, token.find('.') + 1) +
+                                                                 absl::WebSafeBase64Escape(claims.dump()));
+    const bool is_permitted = claim == "strangers";
+    EXPECT_EQ(std::get<PhoneRequest>(authorize_request(MediaSide::kPhones, {{"id", "2"}})).policy,
+              is_permitted ? MaskingPolicy::kStrangers : MaskingPolicy::kCreatorOnly);
+    EXPECT_EQ(std::holds_alternative<PhoneRequest>(
+                  authorize_request(MediaSide::kPhones, {{"query", query + "&policy=strangers"}})),
+              is_permitted);
+  }
 }
 
 TEST_F(MediaAuthorizerTest, SrtStreamIdRevealsNoCredential) {

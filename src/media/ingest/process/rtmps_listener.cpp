@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <thread>
 
 #include "foundation/net/event_loop.h"
@@ -19,8 +20,9 @@ namespace {
 
 // From a connection to its admission, and for a silent phone.
 constexpr std::chrono::seconds kTimeout = 10s;
-// Beyond it the oldest is closed, so that idle connections cannot keep a phone out.
-constexpr std::size_t kMaxAnonymousConnectionCount = 1024;
+// Each has a thread, which counts against the task limit that the gateway's codecs share. Beyond it, the host
+// with the most connections loses its oldest, so that it cannot keep a phone out.
+constexpr std::size_t kMaxAnonymousConnectionCount = 128;
 
 struct Disconnection : std::exception {};
 
@@ -110,39 +112,53 @@ void RtmpsListener::accept_connections() {
   while (true) {
     pollfd request{.fd = socket_.get(), .events = POLLIN};
     poll(&request, 1, 1000);
-    close_anonymous_connections();
-    SocketAddress peer{};
-    socklen_t peer_bytes = sizeof(peer);
-    auto socket =
-        std::make_shared<FileDescriptor>(accept4(socket_.get(), &peer.generic, &peer_bytes, SOCK_CLOEXEC));
-    if (!*socket) {
-      continue;
+    try {
+      accept_connection();
+    } catch (const std::system_error& error) {
+      spdlog::warn("closed an RTMPS connection, for which no thread can be started: {}", error.what());
     }
-    std::shared_ptr<FileDescriptor> token(socket.get(),
-                                          [socket](FileDescriptor* /*same*/) mutable { socket = {}; });
-    anonymous_connections_.push_back({read_boot_clock() + kTimeout, token});
-    const std::lock_guard lock(mutex_);
-    std::thread([context = context_, socket, address = format_socket_address(peer),
-                 token = std::move(token)]() mutable {
-      try {
-        serve_phone(context.get(), *socket, address, token);
-      } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): the gateway logs the stream's end.
-      } catch (const std::exception& error) {
-        spdlog::warn("closed the RTMPS connection of {}: {}", address, error.what());
-      }
-    }).detach();
+    close_anonymous_connections();
   }
+}
+
+void RtmpsListener::accept_connection() {
+  SocketAddress peer{};
+  socklen_t peer_bytes = sizeof(peer);
+  auto socket = std::make_shared<FileDescriptor>(accept4(socket_.get(), &peer.generic, &peer_bytes, SOCK_CLOEXEC));
+  if (!*socket) {
+    return;
+  }
+  const std::string address = format_socket_address(peer);
+  std::shared_ptr<FileDescriptor> token(socket.get(), [socket](FileDescriptor* /*same*/) mutable { socket = {}; });
+  anonymous_connections_.push_back({read_boot_clock() + kTimeout, parse_address(address).host, token});
+  const std::lock_guard lock(mutex_);
+  std::thread([context = context_, socket, address, token = std::move(token)]() mutable {
+    try {
+      serve_phone(context.get(), *socket, address, token);
+    } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): the gateway logs the stream's end.
+    } catch (const std::exception& error) {
+      spdlog::warn("closed the RTMPS connection of {}: {}", address, error.what());
+    }
+  }).detach();
 }
 
 void RtmpsListener::close_anonymous_connections() {
   std::erase_if(anonymous_connections_, [](const auto& connection) { return connection.socket.expired(); });
-  while (!anonymous_connections_.empty() && (anonymous_connections_.size() > kMaxAnonymousConnectionCount ||
-                                             anonymous_connections_.front().deadline < read_boot_clock())) {
-    if (const std::shared_ptr<FileDescriptor> socket = anonymous_connections_.front().socket.lock()) {
+  if (anonymous_connections_.size() > kMaxAnonymousConnectionCount) {
+    std::map<std::string_view, int> counts;
+    for (const AnonymousConnection& connection : anonymous_connections_) {
+      ++counts[connection.host];
+    }
+    const auto count_connections = [&counts](const auto& connection) { return counts[connection.host]; };
+    std::ranges::max_element(anonymous_connections_, {}, count_connections)->deadline = {};
+  }
+  std::erase_if(anonymous_connections_, [now = read_boot_clock()](const AnonymousConnection& connection) {
+    const std::shared_ptr<FileDescriptor> socket = connection.socket.lock();
+    if (socket && connection.deadline < now) {
       shutdown(socket->get(), SHUT_RDWR);
     }
-    anonymous_connections_.pop_front();
-  }
+    return connection.deadline < now;
+  });
 }
 
 }  // namespace privacy_relay::ingest

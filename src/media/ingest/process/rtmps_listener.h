@@ -27,9 +27,11 @@ class RtmpsListener {
  private:
   struct AnonymousConnection {
     TimePoint deadline;
+    std::string host;
     std::weak_ptr<FileDescriptor> socket;  // It expires once the phone is admitted.
   };
 
+  void accept_connection();
   void close_anonymous_connections();
 
   FileDescriptor socket_;

@@ -98,14 +98,20 @@ void SrtListener::accept_connections() const {
     if (socket == SRT_INVALID_SOCK) {
       continue;
     }
-    std::thread([socket, address = format_socket_address(peer)] {
+    const auto run_connection = [socket, address = format_socket_address(peer)] {
       try {
         serve_phone(socket, address);
       } catch (const std::exception& error) {
         spdlog::warn("closed the SRT connection of {}: {}", address, error.what());
       }
       srt_close(socket);
-    }).detach();
+    };
+    try {
+      std::thread(run_connection).detach();
+    } catch (const std::system_error& error) {
+      spdlog::warn("closed an SRT connection, for which no thread can be started: {}", error.what());
+      srt_close(socket);
+    }
   }
 }
 
