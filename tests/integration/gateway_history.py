@@ -16,7 +16,8 @@ MAX_SOUND_OFFSET_SECONDS = 0.045
 SOUND_RESOLUTION_SECONDS = 0.045
 MAX_RECOVERY_SECONDS = 3
 MAX_LOST_FRACTION = 0.001
-PLAYBACK_SETTLING_SECONDS = 11  # RTSP has a sender report every 10 s.
+# RTSP has a sender report every 10 s, and Chromium fits a line through the last 20, which are 1 s apart.
+PLAYBACK_SETTLING_SECONDS = 20
 
 
 @dataclass

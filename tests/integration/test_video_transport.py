@@ -16,6 +16,8 @@ from test_video_damage import (ENCODERS, FRAME_COUNT, KEY_FRAME_INTERVAL, TS_PAC
 from test_video_network import find_free_ports, wait_for_listener
 from video_support import MEDIAMTX, probe_video, run_ffmpeg
 
+RECORD_HEADER_SIZE = 24  # See codec_record.h.
+
 
 class Clip:
     def __init__(self, directory, encoder, **options):
@@ -92,14 +94,19 @@ def test_discarded_padding_between_frames_is_no_loss(tmp_path, encoder):
         assert re.fullmatch(expected, clip.classify_reception(packets))
 
 
-def test_discarded_probe_is_no_loss_unless_the_timestamps_leave_room_for_one(tmp_path):
+def test_gateway_takes_a_discarded_probe_for_no_loss_unless_the_timestamps_leave_room_for_one(tmp_path):
     """Chromium probes the bandwidth with about 18 packets of padding every 5 s."""
     clip = Clip(tmp_path, "h264")
     for pause_frame_count, expected in (0, "i{60}"), (16, "i{8}o{4}i{48}"):
         packets = [packet._replace(sequence_number=packet.sequence_number + 18,
                                    timestamp=packet.timestamp + 3000 * pause_frame_count)
                    if packet.frame_index >= 8 else packet for packet in clip.packets]
-        assert re.fullmatch(expected, clip.classify_reception(packets, is_restriction_allowed=True))
+        with Camera(packets) as camera:
+            records = run_codec("gateway-decode", camera.url, "", 720, 1000)
+        record_size = len(records) // FRAME_COUNT
+        pictures = parse_pictures(b"".join(records[position + RECORD_HEADER_SIZE:position + record_size]
+                                           for position in range(0, len(records), record_size)))
+        assert re.fullmatch(expected, classify_pictures(pictures, clip.intact_pictures))
 
 
 @pytest.mark.parametrize("encoder", ["h264", "h265"])

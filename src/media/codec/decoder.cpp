@@ -53,7 +53,7 @@ class PictureDecoder {
         on_picture_(on_picture),
         duration_(get_frame_duration(rate)),
         timeline_(duration_, get_frame_duration(options.max_frames_per_second)),
-        decoder_(demuxer.get_stream(), first_packet, demuxer.is_recording()),
+        decoder_(demuxer.get_stream(), first_packet, demuxer.is_recording(), options.has_capture_times),
         converter_(options.max_height) {}
 
   // An empty packet flushes the decoder.

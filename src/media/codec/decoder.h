@@ -18,6 +18,8 @@ struct DecoderOptions {
   std::string ca_path;  // That of Endpoint.
   // Sets PictureHeader::is_creator_only, for an input that may have lost data before its sender numbered it.
   bool is_creator_only = false;
+  // No server has rewritten the timestamps, so lost frames always leave a gap in them.
+  bool has_capture_times = false;
   // If set, it is called before the first picture.
   std::function<void(InputPacing)> on_start;
   // If set, it receives the packets of the first audio stream that follow the first picture. `timestamp` is

@@ -31,8 +31,12 @@ CodecContext create_decoder(const AVStream& stream) {
 
 }  // namespace
 
-VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool is_recording)
-    : decoder_(create_decoder(stream)), orientation_(stream, first_packet), is_recording_(is_recording) {
+VideoDecoder::VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool is_recording,
+                           bool has_capture_times)
+    : decoder_(create_decoder(stream)),
+      orientation_(stream, first_packet),
+      is_recording_(is_recording),
+      has_capture_times_(has_capture_times) {
   if (has_nal_units(decoder_->codec_id)) {
     const std::size_t prefix_bytes =
         get_length_prefix_bytes(decoder_->codec_id, ByteView(decoder_->extradata, decoder_->extradata_size));
@@ -175,7 +179,8 @@ void VideoDecoder::prepare_packet(AVPacket& packet) {
   // A probe of the bandwidth has more packets than the bitstream can vouch for, but it takes no time.
   const int visible_count = headers.max_visible_loss_count;
   const bool has_time_for_hidden_loss = packet_times_.add_frame(packet.pts, false, visible_count) ||
-                                        packet_index_ <= kMinTimedPacketCount || decoder_->has_b_frames > 0;
+                                        !has_capture_times_ || packet_index_ <= kMinTimedPacketCount ||
+                                        decoder_->has_b_frames > 0;
   const bool is_gap_checked = loss_count > 0 && (loss_count <= visible_count || headers.is_self_contained ||
                                                  (visible_count > 0 && !has_time_for_hidden_loss));
   const ZeroRun zero_run = is_recording_ ? find_zero_run(units) : ZeroRun::kNone;

@@ -25,8 +25,9 @@ class VideoDecoder {
 
   // With `is_recording`, H.265 and H.264 of one slice use several threads, which delays each frame by a
   // few packets, and slices are searched for zeroed bytes. Throws std::runtime_error if libav cannot decode
-  // the codec.
-  VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool is_recording);
+  // the codec. `has_capture_times` is that of DecoderOptions.
+  VideoDecoder(const AVStream& stream, const AVPacket& first_packet, bool is_recording,
+               bool has_capture_times);
 
   // `packet` has the flags of Demuxer::read_packet(). An empty one flushes the decoder.
   void decode_packet(AVPacket& packet, const FrameHandler& on_frame);
@@ -59,6 +60,7 @@ class VideoDecoder {
   TimestampGapChecker timestamp_gaps_;
   TimestampGapChecker packet_times_;  // For gaps in the sequence numbers.
   bool is_recording_;
+  bool has_capture_times_;
   std::size_t length_prefix_bytes_ = 0;
   std::int64_t packet_index_ = 0;
   std::deque<PendingPacket> pending_packets_;

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <thread>
 
@@ -124,12 +125,14 @@ void RtmpsListener::accept_connections() {
 void RtmpsListener::accept_connection() {
   SocketAddress peer{};
   socklen_t peer_bytes = sizeof(peer);
-  auto socket = std::make_shared<FileDescriptor>(accept4(socket_.get(), &peer.generic, &peer_bytes, SOCK_CLOEXEC));
+  auto socket =
+      std::make_shared<FileDescriptor>(accept4(socket_.get(), &peer.generic, &peer_bytes, SOCK_CLOEXEC));
   if (!*socket) {
     return;
   }
   const std::string address = format_socket_address(peer);
-  std::shared_ptr<FileDescriptor> token(socket.get(), [socket](FileDescriptor* /*same*/) mutable { socket = {}; });
+  std::shared_ptr<FileDescriptor> token(socket.get(),
+                                        [socket](FileDescriptor* /*same*/) mutable { socket = {}; });
   anonymous_connections_.push_back({read_boot_clock() + kTimeout, parse_address(address).host, token});
   const std::lock_guard lock(mutex_);
   std::thread([context = context_, socket, address, token = std::move(token)]() mutable {
