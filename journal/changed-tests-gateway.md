@@ -20,3 +20,15 @@ waits for 12 of either outcome, and asserts what it did. `tests/unit/dispatch/ve
 `test_video_pilot_of_the_manual_shows_only_the_creator` are unchanged, and `test_mediamtx.py` still tests the examples.
 
 The fault `skip_face` kept the larger of a worker's two candidates. Without candidates it keeps the largest of several faces, and none of one, as before.
+
+## With the ingest process
+
+See [gateway-ingest.md](gateway-ingest.md).
+
+| Test | Change | Reason or replacement |
+| --- | --- | --- |
+| The regression case `gateway_reads_replaced_phone` | Deleted | Its SRT and RTMPS phones no longer pass MediaMTX, so it could not reach the race. `test_decoder_that_may_read_another_whip_phone_shows_nothing` forces it for WHIP, has a control, and fails without the confirmation. |
+| `test_clients_without_permission_or_capacity_are_refused` | It no longer counts "is publishing" in the phones' server's log. Viewers' refusals are in the authorizer's log. | RTMPS does not reach that server. It asserts that each phone prints the cause before it has written a frame, and that one stream was admitted and none ended. |
+| `test_viewers_outlast_failures_of_codecs_and_of_the_gateway` | The phone is disconnected by the gateway's death, not by its next process. It sets `drain_seconds = 0` and `core_count`, and finds a decoder by its creator. | Stricter: an HLS viewer also joins while the gateway is down. `test_full_gateway_drains_to_a_second_one` has the drain. |
+| `test_sound_is_in_sync_and_stops_with_the_masks`, `test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase` | The URL has the derived stream ID and passphrase | `srt_passphrase` is deleted. The assertions are unchanged. |
+| `media_authorizer_test.cpp` | It calls the two functions that replace the class, with real tokens | Every case remains, and some have more assertions |

@@ -53,12 +53,5 @@ cannot put Opus in it. HLS uses fragmented MP4. MPEG-TS segments were meant to l
 - The fault `skip_face` parsed the payload as a raw picture, and would have crashed a worker on JPEG.
 - A static libturbojpeg fails Debian's policy check.
 
-## Left to do
-
-1. Capacity. A relay's loop still admits 200 pictures a second, which is a limit of its own recognition and does not apply to thumbnails. Sixteen streams have not been run.
-2. The picture: soft covers in the scene's colors, and the creator with hair and shoulders. It is still that of 02fe6bb.
-3. The exposure figures of `docs/video-accuracy.md` through JPEG and the gateway's search window, and crossings with the reuse of embeddings.
-4. A reconnection over RTMP takes 2 s plus up to one key frame interval. Sound has not been measured over ten minutes, after a reconnection, or over WebRTC.
-5. A gateway admits by a count of streams, not by measured load, and its drain ends streams at once. The controllers and the status page do not know gateways.
-6. The codec processes run as the gateway's user, which can read its keys. They need a sandbox. SRT has one passphrase for all phones.
-7. `examples/mediamtx` still serves `publish` and `subscribe`.
+[gateway-ingest.md](gateway-ingest.md) has what later replaced MediaMTX for RTMPS and SRT, and [gateway-check.md](gateway-check.md) the check at the viewer,
+the later work on sound, and what is left to do.
