@@ -1,0 +1,79 @@
+# The check at the viewer
+
+## Problem
+
+The gateway's tests had one fault each, at 5 frames/s, and could not tell which frame a viewer had received. Nothing had measured order, delay, a recovery, or sound for longer than 15 s.
+
+## Method
+
+`tests/integration/gateway_check.py` uses nothing that the gateway reports to judge a frame.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which frame is this? | Its timestamp; a fine pattern; the coarse colors | The signs of U and V in the four corners, which survive `creator_only`. Timestamps would have trusted the gateway. |
+| Which sound is this? | A beep each second; a chirp | A chirp. Every 21 ms gives the time to 3 ms, so each picture has an offset, and sound after a `force-black` is known by its content. |
+| Would a wrong mask show? | Moving faces; a swap | The creator and a stranger swap positions every 4 s |
+| When was it sent and received? | ffmpeg's own pacing; Python, with ffmpeg as a raw pipe | The latter |
+
+Faults come one at a time, except that `force-black` is acknowledged during each pause and partition of the gateway or a codec. The test suite runs six faults for about a minute, and leaves out the limits that depend on the host's speed.
+
+## Planted faults
+
+| Mutation | Caught by |
+| --- | --- |
+| Each picture gets its predecessor's mask | The check: one exposed stranger at each of 3 swaps. `test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie` passes with it. |
+| A frame without a mask reuses the last one | The check: 255 pictures and sounds after a `force-black` |
+| Black frames keep their sound | The check: 174 sounds |
+| The encoder ignores the expiry | `test_viewers_outlast_failures_of_codecs_and_of_the_gateway` |
+| A WHIP decoder's input is always confirmed | `test_decoder_that_may_read_another_whip_phone_shows_nothing` |
+| SRT sets no passphrase | Two tests |
+| 15 single changes in `MaskGate`, the authorizers and the SRT credential | 12 by unit tests. Accepting a second answer, and a mask that expires in the gate, got new tests, which were not run against those mutations. Storing a late mask has no effect, because two later checks discard it. |
+
+## What it found
+
+All runs shared a host with a load average of 100 to 140, on 2 to 5 cores of their own.
+
+| Finding | Before | After |
+| --- | --- | --- |
+| The picture after an RTMPS reconnection ([gateway-ingest.md](gateway-ingest.md)) | 4.2 s | 0.55 to 1.3 s. Three of about 40 took 1.6, 2.7 and 3.4 s, on saturated cores. |
+| HLS during the gateway's restart | 401 | No refusal. ffmpeg and Chromium stay connected, and have a picture after 1.4 to 2.3 s and 0.8 to 1.1 s. |
+| Sound of a WHIP phone | 231 to 304 ms early | -17 to 31 ms |
+| A WHIP phone's creator | Hidden in 93 of 574 frames | 0 of 578 |
+
+No run had a leak, a repeated frame, or a picture or sound after a `force-black`. Quarantines took 0.08 to 0.36 s.
+
+With one stream of 15 frames/s on 4 cores, 110 s of killed, paused and cut-off relays and lying workers cost no frame and hid nobody. With two streams on 3 cores, or two of 30 frames/s on 5, 8% to 14% of the
+required frames were black or hid the creator, also without a fault but most often while a relay restarted. Those cores were saturated, and the cluster had admitted both streams. One black frame hides the creator for 10 more.
+
+### WHIP
+
+MediaMTX aligns tracks by arrival, and Chromium's first video is late. With `useAbsoluteTimestamp` it passes on the sender's reports, and `RtpDemuxer` shifts the sound by them.
+
+Chromium probes the bandwidth every 5 s with 17 or 18 packets of padding. MediaMTX discards them, and H.264's frame numbers can vouch for a gap of at most 15, so the picture was obscured until the next key frame.
+A gap between frames now also counts as harmless if the timestamps leave no room for a hidden loss. Only a gateway does that: a test of `publish` has a server that closes the gap in the timestamps.
+
+### Sound over WebRTC
+
+MediaMTX tells a WebRTC viewer that the earliest arrivals of the two tracks are simultaneous, and `alwaysAvailable` excludes `useAbsoluteTimestamp`. So the tracks must leave the gateway in step.
+
+| Step | Offset that the sender reports give, in ms |
+| --- | --- |
+| Before | Not measured. By the source it is the phone's own lead or lag. |
+| `TrackInterleaver` in the decoder; 27 in place of 110 ms of initial silence for Opus | Medians of 13 to 27 for a phone's lag of -120, 0 and 150, but -113 to 86 after a start |
+| Sound waits for its own picture in the input stage, and no longer overtakes a backlog | 10 to 17 for a lag of -120, and 28 to 30 for 150 |
+
+The interleaver first measured the lag when sound arrived, which is too low by up to a frame. It measures it when a picture arrives, and takes the minimum of 2 s, so that batched sound delays no picture.
+
+What Chromium plays varies more than that. It corrects nothing below 30 ms, and it seems to need about 20 s after a reconnection, in which the offset reached -396 and 276 ms.
+After that, 4 medians of 2 s were outside 45 ms in a run of 160 s, at -64 to 55 ms. In a run of 11 minutes before the last step, with stalls of the host, the median was -12 ms and 101 of about 310 were outside.
+An RTMPS viewer had -16 to 23 ms throughout that run, which ended with stalls and reconnections.
+
+## Left to do
+
+1. The run of 30 minutes, on dedicated cores: `tests/integration/gateway_check.py --seconds 1800 --fps 30 --height 720`. Ten minutes with `--extra-viewers opus browser` belong there too.
+2. Chromium's offset after a reconnection. MediaMTX numbers Opus packets without gaps, so each gap between two streams is a step in the sender reports.
+3. SRT: a refusal by the cluster comes after the handshake, and `strangers` needs the sequence numbers in the decoder.
+4. Fill a gateway, and check the limit of 75% against blanks.
+5. Viewers must use their phone's host, so the loss of that host disconnects them. The controllers and the status page do not know gateways.
+6. Real phones, OBS, lossy links, and the units under systemd.
+7. `examples/mediamtx` still serves `publish` and `subscribe`.
