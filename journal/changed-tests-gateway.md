@@ -32,3 +32,4 @@ See [gateway-ingest.md](gateway-ingest.md).
 | `test_viewers_outlast_failures_of_codecs_and_of_the_gateway` | The phone is disconnected by the gateway's death, not by its next process. It sets `drain_seconds = 0` and `core_count`, and finds a decoder by its creator. | Stricter: an HLS viewer also joins while the gateway is down. `test_full_gateway_drains_to_a_second_one` has the drain. |
 | `test_sound_is_in_sync_and_stops_with_the_masks`, `test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase` | The URL has the derived stream ID and passphrase | `srt_passphrase` is deleted. The assertions are unchanged. |
 | `media_authorizer_test.cpp` | It calls the two functions that replace the class, with real tokens | Every case remains, and some have more assertions |
+| `assert_viewer_gets_creator_and_sound` | It also waits until the recording has the creator | A count of verified frames does not imply that. The assertions are unchanged. |

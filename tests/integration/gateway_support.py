@@ -3,6 +3,7 @@ import copy
 import hashlib
 import re
 import subprocess
+import time
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
@@ -151,6 +152,14 @@ class Viewer:
         """Return the number of pictures received so far."""
         return sum(packet["codec_type"] == "video" for packet in probe_video(self.path)["packets"])
 
+    def wait_for_creator(self, picture_count):
+        """A count of verified frames does not imply it, because a black frame hides the next 10."""
+        def count_pictures():
+            time.sleep(1)  # Decoding the recording again competes with the cluster.
+            return sum(picture.shows_creator for picture in read_pictures(self.path))
+        # The last picture may be incomplete.
+        wait_until(lambda: count_pictures() > picture_count, 60, f"{picture_count} pictures of the creator")
+
     def stop(self):
         assert self.process.poll() is None, "the viewer was disconnected"
         self.process.terminate()
@@ -186,7 +195,7 @@ def read_pictures(path):
     times = [float(packet["pts_time"]) for packet in probe_video(path)["packets"]
              if packet["codec_type"] == "video"]
     pictures = []
-    for time, output in zip(times, exposure.read_luma_frames(path)):
+    for pts_seconds, output in zip(times, exposure.read_luma_frames(path)):
         shows_creator = shows_stranger = False
         for seconds, source in sources.items():
             for index, actor in enumerate(ACTORS):
@@ -198,7 +207,7 @@ def read_pictures(path):
         shows_scene = (expected * actual).sum() > 0.7 * (expected * expected).sum()
         is_black = output.getextrema()[1] <= exposure.MAX_BLACK_LUMA
         pictures.append(
-            Picture(time, numpy.mean(output), is_black, shows_creator, shows_stranger, shows_scene))
+            Picture(pts_seconds, numpy.mean(output), is_black, shows_creator, shows_stranger, shows_scene))
     return pictures
 
 

@@ -41,6 +41,7 @@ def assert_viewer_gets_creator_and_sound(gateway, protocol):
     gateway.wait_for_frames(FRAME_RATE)
     viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(protocol=protocol))
     gateway.wait_for_frames(2 * FRAME_RATE)
+    viewer.wait_for_creator(FRAME_RATE)
     viewer.stop()
     pictures = read_pictures(viewer.path)
     assert not any(picture.shows_stranger for picture in pictures)
@@ -68,7 +69,7 @@ def test_rtmps_with_h265_reaches_a_public_rtmp_viewer_from_its_first_key_frame(s
         gateway.wait_for_log("is live")
         assert len(phone.send_times) < len(tags), "the picture has waited for the second key frame"
         viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(token="", protocol="rtmp"))
-        gateway.wait_for_frames(3 * FRAME_RATE)
+        viewer.wait_for_creator(FRAME_RATE)
         viewer.stop()
     finally:
         phone.stop()
