@@ -97,9 +97,22 @@ class Gateway:
         return process
 
     def start_phone(self, clip_path, url=None, container="flv", **options):
+        """Without `url`, it returns once creator 42 is admitted."""
+        if not url:
+            return self.admit_phone(lambda: self.start_phone(clip_path, self.format_push_url()))
         return self.start_ffmpeg("-v", "error" if options else "fatal", "-re", "-stream_loop", -1, "-i",
-                                 clip_path, "-c", "copy", "-f", container, url or self.format_push_url(),
-                                 **options)
+                                 clip_path, "-c", "copy", "-f", container, url, **options)
+
+    def admit_phone(self, start_phone):
+        """Return the first admitted phone of `start_phone`. A busy host lowers the capacity of the pool."""
+        def count_lines():
+            return [self.node.log_path.read_text().count(text) for text in ("admitted stream", "NO_CAPACITY")]
+
+        def try_phone():
+            previous_counts, phone = count_lines(), start_phone()
+            wait_until(lambda: count_lines() != previous_counts, 30, "the decision on a phone")
+            return phone if count_lines()[0] > previous_counts[0] else None
+        return wait_until(try_phone, 90, "the admission of a phone")
 
     def read_refusal(self, clip_path, url, container="flv"):
         """Return what ffmpeg prints when it cannot open `url`."""

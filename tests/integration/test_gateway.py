@@ -133,6 +133,7 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
     gateway.start_phone(clip_path)
     gateway.wait_for_frames(1)
     publish_token, subscribe_token = (cluster.issue_token(action, 42) for action in ("publish", "subscribe"))
+    refusal_count = gateway.node.get_metric("gateway_refused_phones_total")
     for cause, url in {"max_stream_count = 1 streams": gateway.format_push_url(43),
                        "not valid for creator 44": gateway.format_push_url(44, publish_token),
                        "key for the action publish": gateway.format_push_url(42, subscribe_token),
@@ -142,7 +143,7 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
     for url in (gateway.format_srt_url(43), gateway.format_srt_url(passphrase=""),
                 gateway.format_srt_url(passphrase="another-passphrase")):
         gateway.read_refusal(clip_path, url, "mpegts")
-    assert gateway.node.get_metric("gateway_refused_phones_total") == 2
+    assert gateway.node.get_metric("gateway_refused_phones_total") == refusal_count + 2
     assert gateway.node.send_request("GET", "/v1/admission").status == 503
 
     phones_url, viewers_url = (f"rtsp://127.0.0.1:{gateway.config['loopback_port'] + offset}/live/42?token="
@@ -244,8 +245,8 @@ def test_earlier_segments_are_withheld_after_a_force_black_and_a_termination(sta
     gateway = Gateway(start_cluster)
     # Without -re the phone sends as fast as it can.
     start_time = time.monotonic()
-    phone = gateway.start_ffmpeg("-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv",
-                                 gateway.format_push_url())
+    phone = gateway.admit_phone(lambda: gateway.start_ffmpeg(
+        "-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv", gateway.format_push_url()))
     gateway.wait_for_frames(1)
     assert gateway.request_playlist().status == 200
     viewer = gateway.start_viewer("viewer.ts")
