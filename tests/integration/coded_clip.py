@@ -76,6 +76,8 @@ class Sound:
 
 
 class CodedClip:
+    key_frame_seconds = KEY_FRAME_SECONDS
+
     def __init__(self, directory, frame_rate, height=360):
         self.frame_rate, self.height = frame_rate, height
         self.frame_count = CYCLE_SECONDS * frame_rate

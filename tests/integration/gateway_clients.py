@@ -9,8 +9,7 @@ import threading
 import time
 
 from cluster import start_child
-from coded_clip import (AUDIO_TAG, CYCLE_SECONDS, FLV_HEADER, KEY_FRAME_SECONDS, VIDEO_TAG, Tag,
-                        decode_sounds, read_tags)
+from coded_clip import AUDIO_TAG, CYCLE_SECONDS, FLV_HEADER, VIDEO_TAG, Tag, decode_sounds, read_tags
 
 FFMPEG = ["ffmpeg", "-nostdin", "-v", "error", "-probesize", 32, "-analyzeduration", 1]
 # With these, ffmpeg passes FLV between a pipe and RTMP without parsing or delaying it.
@@ -50,8 +49,8 @@ class Phone:
                       "-pes_payload_size", 0, "-f", "mpegts"] if self.url.startswith("srt")
                      else [*RAW_INPUT, "-", *RAW_OUTPUT])
         while not self.is_stopped:
-            start_seconds = KEY_FRAME_SECONDS * math.ceil(
-                (time.monotonic() - self.start_time - 0.1) / KEY_FRAME_SECONDS)
+            period = self.clip.key_frame_seconds
+            start_seconds = period * math.ceil((time.monotonic() - self.start_time - 0.1) / period)
             time.sleep(max(0, self.start_time + start_seconds - time.monotonic()))
             with self.log_path.open("a") as log, contextlib.suppress(BrokenPipeError), start_child(
                     [*FFMPEG, *arguments, self.url], stdin=subprocess.PIPE, stderr=log) as self.process:

@@ -106,7 +106,8 @@ class Gateway:
     def admit_phone(self, start_phone):
         """Return the first admitted phone of `start_phone`. A busy host lowers the capacity of the pool."""
         def count_lines():
-            return [self.node.log_path.read_text().count(text) for text in ("admitted stream", "NO_CAPACITY")]
+            log = self.node.log_path.read_text()
+            return log.count("admitted stream"), log.count("NO_CAPACITY") + log.count("still measuring")
 
         def try_phone():
             previous_counts, phone = count_lines(), start_phone()

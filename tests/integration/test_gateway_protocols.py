@@ -63,11 +63,12 @@ def test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase(s
 def test_rtmps_with_h265_reaches_a_public_rtmp_viewer_from_its_first_key_frame(start_cluster, tmp_path):
     header_tag, *tags = encode_h265_tags(tmp_path, CYCLE_SECONDS)
     gateway = start_gateway(start_cluster, "public_streams = true\nviewer_rtmp_port = 1")
-    clip = types.SimpleNamespace(frame_rate=FRAME_RATE, header_tags=[header_tag], tags=tags)
+    clip = types.SimpleNamespace(frame_rate=FRAME_RATE, key_frame_seconds=CYCLE_SECONDS,
+                                 header_tags=[header_tag], tags=tags)
     phone = Phone(clip, gateway.format_push_url(), time.monotonic(), tmp_path / "phone.log")
     try:
-        gateway.wait_for_log("is live")
-        assert len(phone.send_times) < len(tags), "the picture has waited for the second key frame"
+        wait_until(lambda: "is live" in gateway.node.log_path.read_text(), 120, "an admission")
+        assert time.monotonic() < phone.connection_times[-1] + CYCLE_SECONDS, "it awaited another key frame"
         viewer = gateway.start_viewer("viewer.ts", gateway.format_watch_url(token="", protocol="rtmp"))
         viewer.wait_for_creator(FRAME_RATE)
         viewer.stop()
