@@ -37,7 +37,7 @@ Median µs per frame with 200 streams and 45 workers:
 
 | | Relay, own connections | Shared | Client, own connections | Shared |
 | --- | --- | --- | --- | --- |
-| Emerald Rapids, busy | 48 | 43 | 57 | 47 |
+| Emerald Rapids, busy | 48 | 43 | 57 | 48 |
 | Zen 3, idle | 83 | 73 | 95 | 85 |
 
 The first version lost the prefetching of a stream's objects, which was recorded for each connection. Recording it for each substream saved 1.5 ± 0.6 µs.

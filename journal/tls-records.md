@@ -138,5 +138,5 @@ In two further runs with 3.0.19 all four process IDs had the same parity, so the
 comes near 15%, and the layer moved to `bench/`.** Users of Debian 12 pay for that: OpenSSL 3.0 has no VAES code, and
 libcrypto was 28% of a relay's samples with it and whole-frame results.
 
-Not built: an OpenSSL provider that gives libssl the AES-GCM of libIPSec_MB. It would recover most of that on Debian 12, but
+[Built later](cipher-provider.md): an OpenSSL provider that gives libssl the AES-GCM of libIPSec_MB. It would recover most of that on Debian 12, but
 it again puts our own cryptographic glue in front of clients, to imitate what a newer OpenSSL does.
