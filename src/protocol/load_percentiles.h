@@ -47,14 +47,14 @@ class LoadPercentiles {
   // Keeps the oldest streams that fit in `share` of the load, and at least one. Streams beyond `previous`
   // need room for a margin too, so that one that barely fits does not flicker.
   [[nodiscard]] Cutoff find_cutoff(double share, const Cutoff& previous) const {
-    constexpr double kMaxMargin = 0.1;
     const Cutoff cutoff = find_cutoff(share);
     if (share >= 1 || stream_ids_.empty() || cutoff.kept_share <= previous.kept_share) {
       return cutoff;
     }
-    // The margin is the load of the newest stream that fits, beyond the resolution of the percentiles.
-    const double lower_share = cutoff.kept_share - 1 / static_cast<double>(stream_ids_.size());
-    const double margin = std::clamp(lower_share - find_cutoff(lower_share).kept_share, 0.0, kMaxMargin);
+    // The margin is half the load of the newest stream that fits, plus the resolution of the percentiles.
+    const double resolution = 1 / static_cast<double>(stream_ids_.size());
+    const double margin =
+        (cutoff.kept_share - find_cutoff(cutoff.kept_share - resolution).kept_share) / 2 + resolution;
     return find_cutoff(std::max(share - margin, previous.kept_share));
   }
 

@@ -11,8 +11,6 @@ namespace privacy_relay {
 inline constexpr std::size_t kAffinitySetSize = 6;
 // The mean time between the canaries of one relay to a healthy worker of its subset.
 inline constexpr Duration kHealthyCanaryPeriod = 600ms;
-// Relays whose kept shares of the load differ by less than this see the same shortage.
-inline constexpr double kShareTolerance = 0.06;
 // A worker sends a heartbeat at least this often.
 inline constexpr Duration kWorkerHeartbeatPeriod = 20s;
 

@@ -68,7 +68,7 @@ def get_usable_fraction(service_ms):
     """docs/admission.md: the factor of the admission limit for slow workers, without a network delay."""
     three_deviations_ms = 3 * SERVICE_TAIL_MS / statistics.NormalDist().inv_cdf(0.99)
     slack_ms = 140 - service_ms - min(three_deviations_ms, service_ms)
-    return min(max(1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1), 0.26) / 0.96, 1)
+    return min(max(1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1), 0.26) / 0.966, 1)
 
 
 def read_admission_utilization():

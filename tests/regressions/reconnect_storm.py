@@ -48,8 +48,8 @@ RAMP_SECONDS, FRAME_RATE, STORM_SECONDS = (
     get_option("frame_rate", 30.0),
     get_option("seconds", 35),
 )
-# 96 slots of 10.15 ms, the admission limit of 86.4%, and an error of 5%.
-MAX_ADMITTED_RATE = 96 / 0.01015 * 0.864 * 1.05
+# 96 slots of 10.15 ms, the admission limit of 87%, and an error of 4.3%.
+MAX_ADMITTED_RATE = 96 / 0.01015 * 0.87 * 1.043
 CORES = sorted(os.sched_getaffinity(0))
 
 

@@ -15,6 +15,7 @@ namespace {
 using bench::EventAction;
 
 constexpr std::size_t kStreamsPerShard = 2000;
+constexpr std::size_t kStreamsPerLoadThread = 200;  // As in `bench` at 30 frames/s.
 constexpr Duration kLoadFinishTimeout = 60s;
 constexpr Duration kStoreElectionTime = 1500ms;
 constexpr int kStoreMajority = bench::kStoreCount / 2 + 1;
@@ -68,6 +69,7 @@ bench::PartialReport ScenarioRun::run_scenario() {
   probe_ = std::make_unique<ClusterProbe>(network_, cluster_, scenario_, report_);
   start_load();
   schedule_events();
+  schedule_stalls();
   const PeriodicTimer progress_timer(cluster_.get_driver(), 5s,
                                      [this] { spdlog::info(cluster_.format_state()); });
   network_.run_for(scenario_.duration);
@@ -88,9 +90,10 @@ bench::PartialReport ScenarioRun::run_scenario() {
 
 void ScenarioRun::start_load() {
   const auto get_token = [](CreatorId /*creator*/) { return "token"; };
+  const std::size_t shard_size = options_.core_stalls.share > 0 ? kStreamsPerLoadThread : kStreamsPerShard;
   const auto shard_count = scenario_.has_colocated_clients
                                ? scenario_.relay_count
-                               : static_cast<std::uint32_t>(plan_.streams.size() / kStreamsPerShard + 1);
+                               : static_cast<std::uint32_t>(plan_.streams.size() / shard_size + 1);
   for (std::uint32_t index = 0; index < shard_count; ++index) {
     Runtime& runtime =
         *load_hosts_.emplace_back(&cluster_.add_host(fmt::format("load-{}", index), Role::kClient));
@@ -136,6 +139,17 @@ void ScenarioRun::schedule_events() {
       }
     });
   }
+}
+
+void ScenarioRun::schedule_stalls() {
+  std::vector<SimulatedRuntime*> hosts = load_hosts_;
+  for (const NodeKind kind : kSimulatedNodeKinds) {
+    for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
+      hosts.push_back(node.runtime);
+    }
+  }
+  schedule_core_stalls(options_.core_stalls, hosts, scenario_.warmup, scenario_.duration, scenario_.seed,
+                       cluster_.get_driver());
 }
 
 void ScenarioRun::schedule_periodic_pauses(std::size_t event_index, std::uint32_t node_index) {

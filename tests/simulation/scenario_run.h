@@ -8,6 +8,7 @@
 #include "app/bench/event_selector.h"
 #include "app/bench/load.h"
 #include "simulation/cluster_probe.h"
+#include "simulation/core_stalls.h"
 #include "simulation/simulated_face_client.h"
 
 namespace privacy_relay::simulation {
@@ -19,6 +20,7 @@ struct ScenarioOptions {
   double cpu_slowdown = 1;                     // Multiplies every CPU cost.
   // Each node loses a random fraction of its busy time in stalls, up to this.
   double max_stolen_fraction = 0;
+  CoreStalls core_stalls;  // They stop nodes and clients after the warm-up, and end a pause event early.
 };
 
 class ScenarioRun {
@@ -38,6 +40,7 @@ class ScenarioRun {
   void degrade_hosts();
   void start_load();
   void schedule_events();
+  void schedule_stalls();
   void schedule_periodic_pauses(std::size_t event_index, std::uint32_t node_index);
   [[nodiscard]] std::vector<double> count_relay_streams() const;
   [[nodiscard]] std::vector<double> get_selection_scores(const bench::Event& event) const;

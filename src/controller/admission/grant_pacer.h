@@ -15,8 +15,8 @@ class GrantPacer {
  public:
   // Rates are in frames per second.
   struct Pool {
-    double capacity = 0;  // Above 0.
-    double admitted_load = 0;
+    double capacity = 0;               // Above 0.
+    double admitted_load = 0;          // Below the capacity.
     double face_loads_per_second = 0;  // If every slot did nothing else. May be infinite.
   };
 
@@ -26,10 +26,11 @@ class GrantPacer {
   // Returns false if the stream may start now.
   [[nodiscard]] bool defer_stream(TimePoint now, StreamId stream, double frames_per_second,
                                   const Pool& pool) {
-    const TimePoint start_time = std::max(next_start_time_, now - kBurstDuration);
-    const double load_share = std::max(kSpareShare * (1 - pool.admitted_load / pool.capacity), kMinLoadShare);
+    // Running streams can wait for the loads of half a deadline.
+    const TimePoint start_time = std::max(next_start_time_, now - kFrameDeadline / 2);
+    const double load_share = kSpareShare * (1 - pool.admitted_load / pool.capacity);
     next_start_time_ =
-        start_time + from_seconds(std::max(frames_per_second / pool.capacity * kSecondsPerPool,
+        start_time + from_seconds(std::max(frames_per_second / pool.capacity * to_seconds(kMaxDelay),
                                            kAffinitySetSize / (load_share * pool.face_loads_per_second)));
     if (start_time <= now && grants_.empty()) {
       return false;
@@ -51,15 +52,12 @@ class GrantPacer {
 
   [[nodiscard]] double get_deferred_frames_per_second() const { return deferred_frames_per_second_; }
 
+  // Streams equal to the pool's whole capacity start over at least this time.
   static constexpr Duration kMaxDelay = 2s;
 
  private:
-  // Streams equal to the pool's whole capacity start over at least this many seconds.
-  static constexpr double kSecondsPerPool = 2;
-  // Their face loads take at most this share of the spare capacity.
+  // Face loads take at most this share of the spare capacity.
   static constexpr double kSpareShare = 0.5;
-  static constexpr double kMinLoadShare = 0.1;
-  static constexpr Duration kBurstDuration = 100ms;
 
   struct Grant {
     TimePoint start_time;

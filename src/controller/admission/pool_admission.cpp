@@ -41,23 +41,30 @@ bool PoolAdmission::update_percentiles() {
 
 bool PoolAdmission::update_median_share() {
   std::vector<double> shares;
-  for (const auto& [address, relay] : health_.get_membership().relays) {
-    if (relay.is_live && relay.load.pool_share() > 0) {
-      shares.push_back(relay.load.pool_share());
+  double shed_rate = 0;
+  for (const auto& [address, relay] : allocations_.get_all()) {
+    if (relay.node != nullptr && relay.node->is_live && relay.node->load.pool_share() > 0) {
+      shares.push_back(relay.node->load.pool_share());
+      shed_rate += (1 - shares.back()) * relay.primary_load.frames_per_second;
     }
   }
   std::ranges::sort(shares);
-  const double share = shares.empty() ? 0 : shares[(shares.size() - 1) / 2];
-  // Streams at the cutoff would flicker if it followed the noise.
-  const bool has_changed = std::abs(share - median_share_) > kShareTolerance / 3;
-  median_share_ = has_changed ? share : median_share_;
-  return has_changed;
+  const double share = shares.empty() ? 0 : shares[shares.size() / 2];
+  mean_share_ = 1 - shed_rate / std::max(table_.get_total_load().frames_per_second, 1.0);
+  // Relays follow only a recent median.
+  if (std::exchange(median_share_, share) == share &&
+      (share == 0 || runtime_.now() < share_time_ + kFrameDeadline)) {
+    return false;
+  }
+  share_time_ = runtime_.now();
+  return true;
 }
 
 void PoolAdmission::fill_announcement(wire::LeaderAnnouncement& announcement) const {
   const std::vector<std::uint64_t>& stream_ids = percentiles_.get_stream_ids();
   announcement.mutable_load_percentiles()->Assign(stream_ids.begin(), stream_ids.end());
   announcement.set_median_pool_share(median_share_);
+  announcement.set_mean_pool_share(mean_share_);
 }
 
 bool PoolAdmission::has_room_to_resume(CreatorId creator, double frames_per_second) const {
@@ -71,7 +78,7 @@ bool PoolAdmission::has_room_to_resume(CreatorId creator, double frames_per_seco
 bool PoolAdmission::defer_stream(StreamId id, double frames_per_second) {
   return pacer_.defer_stream(runtime_.now(), id, frames_per_second,
                              {.capacity = get_frame_capacity(),
-                              .admitted_load = get_admitted_frames_per_second(),
+                              .admitted_load = std::min(get_admitted_frames_per_second(), get_frame_limit()),
                               .face_loads_per_second = capacity_.get_face_loads_per_second()});
 }
 
@@ -134,7 +141,7 @@ std::optional<wire::Error> PoolAdmission::find_refusal(const wire::AdmitRequest&
           "the worker pool is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
           "healthy workers allow {:.0f}{}",
           get_admitted_frames_per_second(), added, limit,
-          capacity_.get_unpaired_fraction() > PoolCapacity::kToleratedError
+          capacity_.get_unpaired_fraction() > 1 - PoolCapacity::kMaxUtilization
               ? ", because too few of them are in a second failure domain"
               : ""));
 }

@@ -81,6 +81,8 @@ class PoolAdmission {
   GrantPacer pacer_;
   LoadPercentiles percentiles_;
   double median_share_ = 0;
+  double mean_share_ = 1;
+  TimePoint share_time_;  // Of their last announcement.
 };
 
 }  // namespace privacy_relay::controller

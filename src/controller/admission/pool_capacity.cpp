@@ -12,9 +12,6 @@ namespace {
 
 // The means lose their weight with this time constant, so that a stall of the hosts hardly changes them.
 constexpr Duration kAveragingDuration = 5s;
-constexpr Duration kPeakSlotMemory = 1h;
-// The utilization up to which fast, close workers with many slots meet the deadline.
-constexpr double kMaxUtilization = 0.96;
 // Slower pools would otherwise admit nothing.
 constexpr double kMinUtilization = 0.26;
 
@@ -45,9 +42,6 @@ void PoolCapacity::update(TimePoint now, const Membership& membership) {
   }
   const double elapsed_seconds = to_seconds(std::min(now - std::exchange(update_time_, now), kFrameDeadline));
   update_size(now, membership);
-  peak_slot_count_ =
-      std::max(slot_count_, std::min(peak_slot_count_ * (1 - elapsed_seconds / to_seconds(kPeakSlotMemory)),
-                                     membership.provisioned_slot_count));
   update_means(elapsed_seconds, membership);
 }
 
@@ -144,15 +138,11 @@ double PoolCapacity::get_usable_total() const {
   return get_total() * std::clamp(utilization, kMinUtilization, kMaxUtilization);
 }
 
-double PoolCapacity::get_admission_limit() const {
-  const double remaining_fraction = slot_count_ > 0 ? slot_count_ / peak_slot_count_ : 1;
-  return get_usable_total() * std::min((1 - reserve_) / remaining_fraction, 1.0);
-}
-
-// The error is three standard errors of slot times whose deviation is a third of their mean.
+// The error is three standard errors of slot times whose deviation is a third of their mean. The distance
+// from kMaxUtilization to overload covers a small one.
 double PoolCapacity::get_confidence() const {
   const double error = 1 / std::sqrt(std::max(sample_count_, 1.0));
-  return std::min((1 + kToleratedError) / (1 + error), 1.0);
+  return std::min(1 / (kMaxUtilization * (1 + error)), 1.0);
 }
 
 double PoolCapacity::get_face_loads_per_second() const {

@@ -9,8 +9,8 @@ namespace privacy_relay::controller {
 // journal/capacity-of-each-worker.md.
 class PoolCapacity {
  public:
-  // The distance from the admission limit to overload covers this relative error of the capacity.
-  static constexpr double kToleratedError = 0.05;
+  // The utilization up to which fast, close workers with many slots meet the deadline.
+  static constexpr double kMaxUtilization = 0.966;
   // Workers connect and pass probation within this time. Before it, low capacity may be an incomplete view.
   static constexpr Duration kDiscoveryDuration = 2s;
 
@@ -24,8 +24,7 @@ class PoolCapacity {
   [[nodiscard]] double get_total() const;
   // The part of get_total() that frames can use without queueing past their deadline.
   [[nodiscard]] double get_usable_total() const;
-  // The loss that the reserve exists for does not lower it, so that streams which end can be replaced.
-  [[nodiscard]] double get_admission_limit() const;
+  [[nodiscard]] double get_admission_limit() const { return get_usable_total() * (1 - reserve_); }
   [[nodiscard]] double get_slot_capacity() const { return is_measured() ? 1 / means_.slot_seconds : 0; }
   // The dispatches that a frame needs on average, which a verifier may raise. 0 while there are no frames.
   [[nodiscard]] double get_quorum_size() const { return quorum_size_; }
@@ -66,7 +65,6 @@ class PoolCapacity {
   double unpaired_fraction_ = 0;
   double predicted_quorum_size_ = 0;
   bool is_discovering_ = false;  // They are from relays that have just connected.
-  double peak_slot_count_ = 0;   // Falls slowly, until a loss is the pool's new size. A drain is no loss.
   double quorum_size_ = 0;
   double canaries_per_second_ = 0;
   double sample_count_ = 0;  // The results behind means_. Each loses weight with age.

@@ -65,8 +65,6 @@ const WorkerMember& HealthMonitor::add_worker(Peer& peer, const wire::WorkerHell
   worker.hello = hello;
   worker.last_heartbeat_time = runtime_.now();
   workers_by_name_[hello.name()] = &worker;
-  listed_slot_count_ += hello.slot_count();
-  membership_.provisioned_slot_count = std::max(membership_.provisioned_slot_count, listed_slot_count_);
   ++state_counts_.at(worker.state);
   refresh_forced_state(worker);
   publish_worker(worker, false);
@@ -88,9 +86,6 @@ void HealthMonitor::remove_worker(const WorkerMember& worker) {
   }
   publish_worker(worker, true);
   --state_counts_.at(worker.state);
-  listed_slot_count_ -= worker.hello.slot_count();
-  membership_.provisioned_slot_count -=
-      worker.forced_state == wire::WORKER_DRAINING ? worker.hello.slot_count() : 0;
   workers_by_name_.erase(worker.hello.name());
   membership_.workers.erase(worker.hello.incarnation());
 }
@@ -162,9 +157,6 @@ void HealthMonitor::handle_heartbeat(const WorkerMember& sender, const wire::Wor
   WorkerMember& worker = membership_.workers.at(sender.hello.incarnation());
   worker.last_heartbeat_time = runtime_.now();
   if (heartbeat.slot_count() != 0 && heartbeat.slot_count() != worker.hello.slot_count()) {
-    const double added_count = static_cast<double>(heartbeat.slot_count()) - worker.hello.slot_count();
-    listed_slot_count_ += added_count;
-    membership_.provisioned_slot_count += added_count;
     worker.hello.set_slot_count(heartbeat.slot_count());
     publish_worker(worker, false);
   }

@@ -77,7 +77,6 @@ class HealthMonitor {
   Membership membership_;
   std::map<std::string, const WorkerMember*> workers_by_name_;
   absl::flat_hash_map<std::string, QuarantineRecord> quarantines_by_name_;
-  double listed_slot_count_ = 0;
   SubsetTally tally_;
   std::array<std::size_t, wire::WorkerState_ARRAYSIZE> state_counts_{};
   DirectoryLog directory_;

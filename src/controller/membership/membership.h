@@ -41,8 +41,6 @@ struct WorkerMember {
 struct Membership {
   std::map<std::string, RelayMember> relays;      // By address.
   std::map<std::uint64_t, WorkerMember> workers;  // By incarnation.
-  // The slots of the listed workers, and of those that vanished without a drain and have not been replaced.
-  double provisioned_slot_count = 0;
 
   [[nodiscard]] const RelayMember* find_relay(const std::string& address) const {
     const auto entry = relays.find(address);

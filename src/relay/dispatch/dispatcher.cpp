@@ -110,7 +110,7 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     const std::size_t stream_count = refresh_order_.size();
     pool_.run_maintenance(elapsed);
     prober_.run_maintenance();
-    pool_.get_face_load_pacer().refill_tokens(elapsed, stream_count);
+    pool_.get_face_load_pacer().refill_tokens(elapsed);
     scheduler_.run_maintenance(elapsed, stream_count);
     for (std::size_t count = 0; count * kRefreshPeriodCount < stream_count; ++count) {
       refresh_order_.front()->refresh(now);

@@ -11,7 +11,7 @@ class FaceLoadPacer {
  public:
   void record_load(Duration latency) {
     // A load that another relay has already paid for returns at once, so the cold estimate falls slowly.
-    const double seconds = to_seconds(std::min(latency, kFrameDeadline));
+    const double seconds = to_seconds(std::clamp<Duration>(latency, 1us, kFrameDeadline));
     mean_load_seconds_ += (seconds - mean_load_seconds_) / 16;
     cold_load_seconds_ += (seconds - cold_load_seconds_) / (seconds > cold_load_seconds_ ? 8 : 64);
   }
@@ -19,12 +19,10 @@ class FaceLoadPacer {
   // An upper estimate of the time that a cold face load adds to an attempt.
   [[nodiscard]] Duration get_cold_load_latency() const { return from_seconds(cold_load_seconds_); }
 
-  // By Little's law this rate keeps `concurrency` loads running, without depending on their responses.
-  void refill_tokens(Duration elapsed, std::size_t stream_count) {
-    const double concurrency =
-        std::max(kMinConcurrentLoads, kConcurrentLoadsPerStream * static_cast<double>(stream_count));
-    const double refill = concurrency * to_seconds(elapsed) / std::max(mean_load_seconds_, kMinLoadSeconds);
-    tokens_ = std::min(tokens_ + refill, 4 * concurrency);
+  // By Little's law this rate keeps kConcurrentLoadCount loads running, without depending on their responses.
+  void refill_tokens(Duration elapsed) {
+    const double refill = to_seconds(elapsed) / mean_load_seconds_;
+    tokens_ = std::min(tokens_ + kConcurrentLoadCount * refill, 4 * kConcurrentLoadCount);
   }
 
   [[nodiscard]] bool try_acquire_token() {
@@ -36,9 +34,7 @@ class FaceLoadPacer {
   }
 
  private:
-  static constexpr double kMinConcurrentLoads = 4;
-  static constexpr double kConcurrentLoadsPerStream = 0.02;
-  static constexpr double kMinLoadSeconds = 0.002;
+  static constexpr double kConcurrentLoadCount = 4;
 
   double mean_load_seconds_ = 0.02;
   double cold_load_seconds_ = 0.02;

@@ -40,7 +40,6 @@ void FrameScheduler::submit_frame(StreamContext& stream, SequenceNumber sequence
   PendingFrame& frame = frames_.add_frame();
   frame.start(stream, sequence, std::move(input), deadline,
               kBurstThreshold + stream.frames_per_second * to_seconds(context_.timing.get_overdue_delay()));
-  context_.pool.get_meter().record_frame();
   has_new_burst_frames_ |= frame.is_burst;
   advance_frame(frame, now);
 }

@@ -23,6 +23,7 @@ struct PoolLoad {
   double slot_seconds = 0;
   double busy_slot_seconds = 0;
   double usable_fraction = 1;  // No sum: the share of the healthy workers' slots that accepts frames now.
+  double dispatch_count = 1;   // No sum: the mean of a frame.
 
   [[nodiscard]] double get_utilization() const {
     return slot_seconds > 0 ? busy_slot_seconds / slot_seconds : 0;
@@ -42,17 +43,18 @@ class PoolMeter {
   // Returns WorkerMeter::record_result().
   Duration record_result(WorkerMeter& worker, const ResultSample& sample);
   void record_quorum(std::uint32_t quorum_size) {
-    demand_.quorum_size_sum += quorum_size;
-    ++demand_.quorum_count;
+    dispatch_count_.add_sample(count_dispatches(quorum_size));
+    counts_.max_quorum_size = std::max(counts_.max_quorum_size, quorum_size);
   }
-  void record_frame() { ++demand_.frame_count; }
   // The dispatches of a frame with a quorum of `quorum_size`, which is 0 if it is unknown.
   [[nodiscard]] std::uint32_t count_dispatches(std::uint32_t quorum_size) const {
     return needs_own_canaries_ ? std::max(quorum_size, 2U) + 1 : quorum_size;
   }
-  // These two are as of the last report.
-  [[nodiscard]] double get_mean_dispatch_count() const { return mean_dispatch_count_; }
-  [[nodiscard]] bool has_recent_frame(TimePoint now) const;
+  [[nodiscard]] double get_mean_dispatch_count() const {
+    return std::max<double>(dispatch_count_.value, count_dispatches(0));
+  }
+  // In the interval of the last report.
+  [[nodiscard]] bool has_recent_frame() const { return has_recent_frame_; }
   // Returns the sums since the previous call. If a frame `needs_two_domains`, the least busy one is left out:
   // it cannot take load off the others.
   [[nodiscard]] PoolLoad take_load(bool needs_two_domains);
@@ -63,18 +65,20 @@ class PoolMeter {
   void fill_report(TimePoint now, std::span<WorkerMeter* const> workers, wire::PoolReport& report);
 
  private:
-  struct DemandSums {
-    std::uint32_t quorum_size_sum = 0;
-    std::uint32_t quorum_count = 0;
-    std::uint32_t frame_count = 0;
+  // Since the last report.
+  struct Counts {
+    std::uint32_t result_count = 0;
+    std::uint32_t canary_count = 0;
+    std::uint32_t max_quorum_size = 0;
   };
 
   bool needs_own_canaries_;
-  DemandSums demand_;
-  double mean_dispatch_count_ = count_dispatches(0);
+  Counts counts_;
+  // A frame gives a sample for each of its results too.
+  MovingMean<8 * WorkerMeter::kSampleCount> dispatch_count_;
   std::map<std::uint64_t, PoolLoad> domain_loads_;
   TimePoint report_time_;
-  TimePoint frame_time_ = TimePoint::min();  // Of the last report that had a frame.
+  bool has_recent_frame_ = false;
 };
 
 }  // namespace privacy_relay::dispatch

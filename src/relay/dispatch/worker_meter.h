@@ -22,19 +22,23 @@ struct ResultSample {
   }
 };
 
+// Earlier samples lose their weight once there are `MaxCount`.
+template <int MaxCount>
+struct MovingMean {
+  double value = 0;
+  double count = 0;
+
+  void add_sample(double sample) {
+    count = std::min<double>(count + 1, MaxCount);
+    value += (sample - value) / count;
+  }
+};
+
 // What one relay's results show of one worker. PoolMeter compares the workers and sums them.
 class WorkerMeter {
  public:
   static constexpr double kMinSlotSeconds = 1e-6;
-
-  // See wire::PoolReport.
-  struct Sums {
-    double result_count = 0;
-    double canary_count = 0;
-    double service_seconds = 0;
-    double squared_service_seconds = 0;
-    double occupied_seconds = 0;
-  };
+  static constexpr int kSampleCount = 8;
 
   struct Occupancy {
     Duration elapsed{};
@@ -47,48 +51,33 @@ class WorkerMeter {
   Duration record_result(const ResultSample& sample);
   // Covers the time since the previous call, and is empty for the first.
   [[nodiscard]] Occupancy measure_occupancy(const ResultSample& sample);
-  // Returns the sums since the previous call, and updates the slot time from them.
-  [[nodiscard]] Sums close_interval();
   // The reported waits can make the worker as fast as `peer_service_seconds`. A shorter slot time must show
   // in whole round trips.
   void apply_peer_bound(double peer_service_seconds);
 
   void set_slot_count(double slot_count) { slot_count_ = slot_count; }
   [[nodiscard]] double get_slot_count() const { return slot_count_; }
-  [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
-  // These three are means of the last interval, or of the last few results if it had fewer.
+  [[nodiscard]] bool is_measured() const { return service_.count > 0; }
   // The round trip without the wait for a slot.
-  [[nodiscard]] double get_service_seconds() const {
-    return std::max(service_seconds_, min_service_seconds_);
-  }
+  [[nodiscard]] double get_service_seconds() const { return std::max(service_.value, min_service_seconds_); }
+  // Before apply_peer_bound().
+  [[nodiscard]] double get_reported_service_seconds() const { return service_.value; }
+  [[nodiscard]] double get_variance() const { return squared_deviation_.value; }
   // The part of it that the worker does not report as slot time.
-  [[nodiscard]] double get_network_seconds() const { return service_seconds_ - occupied_seconds_; }
+  [[nodiscard]] double get_network_seconds() const { return service_.value - occupied_.value; }
   // The reported slot time, but not much less than the round trip without `peer_network_seconds`.
   [[nodiscard]] double get_slot_seconds(double peer_network_seconds) const;
-  // Of the last few dozen results.
-  [[nodiscard]] double get_mean_slot_seconds() const { return std::max(mean_.seconds, min_service_seconds_); }
 
  private:
-  struct MovingMean {
-    double seconds = 0;
-    double count = 0;
-
-    void add_sample(double sample_seconds, double max_count) {
-      count = std::min(count + 1, max_count);
-      seconds += (sample_seconds - seconds) / count;
-    }
-  };
-
   double slot_count_;
   std::optional<TimePoint> result_time_;
   std::uint16_t busy_time_ = 0;  // Of the result at result_time_.
   Duration excess_busy_time_{};  // A job counts at its end, so it can exceed the time between two results.
-  Sums sums_;
-  MovingMean mean_;
-  MovingMean unqueued_mean_;  // Of the results that claim almost no wait.
-  double sample_count_ = 0;
-  double service_seconds_ = 0;
-  double occupied_seconds_ = 0;
+  // In seconds.
+  MovingMean<kSampleCount> service_;
+  MovingMean<kSampleCount> squared_deviation_;
+  MovingMean<kSampleCount> occupied_;
+  MovingMean<kSampleCount> unqueued_service_;  // Of the results that claim almost no wait.
   double min_service_seconds_ = kMinSlotSeconds;
 };
 

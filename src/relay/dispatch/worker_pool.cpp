@@ -133,7 +133,7 @@ void WorkerPool::fill_report(wire::PoolReport& report) {
     predicted_size = std::max(predicted_size, verifier->predict_raised_quorum_size());
   }
   // Only results end a prediction, so that of an idle relay would refuse streams for ever.
-  const bool has_prediction = predicted_size > 0 && meter_.has_recent_frame(link_context_.runtime.now());
+  const bool has_prediction = predicted_size > 0 && meter_.has_recent_frame();
   report.set_predicted_quorum_size(has_prediction ? meter_.count_dispatches(predicted_size) : 0);
   report.set_face_load_seconds(to_seconds(get_cold_load_latency()));
   report.set_unpaired_fraction(quorum_size_ > 1 ? compute_unpaired_fraction() : 0);
@@ -173,7 +173,7 @@ double WorkerPool::compute_unpaired_fraction() const {
     if (member.is_selected && member.state == State::kHealthy && sampled_count != sampled_counts_.end()) {
       const WorkerMeter& meter = member.link->get_meter();
       const double slot_seconds =
-          meter.is_measured() ? meter.get_mean_slot_seconds() : averages_.service_seconds;
+          meter.is_measured() ? meter.get_service_seconds() : averages_.service_seconds;
       balance.add_rate({to_integer(member.link->get_verifier().get_transform_version()), domain},
                        meter.get_slot_count() / std::max(slot_seconds, WorkerMeter::kMinSlotSeconds) *
                            directory_.get_domain_share(domain) / sampled_count->second);

@@ -4,13 +4,11 @@
 
 #include <utility>
 
-#include "protocol/pool_parameters.h"
-
 namespace privacy_relay::relay {
 namespace {
 
-// The leader moves streams only for a shortage of this length, because a move outlasts its cause.
-constexpr Duration kLastingDuration = 2s;
+// The time in which a shedder finds its share.
+constexpr Duration kSettlingDuration = LoadShedder::kIntervalSampleCount * kSweepPeriod;
 
 }  // namespace
 
@@ -27,7 +25,7 @@ OverloadGuard::OverloadGuard(RelayContext& context, StreamTable& streams)
       overload_counter_(context.metrics.registry.add_counter("relay_overloads_total",
                                                              "Times that the relay began to shed.")) {}
 
-void OverloadGuard::sweep(TimePoint now) {
+bool OverloadGuard::sweep(TimePoint now) {
   const Duration elapsed = now - std::exchange(sweep_time_, now);
   const Duration previous_idle_time = std::exchange(idle_time_, context_.runtime.get_idle_time());
   const dispatch::PoolLoad pool_load = context_.dispatcher.take_pool_load();
@@ -40,6 +38,8 @@ void OverloadGuard::sweep(TimePoint now) {
   LoadShedder::Sample pool{elapsed, pool_load.get_utilization(), pool_load.get_mean_wait(),
                            pool_cutoff_.kept_share, frames};
   pool.usable_fraction = pool_load.usable_fraction;
+  pool.queue_count = pool_load.dispatch_count;
+  pool.is_coordinated = is_following_median_;
   // Only the bottleneck is charged with the black frames.
   (loop.get_pressure() > pool.get_pressure() ? pool : loop).frames.missed = 0;
   loop_.record_sample(loop);
@@ -48,15 +48,17 @@ void OverloadGuard::sweep(TimePoint now) {
   }
   if (is_shedding()) {
     spdlog::debug(
-        "{} of {} frames missed; workers: {:.2f} busy, {} ms of wait, share {:.2f}; loop: {:.2f}, {} ms, "
+        "{} of {} frames missed; workers: {:.2f} busy, {} ms of wait, share {:.2f}, kept {:.2f}; loop: "
+        "{:.2f}, {} ms, "
         "{:.2f}",
-        frames.missed, frames.total, pool.utilization, pool.wait / 1ms, pool_.get_share(), loop.utilization,
-        loop.wait / 1ms, loop_.get_share());
+        frames.missed, frames.total, pool.utilization, pool.wait / 1ms, pool_.get_share(),
+        pool_cutoff_.kept_share, loop.utilization, loop.wait / 1ms, loop_.get_share());
   }
   limited_duration_ =
       std::min(loop_.get_share(), pool_.get_share()) < 1 ? limited_duration_ + elapsed : Duration{};
   utilization_gauge_.Set(loop_.get_utilization());
   shed_streams();
+  return std::exchange(swept_pool_share_, proposed_pool_share_) != proposed_pool_share_;
 }
 
 void OverloadGuard::check_pool_capacity() {
@@ -72,9 +74,23 @@ void OverloadGuard::apply_announcement(const wire::LeaderAnnouncement& announcem
   if (const auto& stream_ids = announcement.load_percentiles(); !stream_ids.empty()) {
     cluster_percentiles_ = LoadPercentiles({stream_ids.begin(), stream_ids.end()});
   }
-  median_pool_share_ = announcement.median_pool_share();
-  pool_.record_peer_share(median_pool_share_);
+  announcement_time_ = context_.runtime.now();
+  if (std::exchange(median_pool_share_, announcement.median_pool_share()) == 0) {
+    shortage_start_time_ = announcement_time_;
+  }
+  // Until then, this relay's utilization still includes the load that the others have shed.
+  const bool has_settled = announcement_time_ - shortage_start_time_ > kSettlingDuration / 2;
+  pool_.record_peer_share(median_pool_share_, has_settled ? announcement.mean_pool_share() : 1);
   shed_streams();
+}
+
+// A relay that disagrees by more than the error reaches other workers than the rest. `step` is one stream.
+bool OverloadGuard::should_follow_median(double step) const {
+  const double difference = pool_.get_share() - median_pool_share_;
+  return pool_.is_shedding() && median_pool_share_ > 0 &&
+         context_.runtime.now() < announcement_time_ + kSettlingDuration &&
+         difference > -LoadShedder::kDemandError * median_pool_share_ &&
+         difference < LoadShedder::kDemandError + step;
 }
 
 void OverloadGuard::shed_streams() {
@@ -89,14 +105,12 @@ void OverloadGuard::shed_streams() {
   loop_cutoff_ = own_percentiles.find_cutoff(loop_.get_share(), loop_cutoff_);
   const LoadPercentiles& percentiles =
       cluster_percentiles_.get_stream_ids().empty() ? own_percentiles : cluster_percentiles_;
-  // Relays that nearly agree use one cutoff. A relay that alone counted on the next stream would mistake the
-  // unchanged load for room for a further one. An outdated median does little harm, so it needs no expiry.
-  double pool_share = pool_.get_share();
-  if (pool_share < 1 && median_pool_share_ > 0 && pool_share > median_pool_share_ - kShareTolerance &&
-      pool_share < median_pool_share_ + kShareTolerance + percentiles.compute_step()) {
-    pool_share = median_pool_share_;
+  pool_cutoff_ = percentiles.find_cutoff(pool_.get_share(), pool_cutoff_);
+  proposed_pool_share_ = pool_.is_shedding() ? pool_cutoff_.kept_share : 0;
+  is_following_median_ = should_follow_median(percentiles.compute_step());
+  if (is_following_median_) {
+    pool_cutoff_ = percentiles.find_cutoff(median_pool_share_);
   }
-  pool_cutoff_ = percentiles.find_cutoff(pool_share, pool_cutoff_);
   rates_ = {};
   for (auto& [id, stream] : streams_.get_streams()) {
     const bool is_shed = id >= std::min(loop_cutoff_.first_shed_id, pool_cutoff_.first_shed_id);
@@ -118,11 +132,12 @@ void OverloadGuard::shed_streams() {
 }
 
 void OverloadGuard::fill_load(wire::RelayLoad& load) const {
-  const bool is_lasting = limited_duration_ >= kLastingDuration;
+  // The leader moves streams only once all relays have found their shares, because a move outlasts its cause.
+  const bool is_lasting = limited_duration_ >= 2 * kSettlingDuration;
   load.set_is_saturated(!is_lasting && (is_shedding() || loop_.has_backlog() || pool_.has_backlog()));
   load.set_utilization(std::max(loop_.get_utilization(), pool_.get_utilization()));
   load.set_frames_per_second_limit(is_lasting ? std::max(rates_.kept_frames_per_second, 1.0) : 0);
-  load.set_pool_share(pool_.get_share() < 1 ? pool_.get_share() : 0);
+  load.set_pool_share(proposed_pool_share_);
   load.set_first_shed_stream_id(to_integer(rates_.first_shed_id));
   load.set_shed_stream_count(rates_.shed_count);
 }

@@ -12,8 +12,8 @@ class OverloadGuard {
  public:
   OverloadGuard(RelayContext& context, StreamTable& streams);
 
-  // Call it every kSweepPeriod.
-  void sweep(TimePoint now);
+  // Call it every kSweepPeriod. Returns true if the leader needs a report now, to announce a new cutoff.
+  [[nodiscard]] bool sweep(TimePoint now);
   // Call it several times in a frame's deadline.
   void check_pool_capacity();
   void apply_announcement(const wire::LeaderAnnouncement& announcement);
@@ -29,17 +29,23 @@ class OverloadGuard {
   };
 
   [[nodiscard]] bool is_shedding() const { return loop_.is_shedding() || pool_.is_shedding(); }
+  [[nodiscard]] bool should_follow_median(double step) const;
   void shed_streams();
 
   RelayContext& context_;
   StreamTable& streams_;
-  LoadShedder loop_{/*is_shared=*/false};  // Its share is of this relay's load.
-  LoadShedder pool_{/*is_shared=*/true};   // Its share is of the cluster's load.
-  double median_pool_share_ = 0;           // Of the relays that shed. 0 if none does.
-  LoadPercentiles cluster_percentiles_;    // They stay valid without a leader, because nothing is admitted.
+  LoadShedder loop_;                     // Its share is of this relay's load.
+  LoadShedder pool_;                     // Its share is of the cluster's load.
+  LoadPercentiles cluster_percentiles_;  // They stay valid without a leader, because nothing is admitted.
+  double median_pool_share_ = 0;         // Of the relays that shed. 0 if none does.
+  TimePoint announcement_time_;
+  TimePoint shortage_start_time_;   // Of the first announcement with a median.
+  double proposed_pool_share_ = 0;  // See wire::RelayLoad.
+  double swept_pool_share_ = 0;     // Its value after the last sweep.
   LoadPercentiles::Cutoff loop_cutoff_;
   LoadPercentiles::Cutoff pool_cutoff_;
   StreamRates rates_;
+  bool is_following_median_ = false;
   bool was_shedding_ = false;
   Duration limited_duration_{};  // For how long a share has been below 1.
   TimePoint sweep_time_;

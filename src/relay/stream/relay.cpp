@@ -198,7 +198,9 @@ class Relay::Server : private ControllerLinks::Observer {
   void sweep() {
     streams_.sweep();
     const TimePoint now = context_.runtime.now();
-    overload_guard_.sweep(now);
+    if (overload_guard_.sweep(now)) {
+      report_load();
+    }
     context_.teardown_budget = kTeardownsPerSweep;
     for (const auto& session : sessions_) {
       session->sweep(now);

@@ -148,6 +148,14 @@ int run_command(int argument_count, char** argument_values) {
                  "Each node loses up to this fraction of its busy time in stalls")
       ->check(CLI::Range(0.0, 0.99))
       ->needs(scenario);
+  CoreStalls& stalls = arguments.options.core_stalls;
+  app.add_option("--stall-share", stalls.share, "Each core stalls for this share of the time")
+      ->check(CLI::Range(0.0, 0.99))
+      ->needs(scenario);
+  app.add_option("--min-stall-ms", stalls.min_ms, "The shortest stall of a core")->check(CLI::PositiveNumber);
+  app.add_option("--max-stall-ms", stalls.max_ms, "The longest stall of a core")->check(CLI::PositiveNumber);
+  app.add_option("--core-count", stalls.core_count, "The nodes and clients share this many stalling cores")
+      ->check(CLI::PositiveNumber);
   app.add_option("--report", arguments.report_path, "Writes the JSON report")->needs(scenario);
   app.add_flag("--profile", arguments.is_profiling, "Logs the CPU time of each role at the info level")
       ->needs(scenario);

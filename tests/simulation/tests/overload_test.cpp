@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -16,6 +17,8 @@ namespace {
 using bench::EventAction;
 
 constexpr Duration kFaultTime = 7s;
+// Streams have different phases, so each change of the cutoff can separate their counts by one frame.
+constexpr int kMaxOrderError = 10;
 
 // 15 workers serve about 290 streams.
 class OverloadScenario : public testing::Test {
@@ -50,6 +53,8 @@ class OverloadScenario : public testing::Test {
             const Duration time = now - start_time.emplace(start_time.value_or(now));
             if (time >= window_start && time < window_end) {
               (header->is_black != 0 ? black_streams : visible_streams).insert(header->stream);
+              const bool is_shed = header->is_black != 0 && header->black_reason == BlackReason::kShed;
+              shed_frame_counts[header->stream] += is_shed ? 1 : 0;
             }
           }
           return true;
@@ -64,6 +69,23 @@ class OverloadScenario : public testing::Test {
     return std::distance(visible_streams.upper_bound(*black_streams.begin()), visible_streams.end());
   }
 
+  // The most by which a stream has more shed frames in the window than a newer one.
+  [[nodiscard]] int measure_order_error() const {
+    int max_count = 0;
+    int error = 0;
+    for (const auto& [id, count] : shed_frame_counts) {
+      max_count = std::max(max_count, count);
+      error = std::max(error, max_count - count);
+    }
+    return error;
+  }
+
+  void slow_workers(Duration delay) {
+    add_event(NodeKind::kWorker, EventAction::kFault, scenario.worker_count, kFaultTime, 10s);
+    scenario.events.back().mode = "slow";
+    scenario.events.back().delay = delay;
+  }
+
   bench::Scenario scenario = bench::parse_scenario(R"(
       duration_s = 18
       warmup_s = 5
@@ -76,6 +98,7 @@ class OverloadScenario : public testing::Test {
   nlohmann::json report;
   std::set<StreamId> black_streams;
   std::set<StreamId> visible_streams;
+  std::map<StreamId, int> shed_frame_counts;
 };
 
 TEST_F(OverloadScenario, SharedWorkerStallsShedNothing) {
@@ -112,8 +135,34 @@ TEST_F(OverloadScenario, ShortageBlanksTheClustersNewestStreamsInProportion) {
   // 8 workers serve 155 streams.
   ASSERT_NEAR(black_streams.size(), 52, 7);
   EXPECT_LE(count_inversions(), 8);
+  EXPECT_LE(measure_order_error(), kMaxOrderError);
   EXPECT_EQ(report.at("kept_blank_frames"), 0);
   EXPECT_EQ(report.at("moved_streams"), 0);
+}
+
+TEST_F(OverloadScenario, SlowdownBlanksTheClustersNewestStreamsOnEveryRelay) {
+  slow_workers(27ms);
+  run_scenario(kFaultTime + 2s, kFaultTime + 10s);
+  ASSERT_GT(shed_frame_counts.rbegin()->second, 200);
+  EXPECT_LE(measure_order_error(), 2 * kMaxOrderError);
+  EXPECT_EQ(report.at("moved_streams"), 0);
+}
+
+TEST_F(OverloadScenario, SmallPoolShedsInOrder) {
+  scenario.worker.slot_count = 2;
+  scenario.stream_groups.at(0).count = 45;
+  slow_workers(28ms);
+  run_scenario(kFaultTime + 2s, kFaultTime + 10s);
+  ASSERT_GT(shed_frame_counts.rbegin()->second, 200);
+  EXPECT_LE(measure_order_error(), 2 * kMaxOrderError);
+  EXPECT_EQ(report.at("moved_streams"), 0);
+}
+
+TEST_F(OverloadScenario, StallsOfEveryCoreShedNothingWhileTheLoadFits) {
+  options.core_stalls = {.share = 0.2, .min_ms = 10, .max_ms = 100, .core_count = 8};
+  run_scenario();
+  EXPECT_GT(report.at("blank_ppm"), 0);
+  EXPECT_EQ(report.at("shed_streams"), 0);
 }
 
 TEST_F(OverloadScenario, ShortageWithoutControllersBlanksNearlyTheSameStreams) {

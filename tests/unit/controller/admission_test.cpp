@@ -7,8 +7,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// 86.4% of 10 workers at 800 frames/s is 6,912 frames/s.
-constexpr double kStreamLimit = 230;
+// 86.9% of 10 workers at 800 frames/s is 6,955 frames/s.
+constexpr double kStreamLimit = 231;
 
 // Returns the grants. Afterwards the leader knows its capacity and refuses further streams.
 std::vector<wire::PlacementResponse> fill_pool(ControlPlane& plane) {
@@ -85,7 +85,7 @@ TEST(Admission, BriefSlowdownRefusesNoStreamAndALastingOneDoes) {
 
 TEST(Admission, ReserveSetsTheLimit) {
   ControlPlane plane({.admission = {.reserve = 0.5}});
-  EXPECT_NEAR(fill_pool(plane).size(), 0.5 * 0.96 * 8000 / 30, 1);
+  EXPECT_NEAR(fill_pool(plane).size(), 0.5 * 0.966 * 8000 / 30, 1);
 }
 
 TEST(Admission, WitnessDoublesTheCost) {
@@ -216,17 +216,16 @@ TEST(Admission, PoolThatWasScaledDownKeepsItsWholeReserve) {
   kill_workers(plane, 2);
   plane.network.run_for(1s);
   const ControllerStatus status = plane.controllers[0]->get_status();
-  EXPECT_NEAR(status.admission_limit / status.capacity, 0.864, 0.005);
+  EXPECT_NEAR(status.admission_limit / status.capacity, 0.87, 0.005);
 }
 
-TEST(Admission, EndedStreamIsReplacedAfterTheLossOfATenthOfTheWorkersButNotOfMore) {
-  for (const std::size_t lost_count : {1, 2}) {
+TEST(Admission, PoolThatHasLostWorkersKeepsItsReserveForTheNextLoss) {
+  for (const std::size_t lost_count : {1, 2, 5}) {
     ControlPlane plane;
-    const wire::Placement placement = fill_pool(plane).at(0).placement();
+    plane.network.run_for(3s);
     kill_workers(plane, lost_count);
-    plane.get_relay(placement.primary()).set_stream_state(placement.stream_id(), wire::STREAM_ENDED, 1);
     plane.network.run_for(1s);
-    EXPECT_EQ(plane.admit_streams(5).size(), lost_count == 1 ? 1 : 0);
+    EXPECT_NEAR(fill_pool(plane).size(), kStreamLimit * (10 - lost_count) / 10.0, 2);
   }
 }
 
@@ -285,7 +284,7 @@ TEST(Shedding, RelaysLearnTheOrderOfTheClustersLoad) {
   EXPECT_THAT(plane.relays[0]->announcement.load_percentiles(), testing::ElementsAreArray(expected_ids));
 }
 
-TEST(Shedding, RelaysLearnTheMedianShareOfThoseThatShedWithoutItsNoise) {
+TEST(Shedding, RelaysLearnTheMedianShareOfThoseThatShed) {
   ControlPlane plane;
   const auto announce_shares = [&](const std::vector<double>& shares) {
     for (std::size_t index = 0; index < shares.size(); ++index) {
@@ -295,7 +294,7 @@ TEST(Shedding, RelaysLearnTheMedianShareOfThoseThatShedWithoutItsNoise) {
     return plane.relays[0]->announcement.median_pool_share();
   };
   EXPECT_EQ(announce_shares({0, 0.1, 0.6, 0.9}), 0.6);
-  EXPECT_EQ(announce_shares({0, 0.1, 0.61, 0.9}), 0.6);
+  EXPECT_EQ(announce_shares({0, 0.1, 0.61, 0.9}), 0.61);
   EXPECT_EQ(announce_shares({0, 0, 0, 0}), 0);
 }
 

@@ -107,7 +107,7 @@ TEST_F(PoolCapacityTest, OneDistantRelayDoesNotLowerTheAdmissionLimit) {
   run_traffic({.service = 80ms, .network = 70ms}, 200ms);
   membership.relays["distant relay"] = membership.relays["relay"];
   run_traffic({}, 10s);
-  EXPECT_NEAR(capacity.get_admission_limit(), 0.864 * 8000, 10);
+  EXPECT_NEAR(capacity.get_admission_limit(), 0.87 * 8000, 10);
 }
 
 TEST_F(PoolCapacityTest, StallOfTheHostsIsNoLossOfCapacity) {

@@ -38,7 +38,7 @@ class LoadShedderTest : public testing::Test {
     return missing_duration;
   }
 
-  LoadShedder shedder{/*is_shared=*/false};
+  LoadShedder shedder;
   double stream_count = 200;
   double wait_seconds = 0;
 };
@@ -77,7 +77,7 @@ TEST_F(LoadShedderTest, MomentsOfIdleTimeDoNotHideAShortage) {
 TEST_F(LoadShedderTest, ShortageIsShedInProportion) {
   for (const double capacity : {0.98, 0.9, 0.5, 0.33, 0.2}) {
     SCOPED_TRACE(testing::Message() << "capacity " << capacity);
-    shedder = LoadShedder(/*is_shared=*/false);
+    shedder = LoadShedder();
     wait_seconds = 0;
     EXPECT_LE(run_queue(capacity, 10s), 1s);
     EXPECT_EQ(run_queue(capacity, 120s), 0s);
@@ -110,13 +110,28 @@ TEST_F(LoadShedderTest, SmallLossIsShedAtOnceIfItIsExact) {
   EXPECT_TRUE(shedder.is_shedding());
 }
 
-TEST_F(LoadShedderTest, FollowsAPeerOnlyIntoAShortageThatItHasSeen) {
+TEST_F(LoadShedderTest, FollowsAPeerOnlyIfTheShedLoadWouldNotFit) {
   run_queue(1 / 0.85, 2s);
-  shedder.record_peer_share(0.9);
+  shedder.record_peer_share(0.5, /*mean_share=*/0.9);
+  EXPECT_EQ(shedder.get_share(), 1);
+  shedder.record_peer_share(0.5, /*mean_share=*/0.8);
+  EXPECT_LT(shedder.get_share(), 0.6);
+}
+
+TEST_F(LoadShedderTest, FollowsAPeerAtOnceAfterACountedLoss) {
+  run_queue(1 / 0.85, 2s);
+  shedder.record_peer_share(0.9, /*mean_share=*/1);
   EXPECT_EQ(shedder.get_share(), 1);
   shedder.record_capacity(0.8);
-  shedder.record_peer_share(0.9);
-  EXPECT_NEAR(shedder.get_share(), 0.9, 1e-6);
+  shedder.record_peer_share(0.9, /*mean_share=*/1);
+  EXPECT_NEAR(shedder.get_share(), 0.9, 0.05);
+}
+
+TEST_F(LoadShedderTest, StallsThatFollowEachOtherWithShortQueuesBetweenShedNothing) {
+  for (const Duration wait : {90ms, 90ms, 30ms, 90ms, 90ms, 30ms, 90ms}) {
+    shedder.record_sample({100ms, 1, wait, 1, {600, 600, 500}});
+  }
+  EXPECT_FALSE(shedder.is_shedding());
 }
 
 TEST_F(LoadShedderTest, LoadThatSilentWorkersLeftToTheOthersIsNotCountedTwice) {
