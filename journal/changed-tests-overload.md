@@ -25,3 +25,16 @@
 | `returning_leader_sheds_healthy_streams` | Its set-up accepts `no_worker` for `shed` | Nothing is shed without workers. |
 | `StreamsWithoutPublishersCauseNoShedding` | No longer an expected failure | Fixed |
 | The promise check | No exemption for a failed leader's threshold; the new usable utilization | Stricter |
+
+## The common cutoff
+
+See [shedding-order.md](shedding-order.md).
+
+| Test | Change | Reason, and what asserts the outcome now |
+| --- | --- | --- |
+| `Admission.EndedStreamIsReplacedAfterTheLossOfATenth...` | Replaced by `PoolThatHasLostWorkersKeepsItsReserveForTheNextLoss` | The memory of the pool's earlier size is deleted. **A changed outcome:** a full pool that has lost a tenth replaces ended streams only below 78.3% of its earlier capacity. 02fe6bb did below 78.5%. |
+| `RelaysLearnTheMedianShare...` | A change of 0.01 is announced | The hysteresis is now in `find_cutoff`, where `LoadPercentiles.Cutoff...` tests it. |
+| `FollowsAPeerOnlyIntoAShortageThatItHasSeen` | Replaced by `FollowsAPeerOnlyIfTheShedLoadWouldNotFit` and `FollowsAPeerAtOnceAfterACountedLoss` | The second has the old steps. It allows 0.05 around the peer's share, which now includes the excess. |
+| `RaisedQuorumThatDoesNotFitThePool...` | 133 streams instead of 123; the limits are unchanged | With 123, too few frames were shed for its lower bound. Stricter. |
+| `kStreamLimit`, `ReserveSetsTheLimit`, `PoolThatWasScaledDown...`, `OneDistantRelay...`, the promise check | Recalculated for 87% | The new limit. `reconnect_storm` keeps its absolute limit. |
+| `quiet_relay_recovers_late` | No longer an expected failure | [Fixed](quiet-relay-recovers-late.md) |

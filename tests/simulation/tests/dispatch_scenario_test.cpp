@@ -95,7 +95,7 @@ class RaisedQuorumTest : public DispatchScenarioTest {
 };
 
 TEST_F(RaisedQuorumTest, RaisedQuorumThatDoesNotFitThePoolBlanksOnlyTheNewestStreams) {
-  const auto [lowest_fraction, mean_fraction] = measure_dispatched_fractions(123, 1000);
+  const auto [lowest_fraction, mean_fraction] = measure_dispatched_fractions(133, 1000);
   EXPECT_GT(lowest_fraction, kMinFraction);
   EXPECT_GT(mean_fraction, kMinMeanFraction);
 }

@@ -48,7 +48,7 @@ TEST(SlotLimit, QuotaBelowOneCoreLowersAdmission) {
   const double whole_core_count = run_with_core_limits({1}).at("admitted_streams");
   const nlohmann::json limited = run_with_core_limits({0.6});
   EXPECT_NEAR(limited.at("admitted_streams").get<double>() / whole_core_count, 0.5, 0.15);
-  EXPECT_EQ(limited.at("blank_ppm"), 0);
+  EXPECT_EQ(limited.at("blank_ppm"), 0) << bench::format_summary(limited);
 }
 
 }  // namespace
