@@ -6,6 +6,7 @@
 #include "controller/registry/registry.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
+#include "protocol/pool_parameters.h"
 #include "simulation/cpu_costs.h"
 #include "simulation/message_log.h"
 #include "support/recording_peer.h"
@@ -416,8 +417,24 @@ void RandomizedRun::check_scaling() {
   expect_intact_streams(earlier_counts, "while relays were replaced, removed and added");
 }
 
+// In the smallest pools, canaries and the steady streams leave no room for a further stream.
+bool RandomizedRun::is_filled_by_steady_streams() {
+  if (!cluster_.are_nodes_ready()) {
+    return false;
+  }
+  const controller::ControllerStatus status = cluster_.find_leader()->get_status();
+  const double quorum_size = scenario_.verifier == VerifierKind::kWitness ? 2 : 1;
+  const double dispatch_count =
+      cluster_.get_config().transforms.front() == kOpaqueV1Path ? quorum_size + 1 : quorum_size;
+  const double canary_rate =
+      scenario_.relay_count * scenario_.worker_count / to_seconds(kHealthyCanaryPeriod);
+  const double capacity = quorum_size * get_pool_capacity(scenario_, cluster_.get_layout()) - canary_rate;
+  return status.binding_limit == "workers" && status.capacity > 0.9 * capacity &&
+         std::abs(status.admitted_load - dispatch_count * get_steady_frames_per_second()) < 1;
+}
+
 bool RandomizedRun::wait_until_ready() {
-  return wait_until([this] { return cluster_.is_ready(); }, kRecoveryTimeout,
+  return wait_until([this] { return cluster_.is_ready() || is_filled_by_steady_streams(); }, kRecoveryTimeout,
                     [this] {
                       return fmt::format("the cluster is not ready: {}; {} creators publish {:.0f} frames/s",
                                          cluster_.format_state(), steady_creators_.size(),

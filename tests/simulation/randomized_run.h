@@ -82,6 +82,7 @@ class RandomizedRun {
   // True if the creator's new stream must wait, because lost relays could still show its predecessor.
   [[nodiscard]] bool must_wait_for_predecessor(SimulatedCreator& creator);
   void drain_relay(std::uint32_t index);
+  [[nodiscard]] bool is_filled_by_steady_streams();
   bool wait_until_ready();
   void wait_until_settled();
   bool wait_until_idle();

@@ -113,8 +113,8 @@ double LoadShedder::get_share() const {
   // An excess keeps a queue, so that the resource is never idle. Without coordination, the shedders that keep
   // less have a larger one, so their shares converge.
   const double excess_share = kDemandError * (is_coordinated_ ? 0.25 : std::max(1 - fitting_share, 0.0));
-  // The spare capacity clears the rest of the queue within three deadlines.
-  const double spare_share = get_wait_pressure(wait_) / 3 - excess_share / queue_count_;
+  // The spare capacity clears the rest of a frame's waits within three deadlines.
+  const double spare_share = queue_count_ * get_wait_pressure(wait_) / 3 - excess_share;
   return std::min((1 - std::min(spare_share, kMaxShortfall)) * fitting_share, 1.0);
 }
 
