@@ -65,6 +65,8 @@ A relay keeps each worker's rank and adjusts it when a relay joins or leaves. It
 
 A new subscriber's lookup on a follower still reads the record through consensus, because it cannot recognize an outdated stream.
 
+The Python subscriber's first version computed `wait_ms` before its handshake. A stream that started during the handshake then counted as older than the wait, and its first frames were skipped silently, in 4 of 24 runs of its test. It now sends when the handshake is complete: 0 of 40.
+
 ### A grant whose opening crosses its closure
 
 The closing write used to say `is_unopened`, and a second write took that back. Now the first says `is_opening_unknown`, and the second sets `is_unopened` once both relays have confirmed the release without an opening, and the leader is still the only one.

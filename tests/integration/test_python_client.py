@@ -46,10 +46,13 @@ def test_invalid_frame_is_black_and_a_late_subscriber_receives_every_sequence_nu
 def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cluster):
     creator = 3901
 
-    async def receive_stream(**options):
-        subscriber = create_client(client.Subscriber, shared_cluster, creator, wait=60, **options)
+    def create_subscriber(previous_stream_id):
+        return create_client(client.Subscriber, shared_cluster, creator, wait=60,
+                             previous_stream_id=previous_stream_id)
+
+    async def receive_stream(subscriber):
         async with subscriber:
-            return subscriber, [frame.sequence async for frame in subscriber]
+            return [frame.sequence async for frame in subscriber]
 
     async def publish_stream():
         async with create_client(client.Publisher, shared_cluster, creator) as publisher:
@@ -64,17 +67,20 @@ def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cl
             await create_client(client.Subscriber, shared_cluster, creator, "publish", wait=60).__aenter__()
         previous_id = 0
         for _ in range(2):
-            receiver = asyncio.create_task(receive_stream(previous_stream_id=previous_id))
+            subscriber = create_subscriber(previous_id)
+            receiver = asyncio.create_task(receive_stream(subscriber))
+            while not subscriber._locator._wait_start_stream_id:
+                await asyncio.sleep(0.01)
             stream_id = await publish_stream()
-            subscriber, sequences = await receiver
+            assert await receiver == [0, 1, 2]
             assert (subscriber.stream_id, subscriber.skipped_stream_id) == (stream_id, None)
-            assert sequences == [0, 1, 2]
             previous_id = stream_id
         with pytest.raises(client.RelayError, match="STREAM_REPLACED"):
             async with create_client(client.Publisher, shared_cluster, creator) as replaced:
                 replaced.publish_frame(create_frame(0))
                 stream_id = await publish_stream()
-        subscriber, _ = await receive_stream(previous_stream_id=previous_id)
+        subscriber = create_subscriber(previous_id)
+        await receive_stream(subscriber)
         assert (subscriber.stream_id, subscriber.skipped_stream_id) == (stream_id, replaced.stream_id)
     run_test(follow_creator())
 

@@ -103,15 +103,20 @@ class Cluster:
                 elif is_waiting:
                     retry_time = clock.now + _PENDING_TIMEOUT
 
+            def send_message() -> None:
+                # The time of the handshake counts, because a stream may start during it.
+                if isinstance(request, LocateRequest) and wait_ms:
+                    request.wait_ms = wait_ms + round(1000 * (time.monotonic() - start_time))
+                connections[index].send_message(request)
+
+            # A controller that has not answered still has the request.
+            has_answered = responses.pop(index, None) is not None
             if index not in connections or connections[index].error:
                 connections[index] = Connection(self.tls_context, self.controller_addresses[index],
                                                 "controller", store_response)
-            elif index not in responses:
-                return  # That controller still has the request.
-            responses.pop(index, None)
-            if isinstance(request, LocateRequest) and wait_ms:
-                request.wait_ms = wait_ms + round(1000 * (time.monotonic() - start_time))
-            connections[index].send_message(request)
+                connections[index].on_established = send_message
+            elif has_answered:
+                send_message()
 
         def get_error(index: int) -> RelayError | None:
             if response := responses.get(index):

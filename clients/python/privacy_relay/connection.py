@@ -30,6 +30,7 @@ class Connection(asyncio.Protocol):
                  on_message: Callable[[object], None]) -> None:
         self.address = address
         self.on_message = on_message
+        self.on_established: Callable[[], None] = lambda: None
         self.on_lost: Callable[[], None] = lambda: None  # Follows the failure of an established connection.
         self.error: RelayError | None = None
         self.handshake_duration = 0.0
@@ -106,6 +107,7 @@ class Connection(asyncio.Protocol):
             return
         self._transport.write(bytes(self._pending_output))
         self._pending_output.clear()
+        self.on_established()
 
     def data_received(self, data: bytes) -> None:
         self.received_byte_count += len(data)
