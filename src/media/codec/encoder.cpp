@@ -89,7 +89,11 @@ void Encoder::add_video_track(const PictureHeader& header, bool is_bit_rate_limi
     encoder.rc_max_rate = encoder.rc_buffer_size =
         std::max(kMinBitRateLimit, kMaxBitRatePerPixel * encoder.width * encoder.height);
   }
-  open_track(video_, {{"preset", "superfast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}});
+  // Half the time of the preset superfast, for about the same quality. See journal/gateway-cost.md.
+  open_track(video_, {{"preset", "ultrafast"},
+                      {"x264-params", "deblock=1:cabac=1:8x8dct=1:crf=21"},
+                      {"tune", "zerolatency"},
+                      {"forced-idr", "1"}});
 }
 
 void Encoder::add_audio_track(AVCodecID codec, std::chrono::microseconds start_time) {

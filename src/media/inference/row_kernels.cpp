@@ -158,6 +158,18 @@ void convolve_channels(const RowJob& job, std::ptrdiff_t channel = 0) {
   }
 }
 
+struct Column {
+  Floats values[3];
+};
+
+Floats load_once(const float* address) {
+  auto values = load_value<Floats>(address);
+#if defined(__AVX512VNNI__)
+  asm("" : "+v"(values));  // Otherwise GCC 12 loads them again for each product. AVX2 lacks the registers.
+#endif
+  return values;
+}
+
 // Each input column is loaded once, and adds to the sums of the up to three outputs that it is under.
 template <typename Writer>
 void filter_channels(const RowJob job) {
@@ -172,24 +184,35 @@ void filter_channels(const RowJob job) {
                                                   (3 * row + column) * channel_count + channel);
       }
     }
-    const auto add_column = [&](Floats sums, int column, int x) {
+    const auto load_column = [&](std::ptrdiff_t x) {
+      return Column{{load_once(rows[0] + x * channel_count), load_once(rows[1] + x * channel_count),
+                     load_once(rows[2] + x * channel_count)}};
+    };
+    const auto add_column = [&](Floats sums, int index, const Column& column) {
       for (int row = 0; row < 3; ++row) {
-        sums += weights[row][column] * load_value<Floats>(rows[row] + x * channel_count);
+        sums += weights[row][index] * column.values[row];
       }
       return sums;
     };
     const Writer writer(job, channel);
     const auto biases = load_value<Floats>(job.biases + channel);
-    Floats current = add_column(add_column(biases, 0, 0), 1, 1);
-    Floats next = add_column(biases, 0, 1);
-    for (int x = 0; job.input_step == channel_count && x < job.width; ++x) {
-      const Floats complete = add_column(current, 2, x + 2);
-      current = add_column(next, 1, x + 2);
-      next = add_column(biases, 0, x + 2);
-      writer.write_pixel(x, complete);
+    Floats current = add_column(biases, 0, load_column(0));
+    if (job.input_step != channel_count) {
+      for (int x = 0; x < job.width; ++x) {
+        const Column column = load_column(2 * x + 2);
+        writer.write_pixel(x, add_column(add_column(current, 1, load_column(2 * x + 1)), 2, column));
+        current = add_column(biases, 0, column);
+      }
+      continue;
     }
-    for (int x = 0; job.input_step != channel_count && x < job.width; ++x) {
-      writer.write_pixel(x, add_column(add_column(add_column(biases, 0, 2 * x), 1, 2 * x + 1), 2, 2 * x + 2));
+    current = add_column(current, 1, load_column(1));
+    Floats next = add_column(biases, 0, load_column(1));
+#pragma GCC unroll 2
+    for (int x = 0; x < job.width; ++x) {
+      const Column column = load_column(x + 2);
+      writer.write_pixel(x, add_column(current, 2, column));
+      current = add_column(next, 1, column);
+      next = add_column(biases, 0, column);
     }
   }
 }

@@ -38,6 +38,13 @@ bool is_supported(const Layer& layer, int input_channel_count, bool is_input_int
           (layer.group_count == channel_count && layer.window == 3 && layer.stride <= 2));
 }
 
+// Unlike a clamped sum, it needs only 16-bit lanes.
+constexpr auto kAddWithSaturation = [](std::int16_t left, std::int16_t right) {
+  const auto minimum = static_cast<std::int16_t>(INT16_MIN - std::min<std::int16_t>(left, 0));
+  const auto maximum = static_cast<std::int16_t>(INT16_MAX - std::max<std::int16_t>(left, 0));
+  return static_cast<std::int16_t>(left + std::min(std::max(right, minimum), maximum));
+};
+
 std::size_t round_up_to_cache_line(std::size_t byte_count) {
   return (byte_count + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes;
 }
@@ -205,9 +212,7 @@ void StreamedNetwork::compute_row(std::size_t tensor, int y) {
     }
   } else {
     const std::int16_t* first = pull_input(0, y);
-    std::transform(first, first + output.size(), pull_input(1, y), output.begin(), [](int left, int right) {
-      return static_cast<std::int16_t>(std::clamp(left + right, INT16_MIN, INT16_MAX));
-    });
+    std::transform(first, first + output.size(), pull_input(1, y), output.begin(), kAddWithSaturation);
   }
 }
 
