@@ -2,7 +2,8 @@
 find_library(yuv_library libyuv.a REQUIRED)
 add_module(picture content/picture frame ${yuv_library})
 # At -O2, GCC 12 does not vectorize compute_mean_color(), which then takes a quarter of a relay's time.
-target_compile_options(picture PRIVATE -O3)
+# Nor does it vectorize AlphaMap's comparisons if they may trap.
+target_compile_options(picture PRIVATE -O3 -fno-trapping-math)
 find_library(turbojpeg_library turbojpeg REQUIRED)
 add_module(detect content/detect picture wire ${turbojpeg_library} ${CMAKE_DL_LIBS})
 add_module(thumbnail content/thumbnail detect)
@@ -67,8 +68,6 @@ target_link_libraries(privacy-relay-ingest PRIVATE ingest frame net sandbox ${sr
 if(BUILD_TESTING)
   add_executable(video_tracking bench/video/tracking.cpp)
   target_link_libraries(video_tracking PRIVATE gateway)
-  add_executable(video_single_process bench/video/single_process.cpp)
-  target_link_libraries(video_single_process PRIVATE codec detect)
   add_executable(video_replay bench/video/replay.cpp)
   target_link_libraries(video_replay PRIVATE codec gateway verify worker)
   add_executable(video_recognition bench/video/recognition.cpp)

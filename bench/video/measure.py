@@ -5,21 +5,13 @@ The detector is sface if PRIVACY_RELAY_MODEL_DIRECTORY has its weights, and othe
 """
 import argparse
 import collections
-import re
-import resource
-import subprocess
-import sys
 import time
 from pathlib import Path
 from typing import Any
 
-from clip import IMAGE_DIRECTORY, SCENES, write_clip
+from clip import SCENES, write_clip
 from exposure import measure_exposure
-from local_cluster import (BINARY, DETECTOR, MODEL_DIRECTORY, SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster,
-                           Stream, start_cluster)
-
-sys.path.append(str(SOURCE_DIRECTORY / "bench"))
-from processes import find_children, read_cpu_seconds  # noqa: E402
+from local_cluster import SOURCE_DIRECTORY, WORKER_COUNT, LocalCluster, Stream, start_cluster
 
 DIRECTORY = SOURCE_DIRECTORY / "build/video-clips"
 FRAME_RATE = 30
@@ -75,69 +67,8 @@ def measure_recall(arguments: argparse.Namespace) -> None:
             stream_scene(cluster, scene, 3, [])
 
 
-def measure_capacity(arguments: argparse.Namespace) -> None:
-    """Offer more streams than the pool can process, 1 s apart."""
-    clip_path = get_clip("street", 20)
-    with start_cluster(arguments.policy) as cluster:
-        for creator in range(6):
-            cluster.register_creator(creator)
-        streams = []
-        for creator in range(6):
-            streams.append(Stream(cluster, creator, clip_path, DIRECTORY / f"output-{creator}.mp4"))
-            time.sleep(1)
-        for stream in streams:
-            print(stream.refusal or describe_delays(stream.wait_for_end()), flush=True)
-
-
-def read_usage(pids: list[int]) -> list[float]:
-    """Return the time, the processes' CPU seconds, and the bytes that their sockets received and sent."""
-    sockets = subprocess.check_output(["ss", "--tcp", "--info", "--processes", "--oneline"], text=True)
-    own_sockets = " ".join(line for line in sockets.splitlines()
-                           if any(f"pid={pid}," in line for pid in pids))
-    byte_counts = [re.findall(rf"bytes_{name}:(\d+)", own_sockets) for name in ("received", "acked")]
-    return [time.monotonic(), sum(map(read_cpu_seconds, pids)), *(sum(map(int, row)) for row in byte_counts)]
-
-
-def print_usage(title: str, roles: dict[str, list[int]], seconds: float) -> None:
-    before = {role: read_usage(pids) for role, pids in roles.items()}
-    time.sleep(seconds)
-    for role, pids in roles.items():
-        elapsed, *totals = (end - start for start, end in zip(before[role], read_usage(pids)))
-        cores, received, sent = (total / elapsed for total in totals)
-        print(f"{title} {role}: {cores:.3f} cores, {received / 1e6:.2f} MB/s in, {sent / 1e6:.2f} MB/s out")
-
-
-def measure_cost(arguments: argparse.Namespace) -> None:
-    clip_path = get_clip("street", 20)
-    with start_cluster(arguments.policy) as cluster:
-        cluster.register_creator(42)
-        roles = {
-            role: [node["pid"] for node in cluster.list_nodes(role)]
-            for role in ("relay", "worker", "controller")}
-        print_usage("idle", roles, 5)
-        stream = Stream(cluster, 42, clip_path, DIRECTORY / "output.mp4")
-        if stream.refusal:
-            raise SystemExit(stream.refusal)
-        time.sleep(2)
-        # The second subscriber exists only to measure delays, and would double the relay's egress.
-        stream.observer.terminate()
-        roles |= {"publish": [stream.publisher.pid], "decoder": find_children(stream.publisher.pid, "decode"),
-                  "subscribe": [stream.recorder.pid], "encoder": find_children(stream.recorder.pid, "encode")}
-        print_usage("streaming", roles, 12)
-        stream.wait_for_end()
-        print(stream.recorder.communicate()[1].splitlines()[-1])
-    print(f"H.264 output: {(DIRECTORY / 'output.mp4').stat().st_size / 20e6:.3f} MB/s")
-    start_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    subprocess.run([
-        BINARY.parent / "video_single_process", clip_path, DIRECTORY / "single.mp4", MODEL_DIRECTORY,
-        IMAGE_DIRECTORY / "collins.jpg", DETECTOR], check=True)
-    cpu_seconds = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - start_seconds
-    print(f"single process: {cpu_seconds / 20:.3f} cores")
-
-
 def main() -> None:
-    measurements = {"faults": measure_faults, "recall": measure_recall, "capacity": measure_capacity,
-                    "cost": measure_cost}
+    measurements = {"faults": measure_faults, "recall": measure_recall}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("faults", nargs="*", default=["none"],

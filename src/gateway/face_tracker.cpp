@@ -7,7 +7,8 @@
 namespace privacy_relay::gateway {
 namespace {
 
-constexpr float kMinCorrelation = 0.95F;
+// In a dissolve, a lower one shows more of the stranger than recognition alone would.
+constexpr float kMinCorrelation = 0.99F;
 constexpr int kMeanRadius = 2;
 // In luma steps. Below it a patch is mostly noise.
 constexpr float kMinDeviation = 2;

@@ -43,13 +43,14 @@ std::string ThumbnailBuilder::build_thumbnail(ByteView picture, MaskingPolicy po
   const FaceModel* model = embedder_.get_detector().get_model().find_model(hint.model_id);
   if (hint.size == size && model != nullptr && embedder_.has_model(hint.model_id)) {
     update_trackers(picture, hint);
-    header.candidates = list_candidates(input, {scene_box.width, scene_box.height});
+    header.candidates = list_candidates(*model, input, {scene_box.width, scene_box.height});
     schedule_.finish_picture(*model, header.candidates);
   }
   return encode_thumbnail(header, compress_payload(payload.view()).view());
 }
 
-std::vector<FaceDescription> ThumbnailBuilder::list_candidates(const PictureView& picture,
+std::vector<FaceDescription> ThumbnailBuilder::list_candidates(const FaceModel& model,
+                                                               const PictureView& picture,
                                                                PictureSize scene_size) const {
   std::vector<FaceDescription> candidates;
   for (const FaceTracker& tracker : trackers_) {
@@ -57,7 +58,8 @@ std::vector<FaceDescription> ThumbnailBuilder::list_candidates(const PictureView
     candidate.face = scale_box(candidate.face, picture.get_size(), scene_size);
     candidate.outline = scale_box(candidate.outline, picture.get_size(), scene_size);
     // Two windows can find one face, and two matching candidates would hide the creator.
-    if (is_outline_on_face(candidate) && is_face_identifiable(tracker.get_description().outline, picture) &&
+    if (is_outline_on_face(candidate) &&
+        is_face_identifiable(model, tracker.get_description().outline, picture) &&
         std::ranges::none_of(candidates, std::bind_front(is_same_face, candidate.face),
                              &FaceDescription::face)) {
       candidates.push_back(std::move(candidate));

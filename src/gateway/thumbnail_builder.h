@@ -33,7 +33,8 @@ class ThumbnailBuilder {
   // Afterwards trackers_ has the faces of `hint` that the picture `input` still shows.
   void update_trackers(ByteView input, const FaceHint& hint);
   // Returns the faces of trackers_ that can match, in the pixels of a scene of `scene_size`.
-  [[nodiscard]] std::vector<FaceDescription> list_candidates(const PictureView& picture,
+  [[nodiscard]] std::vector<FaceDescription> list_candidates(const FaceModel& model,
+                                                             const PictureView& picture,
                                                              PictureSize scene_size) const;
   // Returns the face that is now nearest to `previous_face`, in the pixels of the picture `input`.
   [[nodiscard]] std::optional<FaceDescription> describe_face_near(ByteView input, const Box& previous_face,

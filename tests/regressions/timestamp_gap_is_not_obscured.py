@@ -26,14 +26,12 @@ VARIANTS = [
 
 FRAME_RATE = 6
 DAMAGED_FRAME_COUNT = 22
-COVER_LUMA_VALUES = (84, 215)
 
 
 def has_scene_edge(picture):
     """An obscured picture is interpolated from 8 x 5 cells, so adjacent samples differ by at most 3."""
     luma = picture.luma[320:].astype(int)
-    is_cover = numpy.isin(luma, COVER_LUMA_VALUES)
-    return (numpy.abs(numpy.diff(luma)) * ~(is_cover[:, 1:] | is_cover[:, :-1])).max() > 12
+    return numpy.abs(numpy.diff(luma)).max() > 12
 
 
 def check_gap():

@@ -8,7 +8,7 @@
 namespace privacy_relay {
 
 // Its embeddings have a norm of 1. journal/small-and-dim-faces.md explains the match distance.
-inline constexpr PrivacyRelayModelInfo kSfaceModelInfo = {"sface/2+yunet/1", 128, 1.018F};
+inline constexpr PrivacyRelayModelInfo kSfaceModelInfo = {"sface/2+yunet/1", 128, 1.017F};
 // dlib balances both kinds of error at 0.6. Here a false match is a leak, and a miss only hides the creator.
 inline constexpr PrivacyRelayModelInfo kDlibModelInfo = {"dlib-hog-resnet/1", 128, 0.45F};
 

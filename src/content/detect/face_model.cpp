@@ -15,7 +15,7 @@ namespace {
 // Further photographs help most where one alone would not match, so their limit exceeds the match distance.
 constexpr float kMaxEnrollmentDistanceRatio = 1.22F;
 // For each further photograph. A mean with less noise is also closer to relatives.
-constexpr float kDistanceStep = 0.0125F;
+constexpr float kDistanceStep = 0.0075F;
 
 float compute_euclidean_distance(const Embedding& first, const Embedding& second) {
   const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };

@@ -18,6 +18,8 @@ struct FaceQuality {
 
 inline constexpr FaceQuality kMinEnrollmentQuality = {64, 0.85};
 inline constexpr FaceQuality kMinMatchingQuality = {28, 0.75};
+// Down to it, SFace has no more false matches than for sharp faces. See journal/small-and-dim-faces.md.
+inline constexpr FaceQuality kMinSfaceMatchingQuality = {28, 0.65};
 
 // Measures the part of `outline` that is inside `picture`.
 [[nodiscard]] FaceQuality measure_face_quality(const PictureView& picture, const Box& outline);

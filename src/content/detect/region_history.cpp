@@ -153,6 +153,7 @@ std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNum
         std::erase_if(strangers, [&](const Box& face) {
           return compute_overlap(face, own_face) >= kMinDuplicateOverlap;
         });
+        next_face = scale_box(own_face, boxes->size, size);
       }
     }
     for (const Box& face : strangers) {

@@ -159,16 +159,18 @@ bool is_outline_on_face(const FaceDescription& candidate) {
   return candidate.outline.get_area() > 0 && contains_box(get_head_box(candidate.face), candidate.outline);
 }
 
-bool is_face_identifiable(const Box& outline, const PictureView& scene) {
+bool is_face_identifiable(const FaceModel& model, const Box& outline, const PictureView& scene) {
   return is_outline_plausible(outline, scene.get_size()) &&
-         measure_face_quality(scene, outline).is_at_least(kMinMatchingQuality);
+         measure_face_quality(scene, outline)
+             .is_at_least(model.get_id() == get_sface_model().get_id() ? kMinSfaceMatchingQuality
+                                                                       : kMinMatchingQuality);
 }
 
 std::optional<PersonMatch> identify_creator(const FaceModel& model, const Regions& regions,
                                             std::string_view reference, const PictureView& scene) {
   for (PersonMatch& match :
        match_persons(model, regions.candidates, reference, std::chrono::system_clock::now())) {
-    if (match.guest_id.empty() && is_face_identifiable(match.outline, scene)) {
+    if (match.guest_id.empty() && is_face_identifiable(model, match.outline, scene)) {
       return std::move(match);
     }
   }

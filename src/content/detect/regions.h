@@ -5,6 +5,7 @@
 
 #include "content/detect/detector.h"
 #include "content/detect/face_reference.h"
+#include "content/picture/mask.h"
 #include "content/picture/picture_view.h"
 
 namespace privacy_relay {
@@ -36,7 +37,7 @@ struct PersonMatch : FaceDescription, FaceMatch {};
                                                      std::chrono::system_clock::time_point now);
 [[nodiscard]] bool is_outline_on_face(const FaceDescription& candidate);
 // False if the face in `scene` is too small or too blurred to tell people apart, or `outline` is implausible.
-[[nodiscard]] bool is_face_identifiable(const Box& outline, const PictureView& scene);
+[[nodiscard]] bool is_face_identifiable(const FaceModel& model, const Box& outline, const PictureView& scene);
 // The creator among match_persons(), if is_face_identifiable().
 [[nodiscard]] std::optional<PersonMatch> identify_creator(const FaceModel& model, const Regions& regions,
                                                           std::string_view reference,
@@ -47,11 +48,6 @@ struct PersonMatch : FaceDescription, FaceMatch {};
 // Returns nullopt if `bytes` is malformed, a box is empty, or a candidate's outline is not on one of the
 // faces.
 [[nodiscard]] std::optional<Regions> decode_regions(ByteView bytes, std::size_t embedding_length);
-
-// The area that is hidden for a detected face. It includes the hair and allows for the detector's error.
-[[nodiscard]] inline Box get_head_box(const Box& face) {
-  return add_margin(face, 0.4);
-}
 
 // Returns the index of a box that has about the position and size of `face` and whose head box contains it.
 [[nodiscard]] std::optional<std::size_t> find_covering_face(const Regions& regions, const Box& face);

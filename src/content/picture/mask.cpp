@@ -1,5 +1,8 @@
 #include "content/picture/mask.h"
 
+#include <bit>
+
+#include "content/picture/blending.h"
 #include "content/picture/drawing.h"
 
 namespace privacy_relay {
@@ -8,85 +11,97 @@ namespace {
 // The obscured scene has this many colors along its shorter side. No face can be larger than that side, so
 // this bounds the resolution of a face that the detector misses.
 constexpr int kCellsPerShortSide = 5;
+// The same holds around a shown person: each part has at most this many across, whatever face it may hold.
+// See journal/soft-masks.md.
+constexpr int kCellsPerBodyPart = 6;
+constexpr int kMinCellSide = 8;
+// A cover fades over this fraction of its own shorter side, but at most of the picture's.
+constexpr int kFadeDivisor = 6;
+constexpr int kMaxFadeDivisor = 30;
 
-void draw_obscured_scene(const PictureView& input, const MutablePictureView& output) {
+// Returns the part of `box` that is in a picture of `size`, extended to multiples of `step`, which is even.
+Box align_box(const Box& box, int step, PictureSize size) {
+  const Box picture{0, 0, size.width, size.height};
+  const Box inside = intersect_boxes(box, picture);
+  const int left = inside.left / step * step;
+  const int top = inside.top / step * step;
+  const auto round_up = [step](int length) { return (length + step - 1) / step * step; };
+  return inside.get_area() > 0 ? intersect_boxes({left, top, round_up(inside.get_right() - left),
+                                                  round_up(inside.get_bottom() - top)},
+                                                 picture)
+                               : Box{};
+}
+
+// The fractions are of the width and the height of `box`.
+Box extend_box(const Box& box, double sides, double top, double bottom) {
+  const auto horizontal = static_cast<int>(box.width * sides);
+  const auto upper = static_cast<int>(box.height * top);
+  return {box.left - horizontal, box.top - upper, box.width + 2 * horizontal,
+          box.height + upper + static_cast<int>(box.height * bottom)};
+}
+
+void remove_cover(AlphaMap& alphas, const Box& box, PictureSize size) {
+  const int side = std::min(box.width, box.height);
+  alphas.remove_box(box, side / 4,
+                    std::min(side / kFadeDivisor, std::min(size.width, size.height) / kMaxFadeDivisor));
+}
+
+// Draws the ellipse of `box` from cells of at least `min_cell_side` pixels, unless the scene's are as small.
+// The grid is fixed to the picture and has few sizes, so that many frames of a still scene tell little more
+// than one.
+void draw_out_of_focus(const PictureView& input, const MutablePictureView& output, const Box& box,
+                       int min_cell_side, const std::vector<Box>& strangers) {
   const PictureSize size = input.get_size();
-  const int short_side = std::min(size.width, size.height);
-  const int column_count = size.width * kCellsPerShortSide / short_side;
-  const int row_count = size.height * kCellsPerShortSide / short_side;
-  std::array<std::vector<std::uint8_t>, 3> samples;
-  for (int row = 0; row < row_count; ++row) {
-    for (int column = 0; column < column_count; ++column) {
-      const Color color =
-          compute_mean_color(input.crop(scale_box({column, row, 1, 1}, {column_count, row_count}, size)));
-      for (std::size_t index = 0; index < color.size(); ++index) {
-        samples[index].push_back(color[index]);
-      }
-    }
+  min_cell_side = std::max(min_cell_side, kMinCellSide);
+  const int power = static_cast<int>(std::bit_ceil<unsigned>(min_cell_side));
+  const int cell_side = 3 * power / 4 >= min_cell_side ? 3 * power / 4 : power;
+  const Box area = align_box(box, cell_side, size);
+  if (std::min(area.width, area.height) < cell_side ||
+      cell_side * kCellsPerShortSide >= std::min(size.width, size.height)) {
+    return;
   }
-  PictureView grid;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    grid.planes[index] = {samples[index].data(), column_count, column_count, row_count};
+  AlphaMap alphas(area, false);
+  alphas.add_ellipse(box, 0.6F);
+  for (const Box& stranger : strangers) {
+    remove_cover(alphas, get_head_box(stranger), input.get_size());
   }
-  scale_picture(grid, output);
+  const Buffer reduced =
+      create_picture({.size = {area.width, area.height}}, [&](const MutablePictureView& picture) {
+        draw_cell_means(input.crop(area), area.width / cell_side, area.height / cell_side, picture);
+      });
+  alphas.blend_picture(view_picture(reduced.view()), output.crop(area));
 }
 
-void fill_rounded_box(const MutablePictureView& output, const Box& box, Color color) {
-  const int radius = std::min(box.width, box.height) / 4;
-  const Box visible = intersect_boxes(box, {0, 0, output.get_size().width, output.get_size().height});
-  for (int y = visible.top / 2 * 2; y < visible.get_bottom(); y += 2) {
-    const int offset =
-        std::clamp(std::max(box.top + radius - y - 1, y + 1 + radius - box.get_bottom()), 0, radius);
-    const int inset = radius - static_cast<int>(std::sqrt(1.0 * radius * radius - 1.0 * offset * offset));
-    fill_picture(output.crop({box.left + inset, y, box.width - 2 * inset, 2}), color);
+void draw_silhouette(const PictureView& input, const MutablePictureView& output, const Box& outline,
+                     const std::vector<Box>& strangers) {
+  const Box shoulders = move_box(extend_box(outline, 1.5, 0, 1.2), 0, outline.height * 3 / 4);
+  const Box neck = move_box(extend_box(outline, 0.2, 0, 0), 0, outline.height * 2 / 3);
+  for (const Box& part : {shoulders, neck}) {
+    draw_out_of_focus(input, output, part, std::max(part.width, part.height) / kCellsPerBodyPart, strangers);
   }
+  // The face fills all of this box but a rim, which is widest above it.
+  const Box head = extend_box(outline, 0.3, 0.35, 0.2);
+  draw_out_of_focus(input, output, head, (outline.top - head.top) / kCellsPerBodyPart, strangers);
 }
 
-// A cover reads no pixel of the input, so unlike a blur it cannot be inverted. Covers that overlap share a
-// border.
-void draw_covers(const MutablePictureView& output, const std::vector<Box>& boxes) {
-  constexpr Color kBorderColor = {215, 130, 126};
-  constexpr Color kCoverColor = {84, 144, 118};
-  for (const Box& box : boxes) {
-    fill_rounded_box(output, {box.left - 2, box.top - 2, box.width + 4, box.height + 4}, kBorderColor);
-  }
-  for (const Box& box : boxes) {
-    fill_rounded_box(output, box, kCoverColor);
-  }
-}
-
-bool is_in_ellipse(const Box& ellipse, int x, int y) {
-  const double horizontal = 2.0 * (x - ellipse.left) / ellipse.width - 1;
-  const double vertical = 2.0 * (y - ellipse.top) / ellipse.height - 1;
-  return horizontal * horizontal + vertical * vertical <= 1;
-}
-
-// It copies blocks of 2 x 2 pixels, which share a chroma sample, if their center is in the ellipse.
-void draw_face(const PictureView& input, const MutablePictureView& output, const ShownFace& shown,
+void draw_face(const PictureView& input, const MutablePictureView& output, const Box& outline,
                const std::vector<Box>& strangers) {
-  const Box bounds = intersect_boxes(shown.outline, {0, 0, input.get_size().width, input.get_size().height});
-  std::vector<Box> excluded_boxes;
-  for (const std::vector<Box>* boxes : {&strangers, &shown.held_strangers}) {
-    std::ranges::copy_if(*boxes, std::back_inserter(excluded_boxes), [&](const Box& stranger) {
-      return intersect_boxes(stranger, bounds).get_area() > 0;
-    });
+  const Box area = align_box(outline, 2, input.get_size());
+  if (area.get_area() == 0) {
+    return;
   }
-  for (int y = bounds.top / 2; y < bounds.get_bottom() / 2; ++y) {
-    for (int x = bounds.left / 2; x < bounds.get_right() / 2; ++x) {
-      const Box block{2 * x, 2 * y, 2, 2};
-      if (!is_in_ellipse(shown.outline, block.left + 1, block.top + 1) ||
-          std::ranges::any_of(excluded_boxes,
-                              [&](const Box& box) { return intersect_boxes(box, block).get_area() > 0; })) {
-        continue;
-      }
-      for (const int luma_y : {block.top, block.top + 1}) {
-        std::copy_n(&input.planes[0].get_row(luma_y)[block.left], 2,
-                    &output.planes[0].get_row(luma_y)[block.left]);
-      }
-      output.planes[1].get_row(y)[x] = input.planes[1].get_row(y)[x];
-      output.planes[2].get_row(y)[x] = input.planes[2].get_row(y)[x];
-    }
+  AlphaMap alphas(area, false);
+  alphas.add_ellipse(outline, 0.92F);
+  for (const Box& stranger : strangers) {
+    alphas.remove_box(stranger, 0, 0);
   }
+  alphas.blend_picture(input.crop(area), output.crop(area));
+}
+
+std::vector<Box> list_strangers(const Mask& mask, const ShownFace& shown) {
+  std::vector<Box> strangers = mask.strangers;
+  strangers.insert(strangers.end(), shown.held_strangers.begin(), shown.held_strangers.end());
+  return strangers;
 }
 
 }  // namespace
@@ -96,16 +111,22 @@ Buffer apply_mask(ByteView input, const Mask& mask) {
   PictureHeader header = parse_picture_header(input).value();
   header.is_creator_only = false;
   return create_picture(header, [&](const MutablePictureView& output) {
-    // The pooled block may hold an unprocessed picture, which a sample that libyuv skipped would expose.
-    fill_picture(output, kBlack);
-    if (mask.shows_scene) {
-      scale_picture(source, output);
-    } else {
-      draw_obscured_scene(source, output);
-    }
-    draw_covers(output, mask.hidden_boxes);
+    const auto [width, height] = header.size;
+    const int short_side = std::min(width, height);
+    draw_cell_means(source, width * kCellsPerShortSide / short_side, height * kCellsPerShortSide / short_side,
+                    output);
     for (const ShownFace& shown : mask.shown_faces) {
-      draw_face(source, output, shown, mask.strangers);
+      draw_silhouette(source, output, shown.outline, list_strangers(mask, shown));
+    }
+    if (mask.shows_scene) {
+      AlphaMap alphas({0, 0, width, height}, true);
+      for (const Box& box : mask.hidden_boxes) {
+        remove_cover(alphas, box, header.size);
+      }
+      alphas.blend_picture(source, output);
+    }
+    for (const ShownFace& shown : mask.shown_faces) {
+      draw_face(source, output, shown.outline, list_strangers(mask, shown));
     }
   });
 }

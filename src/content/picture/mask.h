@@ -11,7 +11,9 @@ namespace privacy_relay {
 
 // The creator or a guest.
 struct ShownFace {
-  Box outline;  // What lies inside its ellipse is visible, also inside Mask::hidden_boxes.
+  // What lies inside its ellipse is visible, also inside Mask::hidden_boxes. Hair and shoulders are out of
+  // focus.
+  Box outline;
   Box face;
   std::uint64_t person_key = 0;     // The same in each picture of one person. 0 for the creator.
   std::vector<Box> held_strangers;  // From RegionHistory. They are excluded from only this ellipse.
@@ -20,11 +22,17 @@ struct ShownFace {
 // In the pixels of the input picture. The default shows nothing.
 struct Mask {
   bool shows_scene = false;  // If false, the scene is reduced to a few colors.
-  std::vector<Box>
-      hidden_boxes;  // Each gets an opaque cover, whose corners have a radius of 1/4 of its shorter side.
+  // Each is reduced in that way too. Its corners have a radius of 1/4 of its shorter side, and it fades
+  // outward.
+  std::vector<Box> hidden_boxes;
   std::vector<ShownFace> shown_faces;
   std::vector<Box> strangers;  // These are excluded from the ellipses.
 };
+
+// The area that is hidden for a detected face. It includes the hair and allows for the detector's error.
+[[nodiscard]] inline Box get_head_box(const Box& face) {
+  return add_margin(face, 0.4);
+}
 
 // Requires that `input` is a valid picture. The result has its size, timestamp and duration.
 [[nodiscard]] Buffer apply_mask(ByteView input, const Mask& mask);

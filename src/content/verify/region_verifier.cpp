@@ -18,6 +18,8 @@ struct PictureState {
 namespace {
 
 constexpr std::uint32_t kQuorumSize = 2;
+// The canary that follows each frame has the same faces as a periodic one, in the smallest scene.
+constexpr int kHoldCanaryHeight = 180;
 // For the raw pictures that an event loop admits, at up to two embeddings each.
 constexpr std::size_t kRecognitionThreadCount = 4;
 
@@ -216,18 +218,18 @@ VerifiedFrame RegionVerifier::accept_masked_output(const Verification& verificat
 Verification RegionVerifier::prepare_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                             std::uint64_t secret_seed) {
   return bind_canary(stream, sequence, std::move(face), secret_seed,
-                     select_search_mode(policy_ == MaskingPolicy::kStrangers));
+                     select_search_mode(policy_ == MaskingPolicy::kStrangers), detection_height_);
 }
 
 Verification RegionVerifier::prepare_hold_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                                  std::uint64_t secret_seed) {
-  return bind_canary(stream, sequence, std::move(face), secret_seed, SearchMode::kUprightWithoutCandidates);
+  return bind_canary(stream, sequence, std::move(face), secret_seed, SearchMode::kUprightWithoutCandidates,
+                     kHoldCanaryHeight);
 }
 
 Verification RegionVerifier::bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
-                                         std::uint64_t secret_seed, SearchMode mode) const {
-  Buffer scene =
-      CanaryScene(detection_height_, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode);
+                                         std::uint64_t secret_seed, SearchMode mode, int height) const {
+  Buffer scene = CanaryScene(height, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode);
   Verification canary = bind_payload(
       stream, sequence, compresses_canaries_ ? compress_payload(scene.view()) : scene, std::move(face));
   canary.input = std::move(scene);
@@ -238,8 +240,10 @@ Verification RegionVerifier::bind_canary(StreamId stream, SequenceNumber sequenc
 bool RegionVerifier::is_canary_correct(const Verification& canary, const Binding& claimed,
                                        const Buffer& output) const {
   const std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
+  const bool is_small = view_scene(canary.input.view()).get_size().height == kHoldCanaryHeight;
   return claimed == canary.binding && regions &&
-         CanaryScene(detection_height_, canary.secret_seed, policy_ == MaskingPolicy::kStrangers)
+         CanaryScene(is_small ? kHoldCanaryHeight : detection_height_, canary.secret_seed,
+                     policy_ == MaskingPolicy::kStrangers)
              .is_correct(*regions, canary.input.view(), model_, {});
 }
 
@@ -281,12 +285,12 @@ std::vector<PersonMatch> RegionVerifier::match_own_recognition(const Verificatio
   }
   std::vector<FaceDescription> candidates;
   std::ranges::copy_if(job->results, std::back_inserter(candidates), is_outline_on_face);
-  std::vector<PersonMatch> matches =
-      match_registered_persons(model_.find_model(job->model_id), candidates, *verification.face);
+  const FaceModel* model = model_.find_model(job->model_id);
+  std::vector<PersonMatch> matches = match_registered_persons(model, candidates, *verification.face);
   const PictureView scene =
       view_picture(verification.payload.view()).crop(verification.picture->layout.get_scene_box());
-  std::erase_if(matches,
-                [&](const PersonMatch& match) { return !is_face_identifiable(match.outline, scene); });
+  std::erase_if(
+      matches, [&](const PersonMatch& match) { return !is_face_identifiable(*model, match.outline, scene); });
   return matches;
 }
 

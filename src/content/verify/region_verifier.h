@@ -42,7 +42,7 @@ class RegionVerifier final : public Verifier {
 
  private:
   [[nodiscard]] Verification bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
-                                         std::uint64_t secret_seed, SearchMode mode) const;
+                                         std::uint64_t secret_seed, SearchMode mode, int height) const;
   // Returns the regions without decoys, or nullopt if the result is wrong.
   [[nodiscard]] std::optional<Regions> check_result(const Verification& verification,
                                                     const Buffer& output) const;

@@ -144,6 +144,15 @@ TEST_F(MaskGateTest, LateMaskFillsTheGapInTheHistory) {
   EXPECT_EQ(complete_frame(mask), kCreatorFrame);
 }
 
+TEST_F(MaskGateTest, CreatorWhoWalksBeforeTheFirstMatchIsNotHeldAsAStranger) {
+  for (int step_count = 3; step_count > 0; --step_count) {
+    BoundMask mask = add_frame();
+    mask.regions = {{.strangers = {move_box(kCreatorFace, step_count * kCreatorFace.width / 5, 0)}}};
+    EXPECT_EQ(complete_frame(mask), kObscuredFrame);
+  }
+  EXPECT_EQ(complete_frame(add_frame()), kCreatorFrame);
+}
+
 TEST_F(MaskGateTest, CoverOutlastsTheFaceByTenFrames) {
   for (int index = 0; index <= 10; ++index) {
     complete_frame(add_frame(true));

@@ -43,33 +43,77 @@ TEST(MaskTest, DefaultShowsNothing) {
   EXPECT_EQ(measure_visible_share({}, {0, 0, 320, 180}), 0);
 }
 
-TEST(MaskTest, OnlyTheCreatorsEllipseIsVisible) {
-  const Mask mask{.shown_faces = {{.outline = {100, 40, 80, 100}}}};
-  EXPECT_EQ(measure_visible_share(mask, {116, 60, 48, 60}), 1);
-  EXPECT_NEAR(measure_visible_share(mask, mask.shown_faces[0].outline), std::numbers::pi / 4, 0.01);
-  EXPECT_NEAR(measure_visible_share(mask, {0, 0, 320, 180}) * 320 * 180,
-              measure_visible_share(mask, mask.shown_faces[0].outline) * 80 * 100, 0.01);
-}
-
-TEST(MaskTest, CoverDoesNotDependOnThePixelsBelowIt) {
-  const Mask mask{.shows_scene = true, .hidden_boxes = {{100, 40, 80, 100}}};
-  const Buffer first = create_noise();
-  const Buffer second =
-      create_picture(parse_picture_header(first.view()).value(), [&](const MutablePictureView& picture) {
-        scale_picture(view_picture(first.view()), picture);
-        for (const Box& box : {Box{100, 60, 80, 60}, {120, 40, 40, 100}, {106, 46, 68, 88}}) {
-          fill_picture(picture.crop(box), kGray);
+// Returns the output after `box` of the input has been mirrored, which keeps the mean of every area around
+// it.
+Buffer apply_mask_after_mirroring(const Mask& mask, const Box& box) {
+  const Buffer noise = create_noise();
+  const Buffer input =
+      create_picture(parse_picture_header(noise.view()).value(), [&](const MutablePictureView& picture) {
+        scale_picture(view_picture(noise.view()), picture);
+        for (const auto& plane : picture.crop(box).planes) {
+          for (int y = 0; y < plane.height; ++y) {
+            std::ranges::reverse(plane.get_row(y));
+          }
         }
       });
-  EXPECT_EQ(to_string_view(apply_mask(first.view(), mask).view()),
-            to_string_view(apply_mask(second.view(), mask).view()));
+  return apply_mask(input.view(), mask);
+}
+
+// True if the output depends on the detail in `box`, which must lie in one cell of each grid.
+bool has_effect(const Mask& mask, const Box& box) {
+  return to_string_view(apply_mask_after_mirroring(mask, box).view()) !=
+         to_string_view(apply_mask(create_noise().view(), mask).view());
+}
+
+TEST(MaskTest, OnlyTheCreatorsEllipseHasDetail) {
+  const Box outline{100, 40, 80, 100};
+  const Mask mask{.shown_faces = {{.outline = outline}}};
+  EXPECT_EQ(measure_visible_share(mask, {116, 60, 48, 60}), 1);
+  EXPECT_LT(measure_visible_share(mask, outline), std::numbers::pi / 4);
+  // The cells around the face have 8 and 24 pixels, and those of the scene 40 x 36.
+  for (int index = 0; index < 40 * 15; ++index) {
+    const Box box{index % 40 * 8, index / 40 * 12, 8, 12};
+    if (intersect_boxes(box, outline).get_area() == 0 && index % 3 == 0) {
+      EXPECT_FALSE(has_effect(mask, box)) << box.left << ", " << box.top;
+    }
+  }
+}
+
+TEST(MaskTest, NeckHasSmallerCellsThanTheSceneUnlessAStrangerIsThere) {
+  // It spans two cells of the neck, and lies in one of the scene.
+  const Box neck{120, 148, 40, 16};
+  Mask mask{.shown_faces = {{.outline = {100, 10, 80, 100}}}};
+  EXPECT_TRUE(has_effect(mask, neck));
+  mask.strangers.push_back({110, 130, 60, 60});
+  const auto get_color = [&](const Buffer& output) {
+    return compute_mean_color(view_picture(output.view()).crop({120, 148, 8, 16}));
+  };
+  EXPECT_EQ(get_color(apply_mask_after_mirroring(mask, neck)),
+            get_color(apply_mask(create_noise().view(), {})));
+}
+
+// A face that is missed there can be much larger than the creator's.
+TEST(MaskTest, ShouldersHaveAtMostSixCellsAcross) {
+  const Mask mask{.shown_faces = {{.outline = {132, 20, 36, 50}}}};
+  for (const int left : {96, 120, 144, 168}) {
+    EXPECT_FALSE(has_effect(mask, {left + (left == 144 ? 16 : 0), 112, left == 144 ? 8 : 24, 32})) << left;
+  }
+  EXPECT_TRUE(has_effect(mask, {128, 112, 32, 32}));
+}
+
+TEST(MaskTest, CoverDependsOnlyOnTheMeansOfTheScenesCells) {
+  const Mask mask{.shows_scene = true, .hidden_boxes = {{100, 40, 80, 100}}};
+  for (const Box& box : {Box{100, 60, 20, 60}, {120, 40, 40, 100}, {160, 60, 20, 60}, {106, 46, 14, 88}}) {
+    EXPECT_FALSE(has_effect(mask, box)) << box.left << ", " << box.top;
+  }
+  EXPECT_TRUE(has_effect(mask, {88, 60, 8, 60}));
 }
 
 TEST(MaskTest, StrangerInsideTheCreatorsEllipseStaysHidden) {
   const Box stranger{131, 81, 19, 19};
   const Mask mask{.shown_faces = {{.outline = {100, 40, 80, 100}}}, .strangers = {stranger}};
   EXPECT_EQ(measure_visible_share(mask, stranger), 0);
-  EXPECT_EQ(measure_visible_share(mask, {120, 60, 40, 20}), 1);
+  EXPECT_EQ(measure_visible_share(mask, {120, 56, 40, 20}), 1);
 }
 
 TEST(MaskTest, HeldStrangerIsExcludedFromOnlyItsOwnEllipse) {
@@ -88,7 +132,7 @@ TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
                   .hidden_boxes = {add_margin(first, 0.1), add_margin(second, 0.1), {999, 0, 9, 9}}};
   EXPECT_EQ(measure_visible_share(mask, first), 0);
   EXPECT_EQ(measure_visible_share(mask, second), 0);
-  EXPECT_EQ(measure_visible_share(mask, {36, 0, 254, 180}), 1);
+  EXPECT_EQ(measure_visible_share(mask, {42, 0, 240, 180}), 1);
 }
 
 TEST(MaskTest, OutputHasTheHeaderOfTheInputAtAnySize) {
