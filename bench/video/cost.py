@@ -16,7 +16,7 @@ from pathlib import Path
 from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_cluster
 
 sys.path.append(str(SOURCE_DIRECTORY / "bench"))
-from processes import find_children, read_cpu_seconds  # noqa: E402
+from processes import read_cpu_seconds  # noqa: E402
 
 WARM_UP_SECONDS = 8
 CODEC_COMMANDS = ("decode", "encode", "gateway-decode", "gateway-encode")
@@ -28,8 +28,11 @@ def list_processes(cluster: LocalCluster, clients: dict[str, list[int]]) -> dict
         for node in cluster.list_nodes(role):
             roles["mediamtx" if node["arguments"][0] == "media-server" else role].append(node["pid"])
     for pid in [pid for pids in roles.values() for pid in pids]:
-        for command in CODEC_COMMANDS:
-            roles[command.removeprefix("gateway-")] += find_children(pid, command)
+        for children_path in Path(f"/proc/{pid}/task").glob("*/children"):
+            for child in map(int, children_path.read_text().split()):
+                command = Path(f"/proc/{child}/cmdline").read_text().split("\0")[1]
+                role = command.removeprefix("gateway-") if command in CODEC_COMMANDS else "ingest"
+                roles[role].append(child)
     return roles
 
 
@@ -52,6 +55,14 @@ def print_usage(title: str, cluster: LocalCluster, roles: dict[str, list[int]], 
           + ", ".join(f"{role} {value:.2f}" for role, value in cores.items()), flush=True)
 
 
+def describe_mask_delay(change: dict[str, float]) -> str:
+    """`change` is the difference between two readings of a gateway's metrics."""
+    count = change["mask_delay_seconds_count"]
+    bounds = [name.split('"')[1] for name in change if "bucket" in name and change[name] >= 0.99 * count]
+    mean = change["mask_delay_seconds_sum"] / max(count, 1)
+    return f"mask delay: mean {mean:.3f} s, p99 under {bounds[0]} s"
+
+
 def measure_gateway(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     for creator in range(arguments.streams):
         cluster.start_phone(creator, arguments.clip)
@@ -65,11 +76,8 @@ def measure_gateway(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
     after = cluster.read_gateway_metrics()
     change = {name: value - before[name] for name, value in after.items()}
     verified, black = (change[f'frames_total{{outcome="{outcome}"}}'] for outcome in ("verified", "black"))
-    count = change["mask_delay_seconds_count"]
-    bounds = [name.split('"')[1] for name in change if "bucket" in name and change[name] >= 0.99 * count]
     print(f"{after['streams']:.0f} streams, {after['refused_phones_total']:.0f} refused; {verified:.0f} "
-          f"verified frames, {black:.0f} black; mask delay: mean "
-          f"{change['mask_delay_seconds_sum'] / max(count, 1):.3f} s, p99 under {bounds[0]} s")
+          f"verified frames, {black:.0f} black; {describe_mask_delay(change)}")
 
 
 def measure_pictures(cluster: LocalCluster, arguments: argparse.Namespace) -> None:

@@ -21,7 +21,8 @@ from numpy.typing import NDArray
 
 from local_cluster import BINARY, MODEL_DIRECTORY
 
-TUNING_FALSE_MATCH_RATE = 1 / 300_000
+# Two brothers cause nine in ten false matches of the tuning half, so its rate is above that of other people.
+TUNING_FALSE_MATCH_RATE = 1 / 200_000
 PHOTOGRAPH_COUNTS = (1, 3, 5)
 BATCH_SIZE = 50
 # Of each person with enough photographs, for each count above 1.
