@@ -107,6 +107,8 @@ The other 25 measure single workers or choose among them.
 
 ## Left to do
 
+[shedding-order.md](shedding-order.md) continues from here, and has the current list.
+
 1. Repeat `measure_noise.py` on an idle machine, with both builds from one commit. `full_pool` has no margin: find why it admits 2,450 where the simulator admits over 2,500.
 2. Without a leader, or after a slowdown that only some relays react to, small pools can shed streams out of order.
 3. The first cut overshoots for about 0.3 s: 254 streams at 102%. Priority refusal for only that time might avoid it.

@@ -49,7 +49,7 @@ class WorkerPool {
   [[nodiscard]] bool has_usable_quorum() const { return has_usable_quorum_; }
   // True while no member is usable, and until the others have had time to follow the first that returns.
   [[nodiscard]] bool is_in_outage(TimePoint now) const {
-    return now < outage_time_ + WorkerHealth::kCanaryTimeout;
+    return now < outage_time_ + 3 * WorkerHealth::kCanaryTimeout;  // A quarantine ends with three canaries.
   }
   // The healthy members, plus the workers outside the subset at the members' rate of health.
   [[nodiscard]] PoolSize get_pool_size() const { return pool_size_; }

@@ -129,6 +129,18 @@ TEST_F(OverloadScenario, LongStallOfAllWorkersCostsNothingAfterItsEnd) {
   EXPECT_EQ(black_streams.size(), 0);
 }
 
+TEST_F(OverloadScenario, WorkersThatReturnFromTheQuarantineOfAStallLoadNoFaceAgain) {
+  scenario.worker_count = 30;
+  scenario.stream_groups.at(0).count = 480;
+  scenario.duration = scenario.stream_groups.at(0).stop = 12s;
+  scenario.warmup = kFaultTime + 1s;
+  add_event(NodeKind::kWorker, EventAction::kPause, 30, scenario.warmup, 1200ms);
+  run_scenario();
+  EXPECT_GT(report.at("blank_ppm"), 0);
+  EXPECT_EQ(report.at("reference_loads"), 0);
+  EXPECT_EQ(report.at("shed_streams"), 0);
+}
+
 TEST_F(OverloadScenario, ShortageBlanksTheClustersNewestStreamsInProportion) {
   add_event(NodeKind::kWorker, EventAction::kKill, 7, kFaultTime, 10s);
   run_scenario(kFaultTime + 8s, kFaultTime + 9s);
