@@ -162,6 +162,8 @@ def check_stream(checker, stream, kill_intervals, relay_intervals):
             checker.report_timing_violation("audit time", output_time, f"{name} has {record}, outside "
                                             f"{input_time=} and {output_time=}")
         if not is_black:
+            checker.counts["audit: frames that only a hedge verified"] += all(
+                record.is_hedged for record in records)
             check_face_version(checker, stream, record, visible)
     if (sequence := max(stream.audit_records, default=-1)) >= len(stream.input_times):
         checker.report_violation("audit", stream.end_time, f"frame {sequence} of stream {stream.index} has a "

@@ -9,7 +9,10 @@ from override_checks import list_capacity_losses
 from quarantine_checks import DETECTION_SECONDS
 from stream_exemptions import exclude_relay_faults
 
-MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10, "reset": 10, "isolate_relays": 10}
+MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10, "reset": 10, "isolate_relays": 10,
+                             "stall": 1}
+# A shorter pause of a relay is a stall, which hedges cover.
+MAX_STALL_SECONDS = 0.4
 SHED_BUCKET_SECONDS = 0.25
 
 
@@ -25,6 +28,8 @@ def check_relay_faults(checker):
                                             if fault["fault"] in MAX_BLACK_FRAMES_PER_MOVE]:
         start_time, end_time = fault["time"] - 0.5, fault["end_time"] + 2
         name = "kill" if fault["fault"] in KILL_FAULTS else fault["fault"]
+        if name == "pause" and fault["undo_time"] - fault["applied_time"] < MAX_STALL_SECONDS:
+            name = "stall"
         other_outages = worker_outages + [(other["time"] - 0.5, other["end_time"] + 2)
                                           for other in history.list_node_faults("relay")
                                           if other["time"] != fault["time"]]
@@ -41,7 +46,7 @@ def check_relay_faults(checker):
             continue
         moved_streams = {stream.index for stream in history.admitted_streams
                          for record in stream.list_audit_records(start_time, start_time + 1)
-                         if record.relay in fault["nodes"]}
+                         if record.relay in fault["nodes"] and not record.is_hedged}
         if has_overlap([(disk["time"], disk["end_time"]) for disk in history.faults["disk"]
                         if fault["nodes"][0] in disk["nodes"]], start_time, start_time + 1):
             moved_streams |= {frame.stream.index for frame in frames if any(
@@ -111,7 +116,7 @@ def check_shed_order(checker):
 def has_futile_move(stream, fault, reset_relays):
     """A publisher moves when its connection to one of `reset_relays` is lost."""
     records = [record for record in stream.list_audit_records(fault["applied_time"], fault["undo_time"])
-               if record.time < fault["undo_time"]]
+               if record.time < fault["undo_time"] and not record.is_hedged]
     relays = {record.relay for record in records}
     return len(relays) > 1 and relays.isdisjoint(reset_relays)
 

@@ -175,6 +175,15 @@ def inject_fault(run, generator, role, fault):
             inject_process_fault(run, nodes, fault, duration)
 
 
+def run_relay_stalls(run, generator):
+    """Pauses that make frames late, but end before a hedging stream moves."""
+    while not run.are_faults_finished.wait(generator.uniform(2, MAX_GAP_SECONDS["relay"]) * run.time_scale):
+        with run.fault_locks["relay"]:
+            relays = [generator.choice(run.cluster.relays)]
+            with record_fault(run, relays, "pause"):
+                inject_process_fault(run, relays, "pause", generator.uniform(0.15, 0.35))
+
+
 def run_faults(run, generator, role):
     fault_types = (FAULT_TYPES[role] + EXTENDED_FAULT_TYPES[role] * run.is_extended +
                    SHORTAGE_FAULT_TYPES.get(role, []) * (run.shortage_core is not None) +

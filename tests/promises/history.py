@@ -35,7 +35,8 @@ SHED_TARGET_UTILIZATION = 0.84
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
 AuditRecord = namedtuple("AuditRecord",
-                         "sequence time relay reason worker face_version hash delay input_hash")
+                         "sequence time relay reason worker face_version hash delay input_hash is_hedged",
+                         defaults=[False])
 # `hash` and `visible` describe the frame after any opaque encoding is undone, and `emitted_hash` before.
 Output = namedtuple("Output", "time hash visible emitted_hash")
 
@@ -137,7 +138,7 @@ class History:
                 stream.primaries.append((event["time"], event["relays"][0]))
         for event in self.events.pop("audit", ()):
             if stream := streams.get(event["stream_id"]):
-                for record in map(AuditRecord._make, event["records"]):
+                for record in (AuditRecord(*fields) for fields in event["records"]):
                     stream.audit_records.setdefault(record.sequence, []).append(record)
 
     def add_event(self, event):

@@ -74,7 +74,8 @@ def record_audit_log(run, creator):
                     record["output_hash"][:HASH_DIGIT_COUNT]])
         records[int(record["stream_id"])].append(
             [record["sequence"], round(emission_time, 4), record["relay"].split(".")[0], *outcome,
-             record["delay_us"] / 1e6, record.get("input_hash", "")[:HASH_DIGIT_COUNT]])
+             record["delay_us"] / 1e6, record.get("input_hash", "")[:HASH_DIGIT_COUNT],
+             record.get("is_hedged", False)])
     for stream_id, stream_records in records.items():
         run.write_event("audit", stream_id=stream_id, records=stream_records)
 

@@ -161,6 +161,8 @@ def list_fault_schedules(run, creators):
     if run.shortage_core is not None:
         del schedules["relay"]
         schedules["shortages"] = (cpu_shortage.run_shortages,)
+    else:
+        schedules["relay stalls"] = (faults.run_relay_stalls,)
     if run.is_extended:
         schedules["clients"] = (misbehaving_clients.run_misbehaving_clients,)
         # An undo waits for a partition to end, so most schedules must be idle when one begins.

@@ -17,6 +17,12 @@ def test_relay_fault_may_cost_only_its_documented_frames(fault, max_black_count)
     assert has_failed(f"relay {fault}", faults, create_stream(1, range(5, 6 + max_black_count)))
 
 
+def test_hedges_must_cover_a_stall_of_a_relay():
+    faults = create_fault_events("relay", "pause", ["relay-0"], 10.5, 10.8)
+    assert not has_failed("relay stall", faults, create_stream(1, [5]))
+    assert has_failed("relay stall", faults, create_stream(1, [5, 6]))
+
+
 def test_relay_fault_may_not_affect_streams_on_other_relays():
     faults = create_fault_events("relay", "pause", ["relay-0"], 10.5, 11)
     assert not has_failed("relay fault, other streams", faults, create_stream(1, [7]))

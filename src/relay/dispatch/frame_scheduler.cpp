@@ -99,8 +99,8 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
 }
 
 bool FrameScheduler::has_idle_capacity() const {
-  // Without frames the estimate is stale. A shorter wait makes no frame late.
-  return frames_.empty() || context_.pool_wait.get_wait() <= kFrameDeadline / 4;
+  // Without frames the estimate is stale. Hedges that join a longer queue make other frames late.
+  return frames_.empty() || context_.pool_wait.get_wait() <= kFrameDeadline / 10;
 }
 
 void FrameScheduler::schedule_tick(TimePoint now) {
