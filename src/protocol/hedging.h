@@ -39,7 +39,8 @@ struct VerifiedAcknowledgmentHeader {
 struct HedgedFrameHeader {
   SequenceNumber sequence{};
   std::uint32_t age_microseconds = 0;
-  Epoch epoch{};  // Of the publisher's connection to its current relay.
+  Epoch epoch{};                        // Of the publisher's connection to its current relay.
+  std::uint64_t send_microseconds = 0;  // On any monotonic clock of the publisher.
 };
 
 enum class HedgeOutcome : std::uint32_t { kVerified, kBlack, kRefused };
@@ -50,6 +51,6 @@ struct HedgeResultHeader {
   HedgeOutcome outcome{};
   std::uint32_t plain_watch_count = 0;  // Subscribers that get no hedged frames, and so depend on a move.
 };
-static_assert(sizeof(HedgedFrameHeader) == 16 && sizeof(HedgeResultHeader) == 16);
+static_assert(sizeof(HedgedFrameHeader) == 24 && sizeof(HedgeResultHeader) == 16);
 
 }  // namespace privacy_relay

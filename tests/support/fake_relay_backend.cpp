@@ -74,7 +74,9 @@ class FakeDispatcher : public dispatch::Dispatcher {
   [[nodiscard]] dispatch::PoolLoad take_pool_load() override { return state_.pool_load; }
   void set_relay_health(RelayHealth /*health*/) override {}
   void set_excluded_workers(std::set<std::string> /*worker_names*/) override {}
-  [[nodiscard]] bool has_idle_capacity() const override { return state_.has_idle_capacity; }
+  [[nodiscard]] bool has_idle_capacity(Duration /*remaining_time*/) const override {
+    return state_.has_idle_capacity;
+  }
   [[nodiscard]] dispatch::PoolSize get_pool_size() const override { return {}; }
   void fill_pool_report(wire::PoolReport& /*report*/) override {}
 

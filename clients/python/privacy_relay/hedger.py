@@ -192,6 +192,7 @@ class Hedger:
             self._deadlines[frame.sequence] = frame.publish_time + FRAME_DEADLINE
             self._frame_budget.token_count -= 1
             self._byte_budget.token_count -= len(content)
-            self._standby.send_hedge(HedgedFrame(frame.sequence, math.ceil(age * 1e6), self._epoch, content))
+            self._standby.send_hedge(HedgedFrame(frame.sequence, math.ceil(age * 1e6), self._epoch,
+                                                 int(now * 1e6), content))
         self._next_sequence += 1
         return True

@@ -16,7 +16,7 @@ MAX_BODY_BYTES = 8 << 20
 HEADER = struct.Struct("<IHH")
 INPUT_HEADER = struct.Struct("<QIHH")
 _OUTPUT_HEADER = struct.Struct("<QQQIIHH?BH")
-_HEDGE_HEADER = struct.Struct("<QII")
+_HEDGE_HEADER = struct.Struct("<QIIQ")
 REDIRECT_NONE, REDIRECT_GRACEFUL = 0, 1
 HEDGE_VERIFIED, HEDGE_REFUSED = 0, 2
 
@@ -54,6 +54,7 @@ class HedgedFrame:
     sequence: int
     age_microseconds: int
     epoch: int
+    send_microseconds: int
     content: bytes
 
 
@@ -87,8 +88,8 @@ def encode_message(message: object) -> bytes:
         parts = [INPUT_HEADER.pack(message.sequence, message.age_microseconds, message.column_count,
                                    message.row_count), message.content]
     elif isinstance(message, HedgedFrame):
-        parts = [_HEDGE_HEADER.pack(message.sequence, message.age_microseconds, message.epoch),
-                 message.content]
+        parts = [_HEDGE_HEADER.pack(message.sequence, message.age_microseconds, message.epoch,
+                                    message.send_microseconds), message.content]
     else:
         parts = [serialize_message(message)]
     return b"".join([HEADER.pack(sum(map(len, parts)), _SENT_TYPES[type(message)], PROTOCOL_VERSION), *parts])

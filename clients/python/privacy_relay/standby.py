@@ -50,8 +50,9 @@ class StandbyConnection:
                 else Ping(stream_id, resolve_token(self._token), self.stream_token, self._is_hedging))
         self._connection = self._connection or Connection(self._tls_context, address, "relay",
                                                           self._receive_message)
-        self._connection.send_message(ping)
         self._ping_time = time.monotonic()
+        ping.send_microseconds = int(self._ping_time * 1e6)
+        self._connection.send_message(ping)
         self._awaits_pong, self._due_time, self._retry_time = True, now + _PING_INTERVAL, now + _RETRY_DELAY
 
     def connect_early(self) -> None:
@@ -68,7 +69,8 @@ class StandbyConnection:
 
     def send_probe(self, stream_id: int, probe_number: int) -> None:
         if self._connection:
-            self._connection.send_message(Ping(stream_id, probe_number=probe_number))
+            self._connection.send_message(Ping(stream_id, probe_number=probe_number,
+                                               send_microseconds=int(time.monotonic() * 1e6)))
 
     def accepts_hedges(self) -> bool:
         return self._pong.accepts_hedges and self._connection is not None and not self._connection.error

@@ -158,6 +158,7 @@ void StandbyConnection::send_ping(std::uint32_t probe_number) {
     ping.set_sends_hedges(grant_.is_hedging);
   }
   ping.set_probe_number(probe_number);
+  ping.set_send_microseconds(runtime_.now().time_since_epoch() / 1us);
   send_proto(*connection_, MessageType::kPing, ping);
   // A probe does not postpone the timeout of an earlier Ping.
   if (std::exchange(state_, State::kAwaitingPong) != State::kAwaitingPong) {
@@ -167,10 +168,11 @@ void StandbyConnection::send_ping(std::uint32_t probe_number) {
   }
 }
 
-void StandbyConnection::send_hedge(const HedgedFrameHeader& header, const Buffer& frame) {
+void StandbyConnection::send_hedge(HedgedFrameHeader header, const Buffer& frame) {
   if (unanswered_hedge_count_++ == 0) {
     hedge_progress_time_ = runtime_.now();
   }
+  header.send_microseconds = runtime_.now().time_since_epoch() / 1us;
   send_header(*connection_, MessageType::kHedgedFrame, header, frame);
 }
 

@@ -66,7 +66,7 @@ class StandbyConnection : private ConnectionHandler {
   // Requires has_stream().
   void send_probe(std::uint32_t probe_number) { send_ping(probe_number); }
   // Requires accepts_hedges().
-  void send_hedge(const HedgedFrameHeader& header, const Buffer& frame);
+  void send_hedge(HedgedFrameHeader header, const Buffer& frame);
   [[nodiscard]] std::size_t get_unanswered_hedge_count() const { return unanswered_hedge_count_; }
   // For how long a hedge has been unanswered without any result, also on earlier connections.
   [[nodiscard]] Duration get_hedge_silence(TimePoint now) const {

@@ -46,9 +46,9 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
     pool_.set_excluded_workers(std::move(worker_names));
   }
 
-  [[nodiscard]] bool has_idle_capacity() const override {
+  [[nodiscard]] bool has_idle_capacity(Duration remaining_time) const override {
     // In a stall of the workers no result reports a wait, but their attempts become overdue.
-    return scheduler_.has_idle_capacity() && 2 * pool_.compute_usable_fraction() > 1;
+    return scheduler_.has_idle_capacity(remaining_time) && 2 * pool_.compute_usable_fraction() > 1;
   }
   [[nodiscard]] PoolSize get_pool_size() const override { return pool_.get_pool_size(); }
 

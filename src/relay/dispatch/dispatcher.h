@@ -53,7 +53,7 @@ class Dispatcher {
   // Replaces the names of the workers that an override keeps out of use. It takes effect before it returns.
   virtual void set_excluded_workers(std::set<std::string> worker_names) = 0;
   // False while attempts wait for slots throughout the pool, so that optional work would delay other frames.
-  [[nodiscard]] virtual bool has_idle_capacity() const = 0;
+  [[nodiscard]] virtual bool has_idle_capacity(Duration remaining_time) const = 0;
   // Exact while the subset is the whole pool. Otherwise it is extrapolated from the subset.
   [[nodiscard]] virtual PoolSize get_pool_size() const = 0;
   // The usable slots over the dispatches that a frame needs, or 0 during an outage of all.

@@ -98,9 +98,9 @@ void FrameScheduler::run_maintenance(Duration elapsed, std::size_t stream_count)
   sender_.run_maintenance(elapsed, stream_count);
 }
 
-bool FrameScheduler::has_idle_capacity() const {
-  // Without frames the estimate is stale. Hedges that join a longer queue make other frames late.
-  return frames_.empty() || context_.pool_wait.get_wait() <= kFrameDeadline / 10;
+bool FrameScheduler::has_idle_capacity(Duration remaining_time) const {
+  // Without frames the estimate is stale. A hedge that waits longer gains little, and delays other frames.
+  return frames_.empty() || context_.pool_wait.get_wait() <= remaining_time / 6;
 }
 
 void FrameScheduler::schedule_tick(TimePoint now) {

@@ -16,7 +16,7 @@ class FrameScheduler {
   void on_result(WorkerLink& link, const ResultHeader& header, const Buffer& body, TimePoint arrival_time);
   void on_link_failed(const WorkerLink& link);
   void run_maintenance(Duration elapsed, std::size_t stream_count);
-  [[nodiscard]] bool has_idle_capacity() const;
+  [[nodiscard]] bool has_idle_capacity(Duration remaining_time) const;
 
  private:
   void reject_frame(StreamContext& stream, SequenceNumber sequence, std::size_t byte_count, TimePoint now);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "foundation/base/types.h"
@@ -39,6 +41,26 @@ class PollTracker {
   TimePoint tick_time_;
   TimePoint resume_time_ = TimePoint::min();
   Duration idle_time_{};
+};
+
+// Measures, from the send times on one connection, how much longer than the fastest a message has taken.
+class SenderClock {
+ public:
+  [[nodiscard]] Duration measure_delay(std::uint64_t send_microseconds, TimePoint receive_time) {
+    // Modulo 71 minutes, so that no send time overflows.
+    const auto offset = static_cast<std::uint32_t>(receive_time.time_since_epoch() / 1us - send_microseconds);
+    const TimePoint previous_time = std::exchange(sample_time_, receive_time).value_or(receive_time);
+    // The clocks may drift by 0.1%.
+    const std::uint32_t min_offset =
+        min_offset_.value_or(offset) + static_cast<std::uint32_t>((receive_time - previous_time) / 1ms);
+    const std::int32_t delay = std::max(static_cast<std::int32_t>(offset - min_offset), 0);
+    min_offset_ = offset - static_cast<std::uint32_t>(delay);
+    return delay * 1us;
+  }
+
+ private:
+  std::optional<std::uint32_t> min_offset_;
+  std::optional<TimePoint> sample_time_;
 };
 
 // Estimates when each frame of one stream reached this host, or would have if the relay had kept reading.

@@ -119,7 +119,11 @@ bool ClientSession::handle_hedged_frame(const Message& message, TimePoint now) {
     fail_on_error(
         make_error(wire::UNKNOWN_STREAM, "the stream of this connection is no longer on this relay"));
   } else if (!refuse_forbidden_input(input)) {
-    stream->ingest_hedged_frame(*connection_, *header, std::move(input), message.arrival_time, now);
+    // The frames that waited during a stall of this relay all have the arrival time of the newest.
+    const Duration delay = sender_clock_.measure_delay(header->send_microseconds, message.arrival_time);
+    const Duration stall_duration = message.arrival_time - context_.polls.get_poll_time();
+    const Duration wait = stall_duration > kMinStall ? std::min(delay, stall_duration) : Duration{};
+    stream->ingest_hedged_frame(*connection_, *header, std::move(input), message.arrival_time - wait, now);
   }
   return true;
 }
@@ -137,7 +141,10 @@ bool ClientSession::handle_control_message(const Message& message) {
   const bool is_publishing = published_stream_ != nullptr;
   switch (message.type) {
     case MessageType::kPing:
-      return handle_proto<wire::Ping>(message, [&](const auto& ping) { answer_ping(ping); });
+      return handle_proto<wire::Ping>(message, [&](const auto& ping) {
+        std::ignore = sender_clock_.measure_delay(ping.send_microseconds(), message.arrival_time);
+        answer_ping(ping);
+      });
     case MessageType::kPublishOpen:
       return !is_publishing &&
              handle_proto<wire::PublishOpen>(message, [&](const auto& open) { open_publisher(open); });

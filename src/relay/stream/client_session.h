@@ -70,6 +70,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   TimePoint acknowledgment_time_;
   std::optional<Acknowledger> acknowledger_;  // While published_stream_ has a hedging publisher.
   RateLimiter read_limiter_;
+  SenderClock sender_clock_;
   bool is_throttled_ = false;
   bool has_been_throttled_ = false;
 

@@ -16,13 +16,14 @@ HedgeIntake::HedgeIntake(RelayContext& context, const wire::Assignment& assignme
       budget_(create_hedge_budget(assignment.frames_per_second(), bytes_per_second_, context.runtime.now())) {
 }
 
-bool HedgeIntake::try_admit_frame(std::size_t byte_count, TimePoint now) {
+bool HedgeIntake::try_admit_frame(std::size_t byte_count, Duration age, TimePoint now) {
   // Watches reserve no egress, so they get hedged frames only where their subscriptions could resume.
   const double egress = context_.reserved_egress_bytes_per_second +
                         bytes_per_second_ * static_cast<double>(fanout_.get_hedged_watch_count());
   // The backlog of this relay's own stall is no shortage of workers, and most of it has been hedged
   // elsewhere.
-  const bool has_capacity = context_.dispatcher.has_idle_capacity() || context_.polls.has_backlog(now);
+  const bool has_capacity =
+      context_.dispatcher.has_idle_capacity(kFrameDeadline - age) || context_.polls.has_backlog(now);
   if (!budget_.has_tokens(now) || !has_capacity ||
       egress > kResumeHeadroom * context_.options.config.max_egress_bytes_per_second) {
     return false;

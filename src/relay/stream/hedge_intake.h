@@ -13,7 +13,7 @@ class HedgeIntake {
               const Fanout& fanout);
 
   // Charges the stream's budget and returns true, unless that or the relay's idle capacity is used up.
-  [[nodiscard]] bool try_admit_frame(std::size_t byte_count, TimePoint now);
+  [[nodiscard]] bool try_admit_frame(std::size_t byte_count, Duration age, TimePoint now);
   // The results of hedged frames from `sequence` on go to `connection`, until detach_connection().
   void attach_connection(Connection& connection, SequenceNumber sequence);
   void detach_connection(const Connection& connection);

@@ -205,7 +205,8 @@ void Stream::ingest_hedged_frame(Connection& connection, const HedgedFrameHeader
   const bool is_standby = publisher_ == nullptr && header.epoch > epoch_ && !is_closed() && !end_sequence_;
   // A refused frame gets no slot, so that it is still processed if a move resends it.
   if (!is_standby || header.sequence < get_window().get_next_sequence() || !has_face() ||
-      !context_.faces.has_quorum_lease(now) || !hedges_.try_admit_frame(input.size(), now)) {
+      !context_.faces.has_quorum_lease(now) ||
+      !hedges_.try_admit_frame(input.size(), header.age_microseconds * 1us, now)) {
     hedges_.refuse_frame(connection, header.sequence);
     return;
   }

@@ -124,6 +124,18 @@ TEST_P(HedgingTest, StallOfBothRelaysCostsOnlyItsOwnFrames) {
   EXPECT_THAT(publisher.moves, IsEmpty());
 }
 
+TEST_P(HedgingTest, HedgedFrameThatExpiresInAStalledStandbyIsNotDispatched) {
+  relays[1].runtime.pause();
+  relays[0].runtime.pause();
+  network.run_for(250ms);
+  relays[1].runtime.resume();
+  network.run_for(60ms);
+  relays[0].runtime.resume();
+  EXPECT_GT(finish_stream(), 0);
+  EXPECT_GT(count_hedges("verified"), 0);
+  EXPECT_EQ(subscriber.count_blank_frames(publisher), subscriber.count_black_frames()) << "a frame is late";
+}
+
 TEST_P(HedgingTest, MoveDispatchesNoHedgedFrameAgain) {
   relays[0].runtime.lose_host();
   EXPECT_EQ(finish_stream(), 0);
