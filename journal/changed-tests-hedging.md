@@ -16,3 +16,14 @@
 | `StreamsLeaveTheOnlyRelayOfTheirZoneIfItStallsWithoutItsClients`, an expected failure | Now a passing test, with hedging publishers | Publishers that do not hedge still stay |
 | `HedgesBackOffForClientsThatShareAStalledHostAndANearlyFullLink`, new | It first required no move and at most 10% more blanks, and never passed. It now allows 5 of 100 streams to move, with and without hedges, and 25% more blanks. Above 2% it is an expected failure. | One stream moves without hedges, and hedges cost 12%. That is a known issue. |
 | `HedgingStreamsLoseAlmostNothingIfTwoRelaysStall`, `GrayLinkTest.HedgingStreamsLoseLittle`, new | The first allowed 0.1 s and now allows 0.2 s; it had 0.12 s. The second allows streams to return to the relay. | Their first limits were guesses. Without hedges the limits are 0.6 s and 2 s, as before. |
+
+## With the shared backoff
+
+| Test | Change | Reason, and what asserts the outcome now |
+| --- | --- | --- |
+| `HedgesBackOffForClientsThatShareAStalledHostAndANearlyFullLink` | No move, at most 2% more blanks, and no expected failure | Stricter than its first version, which allowed 10% |
+| `HedgingStreamsLoseAlmostNothingIfTwoRelaysStall` | 0.1 s again | Its first limit |
+| `GrayLinkTest.HedgingStreamsLoseLittle` | Exactly the relay's streams move again, except with the bandwidth limit. Every case must now evacuate the relay within 3 s. | The first version was wrong for that case: the relay is healthy without its streams, returns, and gets four other streams, as `BandwidthLimitTest` requires. |
+| `StandbyWithoutALeaseEmitsNoHedgedFrame` | Every other relay lacks its lease | The publisher now learns of the standby's successor and loses no frame, which `StandbyThatIsReplacedDuringAStallNamesItsSuccessor` asserts. The assertions are unchanged. |
+| `StallsThatAllRelaysShareMoveNothingWithAnySeed`, an expected failure | Replaced by `SharedStallsWithinThePermittedDelayMoveNothing` and `StallsThatAllRelaysShareMoveOtherStreamsOnlyAtTheFirstOne` | It required that a publisher without hedges stay through a first stall of 160 ms, while `FailoverTest` requires it to leave a lost relay within five frames ([hedging.md](hedging.md#shared-stalls-and-streams-that-do-not-hedge)). The README still lists the move. |
+| The promise check | A pause of a relay under 0.4 s may cost 1 black frame for each stream instead of 10. `futile moves` and the set of a faulty relay's streams ignore hedged records. | Stricter. A hedged record on the standby is no move. |
