@@ -40,8 +40,7 @@ class HedgeBackoff(threading.local):
 
     def add_tokens(self, count: float) -> None:
         """Wins may exceed the capacity, because a stall's losses follow its wins."""
-        limit = max(_BASE_CAPACITY * len(self._publishers), self._get_capacity())
-        self._balance = min(max(self._balance + count, -len(self._publishers)), limit)
+        self._balance = min(max(self._balance + count, -len(self._publishers)), 2 * self._get_capacity())
 
     def _get_capacity(self) -> float:
         return _BASE_CAPACITY + _CAPACITY_PER_PUBLISHER * len(self._publishers)

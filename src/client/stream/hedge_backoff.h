@@ -32,9 +32,7 @@ class HedgeBackoff : public std::enable_shared_from_this<HedgeBackoff> {
   void record_stall(TimePoint now) { backlog_end_time_ = now + kFrameDeadline; }
   // `count` is negative for a charge. Wins may exceed the capacity, because a stall's losses follow its wins.
   void add_tokens(double count) {
-    const double publisher_count = count_publishers();
-    balance_ = std::clamp(balance_ + count, -publisher_count,
-                          std::max(kBaseCapacity * publisher_count, get_capacity()));
+    balance_ = std::clamp(balance_ + count, -count_publishers(), 2 * get_capacity());
   }
 
  private:

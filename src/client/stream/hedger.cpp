@@ -36,6 +36,7 @@ void Hedger::reset(Epoch epoch) {
   is_move_needed_ = false;
   unconfirmed_wins_ = {};
   deadlines_.clear();
+  due_time_ = TimePoint::max();
   timer_->cancel();
 }
 
