@@ -181,7 +181,7 @@ class Hedger:
         """Hedge or skip frame _next_sequence. Return False if that has to wait."""
         frame = self._frames[self._next_sequence - self._frames[0].sequence]
         age = now - frame.publish_time
-        content = frame.content if frame.transmission else None
+        content = frame.content if frame.transmission or self._uplink.can_send_payload() else None
         if content and age + _MIN_MARGIN < FRAME_DEADLINE and self._is_permitted(now):
             # The alternative for a silent relay is a move, which costs more than hedges that fail.
             if (self._standby.unanswered_hedge_count + 1 > self._max_unanswered_count

@@ -150,9 +150,9 @@ void Hedger::send_due_hedges() {
 bool Hedger::advance_hedges(TimePoint now) {
   const ResendQueue::Record& record = frames_.get_record(next_sequence_);
   const Duration age = now - record.publish_time;
-  // Without a transmission, the payload was withheld from the current relay too.
-  if (record.transmission && !record.frame.empty() && age + kMinMargin < kFrameDeadline &&
-      is_permitted(now)) {
+  // Otherwise the payload was withheld because of the uplink, and not because the current relay sheds it.
+  const bool may_send_payload = record.transmission || frames_.omits_payloads();
+  if (may_send_payload && !record.frame.empty() && age + kMinMargin < kFrameDeadline && is_permitted(now)) {
     // The alternative for a silent relay is a move, which costs more than hedges that fail.
     if (standby_.get_unanswered_hedge_count() >= max_unanswered_count_ ||
         (link_.is_responsive() && !backoff_->has_tokens(now))) {

@@ -32,6 +32,7 @@ class ResendQueue {
   // While set, only headers are sent, several at a time. The frames are still kept for a move to another
   // relay.
   void set_omits_payloads(bool omits_payloads) { omits_payloads_ = omits_payloads; }
+  [[nodiscard]] bool omits_payloads() const { return omits_payloads_; }
   // Sends the frames that wait for a full batch.
   void send_pending_frames(Connection& connection, TimePoint now);
   void resend_frames(Connection& connection, TimePoint now);
