@@ -58,7 +58,6 @@ class Hedger:
         self._next_sequence = 0  # The first frame that may still be hedged.
         self._provisional_end = 0  # Of the last acknowledgment with a provisional black frame.
         self._won_end = 0  # Follows the last frame that the standby verified first.
-        self._answer_time = -math.inf  # Of the last acknowledgment.
         self._progress_time = -math.inf  # Of the last acknowledgment of a new frame.
         self._latency, self._latency_deviation = _MAX_ACKNOWLEDGMENT_DELAY, 0.0
         self.reset(0)
@@ -75,7 +74,6 @@ class Hedger:
     def record_acknowledgment(self, message: VerifiedAcknowledgment, now: float) -> None:
         """Call it before the acknowledged frames are removed."""
         was_active, self._is_active = self._is_active, True
-        self._answer_time = now
         if not self._frames or message.next_sequence <= self._frames[0].sequence:
             return
         first, end = self._frames[0], min(message.next_sequence, self._frames[-1].sequence + 1)
@@ -123,15 +121,9 @@ class Hedger:
             return
         delay = max(self._get_hedge_delay(), 0 if BACKOFF.has_spare_tokens(now) else _LATE_AGE)
         # While acknowledgments keep arriving, the relay is working through a burst.
-        first, min_silence = self._frames[0], self._latency * 7 / 8
-        due_time = max(first.publish_time + delay, self._answer_time + min_silence)
+        due_time = max(self._frames[0].publish_time + delay, self._progress_time + self._latency * 7 / 8)
         if not self.is_behind and now < due_time:
             self._due_time = due_time
-            # Those without progress show a single slow frame, which the relay has hedged across workers.
-            self._next_sequence = max(self._next_sequence, first.sequence)
-            if self._next_sequence == first.sequence and now >= max(
-                    first.publish_time + max(delay, _LATE_AGE), self._progress_time + min_silence):
-                self._advance_hedges(now)
             return
         self.is_behind = True
         if not self._is_relay_answering() and self._is_standby_silent(now):

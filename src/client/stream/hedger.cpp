@@ -45,7 +45,6 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
   const SequenceNumber end = std::min(header.next_sequence, frames_.get_next_sequence());
   const bool was_active = phase_ != Phase::kInactive;
   phase_ = was_active ? phase_ : Phase::kOnTime;
-  answer_time_ = arrival_time;
   if (end <= first_sequence) {
     return;
   }
@@ -115,18 +114,10 @@ void Hedger::send_due_hedges() {
     const Duration delay =
         std::max(get_hedge_delay(), backoff_->has_spare_tokens(now) ? Duration{} : kLateAge);
     // While acknowledgments keep arriving, the relay is working through a burst, or the uplink is.
-    const Duration min_silence = latency_ * 7 / 8;
-    const TimePoint due_time = std::max(publish_time + delay, answer_time_ + min_silence);
+    const TimePoint due_time = std::max(publish_time + delay, progress_time_ + latency_ * 7 / 8);
     if (now < due_time) {
-      // Those without progress show a single slow frame, which the relay has already hedged across workers.
-      next_sequence_ = std::max(next_sequence_, first_sequence);
-      const TimePoint last_chance_time =
-          std::max(publish_time + std::max(delay, kLateAge), progress_time_ + min_silence);
-      if (now >= last_chance_time && next_sequence_ == first_sequence) {
-        std::ignore = advance_hedges(now);
-      }
-      due_time_ = now < last_chance_time ? std::min(due_time, last_chance_time) : due_time;
-      timer_->arm_at(due_time_);
+      timer_->arm_at(due_time);
+      due_time_ = due_time;
       return;
     }
     phase_ = Phase::kBehind;

@@ -63,7 +63,6 @@ class Hedger {
   SequenceNumber next_sequence_{};             // The first frame that may still be hedged.
   SequenceNumber provisional_end_{};           // Of the last acknowledgment with a provisional black frame.
   SequenceNumber won_end_{};                   // Follows the last frame that the standby verified first.
-  TimePoint answer_time_;                      // Of the last acknowledgment.
   TimePoint progress_time_;                    // Of the last acknowledgment of a new frame.
   TimePoint verified_time_;                    // Of the last one without a provisional black frame.
   TimePoint due_time_ = TimePoint::max();      // Of timer_.

@@ -280,14 +280,6 @@ void ClientSession::on_output() {
   }
 }
 
-// It tells the publisher that one frame is slow, and neither this relay nor its path to the workers.
-void ClientSession::on_blocked_output() {
-  if (acknowledger_ &&
-      context_.runtime.now() - acknowledger_->get_send_time() >= kMaxAcknowledgmentDelay / 3) {
-    acknowledger_->send_acknowledgment();
-  }
-}
-
 void ClientSession::send_acknowledgment() {
   if (acknowledger_) {
     acknowledger_->send_acknowledgment();

@@ -30,7 +30,6 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   void list_working_set(WorkingSet& working_set) const override;
   void send_publish_update(const wire::PublishUpdate& update) override;
   void on_output() override;
-  void on_blocked_output() override;
   void evict_publisher(const wire::Error& error) override;
 
   // These return false if the message is malformed or unexpected.

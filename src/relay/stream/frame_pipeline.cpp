@@ -237,9 +237,6 @@ void FramePipeline::on_frame_verified(verify::VerifiedFrame frame, const std::st
     if (context_.options.audit_sink != nullptr) {
       slot->worker_names = worker_names;
     }
-    if (slot != window_.get_head_slot()) {
-      delegate_.on_blocked_output();
-    }
   }
   emit_resolved_slots(now);
 }

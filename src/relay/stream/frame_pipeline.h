@@ -22,8 +22,6 @@ class FramePipeline : private dispatch::OutcomeSink {
     virtual ~Delegate() = default;
     // The window's emitted end has advanced. It may run inside a method of the pipeline.
     virtual void on_output() = 0;
-    // A verified frame waits for an earlier one.
-    virtual void on_blocked_output() = 0;
     // has_face() has changed, other than inside open_route() or close_route().
     virtual void on_face_change() = 0;
     // The stream record has closed the stream, other than inside open_route().

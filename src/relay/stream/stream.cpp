@@ -363,12 +363,6 @@ void Stream::on_output() {
   complete_end();
 }
 
-void Stream::on_blocked_output() {
-  if (publisher_ != nullptr) {
-    publisher_->on_blocked_output();
-  }
-}
-
 void Stream::on_face_change() {
   if (!is_closed() && phase_ != Phase::kAbandoned) {
     delegate_.on_status_change(*this);

@@ -17,7 +17,6 @@ class PublisherPort {
   virtual void send_publish_update(const wire::PublishUpdate& update) = 0;
   // The window's emitted end has advanced.
   virtual void on_output() = 0;
-  virtual void on_blocked_output() = 0;
   // The stream has already detached the publisher and does not use this port again.
   virtual void evict_publisher(const wire::Error& error) = 0;
 };
@@ -128,7 +127,6 @@ class Stream : private FramePipeline::Delegate {
   void complete_end();
   void record_closing_event();
   void on_output() override;
-  void on_blocked_output() override;
   void on_face_change() override;
   void on_record_closed() override;
   void list_output_working_set(WorkingSet& working_set) const override;
