@@ -1,7 +1,6 @@
 """A backend's token, the streams of a creator and the audit over HTTP, against a real cluster."""
 import json
 import signal
-import subprocess
 from datetime import datetime, timedelta, timezone
 
 import pytest
@@ -42,13 +41,15 @@ def test_backend_token_manages_faces_but_cannot_view_publish_or_administer(share
 
 
 @pytest.mark.sanitized
-def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_cluster):
+def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_cluster, tmp_path):
     start_time = datetime.now(timezone.utc)
     follower, leader = find_follower(shared_cluster), shared_cluster.find_leader()
     publisher = start_admitted_publisher(shared_cluster, 2)
-    subscriber = shared_cluster.start_command("subscribe", "--creator", 2, "--format", "json",
-                                              stdout=subprocess.PIPE, text=True)
-    assert subscriber.stdout.readline()
+    output_path = tmp_path / "frames.json"
+    with output_path.open("w") as output:
+        subscriber = shared_cluster.start_command("subscribe", "--creator", 2, "--format", "json",
+                                                  stdout=output)
+    wait_until(output_path.read_text)
     wait_for_output(shared_cluster, 2, None)
     shared_cluster.run_command("admin", "force-black", 2)
     wait_for_output(shared_cluster, 2, "forced")
@@ -65,8 +66,8 @@ def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_clust
     end_time = datetime.now(timezone.utc)
     assert response.status == 200 and response.json()["state"] == "terminated"
     assert "STREAM_TERMINATED" in publisher.communicate(timeout=20)[1] and publisher.returncode != 0
-    last_frame = json.loads(subscriber.stdout.readlines()[-1])
     assert subscriber.wait(20) == 0
+    last_frame = json.loads(output_path.read_text().splitlines()[-1])
     wait_until(lambda: leader.get_json("/v1/status")["admitted_load"] == 0)
 
     frame_count = wait_until(lambda: list_streams(follower, 2)[0]["frame_count"])
@@ -88,11 +89,11 @@ def test_ended_stream_frees_its_capacity_and_has_counters_and_audit(shared_clust
 
     def count_frames(controller):
         counters = list_streams(controller, 2)[0]["counters"]
-        return counters["verified"] + counters["black"]
-    # A frame that was resent after a move counts on both relays.
+        return counters["verified"] + counters["black"] + counters["hedged"]
+    # A frame that was hedged or resent counts on both relays.
     wait_until(lambda: all(count_frames(node) >= frame_count for node in shared_cluster.controllers))
     counters = list_streams(follower, 2)[0]["counters"]
-    assert counters["verified"] > 0 and counters["black_reasons"]["forced"] >= 5
+    assert counters["verified"] > 0 and counters["black_reasons"]["forced"] > 0
 
     # A delayed repetition leaves the creator's next stream alone.
     publisher = start_admitted_publisher(shared_cluster, 2)

@@ -24,15 +24,15 @@ def test_events_outlast_a_hung_receiver_and_the_leader(start_cluster, receiver, 
     assert receiver.wait_for_event("stream.refused", 2, reason="no_capacity").data["description"]
 
     # A failed request is repeated with its ID.
-    receiver.status, request_count = 500, len(receiver.requests)
+    receiver.refused_type = "stream.ended"
     cluster.run_command("stream", "end", "--creator", 1)
-    wait_until(lambda: len(receiver.requests) >= request_count + 2)
+    wait_until(lambda: len(receiver.refused_requests) >= 2)
     receiver.is_responsive.clear()
-    (headers, body), (second_headers, _) = receiver.requests[request_count:request_count + 2]
+    (headers, body), (second_headers, _) = receiver.refused_requests[:2]
     assert headers["webhook-id"] == second_headers["webhook-id"]
     cluster.run_command("publish", "--creator", 3, "--synthetic", "--frames", 5)
     cluster.find_leader().kill()
-    receiver.status = 204
+    receiver.refused_type = None
     receiver.is_responsive.set()
     receiver.wait_for_event("stream.ended", 1, stream_id=stream_id, reason="terminated")
     receiver.wait_for_event("stream.started", 3)

@@ -13,11 +13,11 @@ from python_client_support import client
 
 
 class WebhookReceiver:
-    """It answers with `status`, once `is_responsive` is set."""
+    """It refuses requests with an event of `refused_type`, and answers only while `is_responsive` is set."""
 
     def __init__(self, directory):
         self.secret = "whsec_" + base64.b64encode(os.urandom(32)).decode()
-        self.events, self.requests, self.status = [], [], 204
+        self.events, self.refused_requests, self.refused_type = [], [], None
         self.is_responsive = threading.Event()
         self.is_responsive.set()
         receiver = self
@@ -26,17 +26,17 @@ class WebhookReceiver:
             protocol_version = "HTTP/1.1"
 
             def do_POST(self):
-                body, status = self.rfile.read(int(self.headers["content-length"])), receiver.status
-                receiver.requests.append((dict(self.headers), body))
+                body = self.rfile.read(int(self.headers["content-length"]))
                 events = client.verify_webhook(receiver.secret, self.headers, body)
                 jsonschema.Draft202012Validator(SPECIFICATION["components"]["schemas"]["EventBatch"],
                                                 resolver=RESOLVER).validate(json.loads(body))
-                if receiver.is_responsive.is_set() and status == 204:
-                    receiver.events.extend(events)
+                is_refused = receiver.refused_type in [event.type for event in events]
+                if is_refused:
+                    receiver.refused_requests.append((dict(self.headers), body))
                 else:
-                    receiver.is_responsive.wait()
-                    status = 500
-                self.send_response(status)
+                    receiver.events.extend(events)
+                receiver.is_responsive.wait()
+                self.send_response(500 if is_refused else 204)
                 self.send_header("content-length", "0")
                 self.end_headers()
 
