@@ -124,7 +124,7 @@ def measure_streams(arguments: argparse.Namespace, directory: Path) -> None:
     """The audit's time is proportional to the period and to each relay's frame rate."""
     for stream_count in (RUN_COUNT, 800):
         (directory / "run.toml").write_text(
-            SCENARIO.format(seconds=100, relay_count=4, stream_count=stream_count, frame_rate=30,
+            SCENARIO.format(seconds=600, relay_count=4, stream_count=stream_count, frame_rate=30,
                             publishes="true"))
         cluster_directory = directory / str(stream_count)
         with run_program(arguments.binary, "bench", directory / "run.toml", "--quiet", "--directory",

@@ -1,7 +1,6 @@
 #include "relay/audit/archive.h"
 
 #include <algorithm>
-#include <cstring>
 #include <stdexcept>
 
 #include "relay/audit/evidence.h"
@@ -24,22 +23,6 @@ Interval read_interval(const Database::Row& row) {
   interval.set_first_unix_nanoseconds(row.get_integer(0));
   interval.set_last_unix_nanoseconds(row.get_integer(1));
   return interval;
-}
-
-// Also true if `bytes` is malformed. Most blocks have no record of the subject, and searching them for its
-// encoded field takes a fraction of the time of parsing them.
-bool has_matching_record(const std::string& bytes, const Query& query) {
-  Record subject;
-  subject.set_stream_id(query.stream_id());
-  subject.set_creator_id(query.creator_id());
-  const std::string field = subject.SerializeAsString();
-  if (memmem(bytes.data(), bytes.size(), field.data(), field.size()) == nullptr) {
-    return false;
-  }
-  Records records;
-  const auto is_match = [&query](const Record& record) { return matches_query(record, query); };
-  return !records.ParseFromString(bytes) || std::ranges::any_of(records.records(), is_match) ||
-         std::ranges::any_of(records.events(), is_match);
 }
 
 void link_to_seal(Database& archive, std::uint64_t chain_id, std::uint64_t index, Evidence& evidence) {
@@ -290,9 +273,10 @@ void find_evidence(Database& archive, const Query& query, const std::function<vo
         Block& block = *evidence.mutable_block();
         block.set_header(row.get_bytes(2));
         block.set_records(row.get_bytes(3));
+        const std::optional<Records> matches = find_matching_records(block.records(), query);
         // An edit may have removed the matching records, so a block that contradicts its header is returned
         // too.
-        if (has_matching_record(block.records(), query) ||
+        if (!matches || matches->ByteSizeLong() > 0 ||
             check_evidence(evidence, nullptr) == Integrity::kAltered) {
           link_to_seal(archive, row.get_integer(0), row.get_integer(1), evidence);
           on_evidence(std::move(evidence));

@@ -1,6 +1,7 @@
 #include "relay/audit/evidence.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/wire_format_lite.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
@@ -40,7 +41,7 @@ Seal SealKey::create_seal(std::string_view block_hash, std::uint64_t unix_second
   return seal;
 }
 
-Integrity check_evidence(const Evidence& evidence, const SealKey* key) {
+Integrity check_evidence(const Evidence& evidence, const SealKey* key, const Records* records) {
   BlockHeader header;
   if (!header.ParseFromString(evidence.block().header()) ||
       header.records_hash() != compute_sha256(evidence.block().records())) {
@@ -65,13 +66,14 @@ Integrity check_evidence(const Evidence& evidence, const SealKey* key) {
     return Integrity::kAltered;
   }
   // The records' own times count, because a forged header could claim a recent one.
-  Records records;
+  Records all_records;
+  const Records& checked = records != nullptr ? *records : all_records;
   const auto is_recent = [&seal](const Record& record) {
     return seal.unix_seconds() <= record.unix_nanoseconds() / kNanosecondsPerSecond + kMaxSealDelaySeconds;
   };
-  const bool is_timely = records.ParseFromString(evidence.block().records()) &&
-                         std::ranges::all_of(records.records(), is_recent) &&
-                         std::ranges::all_of(records.events(), is_recent);
+  const bool is_timely = (records != nullptr || all_records.ParseFromString(evidence.block().records())) &&
+                         std::ranges::all_of(checked.records(), is_recent) &&
+                         std::ranges::all_of(checked.events(), is_recent);
   return is_timely ? Integrity::kSealed : Integrity::kUnsealed;
 }
 
@@ -80,6 +82,39 @@ bool matches_query(const Record& record, const Query& query) {
                                 : record.creator_id() == query.creator_id()) &&
          record.unix_nanoseconds() >= query.first_unix_nanoseconds() &&
          record.unix_nanoseconds() <= query.last_unix_nanoseconds();
+}
+
+// A block has the records of hundreds of streams, so only those that contain the subject's encoded field are
+// parsed.
+std::optional<Records> find_matching_records(std::string_view bytes, const Query& query) {
+  using google::protobuf::internal::WireFormatLite;
+  Record subject;
+  subject.set_stream_id(query.stream_id());
+  subject.set_creator_id(query.creator_id());
+  const std::string subject_field = subject.SerializeAsString();
+  Records matches;
+  google::protobuf::io::CodedInputStream input(to_bytes(bytes).data(), static_cast<int>(bytes.size()));
+  while (const std::uint32_t tag = input.ReadTag()) {
+    std::uint32_t size = 0;
+    if (WireFormatLite::GetTagWireType(tag) != WireFormatLite::WIRETYPE_LENGTH_DELIMITED ||
+        !input.ReadVarint32(&size) || !input.Skip(static_cast<int>(size))) {
+      return std::nullopt;
+    }
+    const std::string_view content = bytes.substr(input.CurrentPosition() - size, size);
+    const int number = WireFormatLite::GetTagFieldNumber(tag);
+    if (number > Records::kEventsFieldNumber || content.find(subject_field) == std::string_view::npos) {
+      continue;
+    }
+    Record record;
+    if (!record.ParseFromArray(content.data(), static_cast<int>(size))) {
+      return std::nullopt;
+    }
+    if (matches_query(record, query)) {
+      *(number == Records::kEventsFieldNumber ? matches.add_events() : matches.add_records()) =
+          std::move(record);
+    }
+  }
+  return input.ConsumedEntireMessage() ? std::optional(std::move(matches)) : std::nullopt;
 }
 
 }  // namespace privacy_relay::audit

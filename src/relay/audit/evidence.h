@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -43,9 +44,13 @@ enum class Integrity : std::uint8_t {
   kAltered,
 };
 
-// `key` may be null.
-[[nodiscard]] Integrity check_evidence(const Evidence& evidence, const SealKey* key);
+// `key` may be null. A seal must be timely for `records`, which are from the block, or by default for all of
+// its.
+[[nodiscard]] Integrity check_evidence(const Evidence& evidence, const SealKey* key,
+                                       const Records* records = nullptr);
 
 [[nodiscard]] bool matches_query(const Record& record, const Query& query);
+// `bytes` is a serialized Records. Returns those that match, or nullopt if it is malformed.
+[[nodiscard]] std::optional<Records> find_matching_records(std::string_view bytes, const Query& query);
 
 }  // namespace privacy_relay::audit

@@ -74,11 +74,11 @@ Report::Report(Query query, std::optional<SealKey> key)
 }
 
 void Report::add_evidence(const Evidence& evidence, const std::string& holder) {
-  const Integrity integrity = check_evidence(evidence, key_ ? &*key_ : nullptr);
+  const std::optional<Records> matches = find_matching_records(evidence.block().records(), context_query_);
+  const Records& records = matches ? *matches : Records::default_instance();
+  const Integrity integrity = check_evidence(evidence, key_ ? &*key_ : nullptr, matches ? &records : nullptr);
   BlockHeader header;
-  Records records;
-  const bool is_readable = header.ParseFromString(evidence.block().header()) &&
-                           records.ParseFromString(evidence.block().records());
+  const bool is_readable = header.ParseFromString(evidence.block().header()) && matches;
   if (!is_readable || integrity == Integrity::kAltered) {
     alterations_.push_back(fmt::format("block {} of {:?} in {} does not match its hashes or its seal",
                                        header.index(), header.log_name(), holder));

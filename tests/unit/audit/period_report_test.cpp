@@ -75,6 +75,24 @@ TEST(PeriodReportTest, PeriodWithoutRecordsIsConfirmedOnlyIfItsRelaysAreKnown) {
   EXPECT_EQ(describe_logs({}, {.may_precede_lists = true}).at("unconfirmed").size(), 1);
 }
 
+TEST(MatchingRecordsTest, HaveOnlyTheSubjectAndNeedAWholeBlock) {
+  Records records;
+  add_record(records, 0).set_creator_id(7);
+  add_record(records, 1).set_worker_names("\x18\x07");  // The encoded field of creator 7.
+  add_record(records, 2).set_creator_id(8);
+  *records.add_events() = records.records(0);
+  Query query;
+  query.set_creator_id(7);
+  query.set_last_unix_nanoseconds(kUnboundedTime);
+  const std::string bytes = records.SerializeAsString();
+  const Records matches = find_matching_records(bytes, query).value();
+  EXPECT_EQ(std::pair(matches.records_size(), matches.events_size()), std::pair(1, 1));
+  EXPECT_FALSE(find_matching_records(bytes.substr(0, bytes.size() - 1), query));
+  EXPECT_FALSE(find_matching_records(bytes + '\0', query));
+  query.set_creator_id(0);
+  EXPECT_EQ(find_matching_records(bytes, query).value().records(0).sequence(), 1);
+}
+
 TEST(PeriodReportTest, HedgedCopyInTheNextWindowCountsOnceAndNamesWhomItShowed) {
   Records primary;
   for (std::uint64_t sequence = 0; sequence < 20; ++sequence) {
