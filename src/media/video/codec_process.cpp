@@ -132,6 +132,7 @@ Buffer decode_photograph_bytes(std::string_view file) {
   }
   return read_photograph(*CodecProcess::start_decoder("pipe:0", {.max_height = kPhotographHeight,
                                                                  .max_frames_per_second = 1,
+                                                                 .is_creator_only = true,
                                                                  .untrusted_descriptor = memory.get()}),
                          kMaxPhotographCpuTime);
 }
