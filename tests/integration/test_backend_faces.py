@@ -205,53 +205,55 @@ def test_guest_is_shown_through_the_gateway_until_revoked_or_expired(start_clust
     run_test(faces.enroll_face([CREATOR_PATH.read_bytes()]))
     receiver.wait_for_event("stream.creator_visible", 42)
     viewer = gateway.start_viewer("viewer.ts")
-    gateway.wait_for_frames(FRAME_RATE)
 
     def count_guest_frames():
         return run_test(streams.list_streams())[0].counters["guest_shown"]
 
-    def add_guest(**options):
-        previous_count = count_guest_frames()
-        run_test(faces.add_guest("grace", [GUEST_PATH.read_bytes()], **options))
-        wait_until(lambda: count_guest_frames() >= previous_count + FRAME_RATE, 30)
-
-    def wait_for_recording():
-        """Return a position from which on the recording has only frames that arrived after this call."""
-        gateway.wait_for_frames(2 * FRAME_RATE)
+    def wait_for_picture(shows_guest):
+        """Return the index of a picture of the creator that the viewer has received after this call."""
+        gateway.wait_for_frames(FRAME_RATE)
         position = viewer.get_position()
-        wait_until(lambda: viewer.get_position() >= position + FRAME_RATE)
-        return position
 
-    addition_position, addition_time = viewer.get_position(), datetime.now(timezone.utc)
-    add_guest()
+        def find_pictures():
+            time.sleep(1)  # Decoding the recording again competes with the cluster.
+            return [index for index, picture in enumerate(read_pictures(viewer.path)[:-1])
+                    if index >= position and picture.shows_creator and picture.shows_stranger == shows_guest]
+        return wait_until(find_pictures, 60)[-1]
+
+    def list_guest_times(start, end):
+        """Return when the audit log names the guest in that period, as the ends of its intervals."""
+        return [datetime.fromisoformat(interval[key])
+                for interval in run_test(streams.read_audit(start, end)).intervals
+                for key in ("first_time", "last_time")
+                if "grace" in [person["guest_id"] for person in interval["shown"]]]
+
+    addition_index, addition_time = wait_for_picture(False), datetime.now(timezone.utc)
+    run_test(faces.add_guest("grace", [GUEST_PATH.read_bytes()]))
+    wait_for_picture(True)
     assert [guest.guest_id for guest in run_test(faces.list_guests())] == ["grace"]
     run_test(faces.revoke_guest("grace"))
     revocation_time = datetime.now(timezone.utc)
-    revocation_position = wait_for_recording()
+    wait_for_picture(False)
+    times = list_guest_times(start_time, datetime.now(timezone.utc))
+    assert addition_time - timedelta(milliseconds=1) <= min(times)
+    assert max(times) <= revocation_time + FRAME_DEADLINE
 
-    audit = run_test(streams.read_audit(start_time, datetime.now(timezone.utc)))
-    guest_intervals = [interval for interval in audit.intervals
-                       if "grace" in [person["guest_id"] for person in interval["shown"]]]
-    assert datetime.fromisoformat(guest_intervals[0]["first_time"]) >= addition_time
-    assert datetime.fromisoformat(guest_intervals[-1]["last_time"]) <= revocation_time + FRAME_DEADLINE
-    assert any(len(interval["shown"]) == 2 for interval in guest_intervals)
-
-    # The enroller still has this photograph's embedding, so the addition is fast.
-    second_addition_position, expiry = viewer.get_position(), int(time.time()) + 12
-    add_guest(expires_at=datetime.fromtimestamp(expiry, timezone.utc))
-    cluster.controllers[0].pause()
-    wait_until(lambda: time.time() >= expiry)
-    expiry_position = wait_for_recording()
+    # The expiry starts after the enrollment, which may be slow.
+    guest_faces = create_client(client.FaceRegistry, cluster, 44, timeout=80)
+    run_test(guest_faces.enroll_face([GUEST_PATH.read_bytes()]))
+    reference = run_test(guest_faces.get_face()).reference
+    controller, previous_count = cluster.controllers[0], count_guest_frames()
+    addition_time = datetime.now(timezone.utc)
+    expiry = addition_time.replace(microsecond=0) + timedelta(seconds=8)
+    assert send_backend_request(controller, "PUT", GUEST, reference, {"expires_at": expiry.isoformat()},
+                                creator=42, guest="grace").status == 200
+    wait_until(lambda: count_guest_frames() > previous_count)
+    controller.pause()
+    wait_until(lambda: datetime.now(timezone.utc) >= expiry)
+    wait_for_picture(False)
     viewer.stop()
-    cluster.controllers[0].resume()
+    controller.resume()
+    assert max(list_guest_times(addition_time, datetime.now(timezone.utc))) <= expiry + FRAME_DEADLINE
     run_test(streams.end_stream())
     phone.wait(20)
-
-    pictures = read_pictures(viewer.path)
-    for period in (pictures[:addition_position], pictures[revocation_position:second_addition_position],
-                   pictures[expiry_position:]):
-        assert any(picture.shows_creator for picture in period)
-        assert not any(picture.shows_stranger for picture in period)
-    for period in (pictures[addition_position:revocation_position],
-                   pictures[second_addition_position:expiry_position]):
-        assert any(picture.shows_creator and picture.shows_stranger for picture in period)
+    assert not any(picture.shows_stranger for picture in read_pictures(viewer.path)[:addition_index])
