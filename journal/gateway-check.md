@@ -27,7 +27,7 @@ Faults come one at a time, except that `force-black` is acknowledged during each
 | The encoder ignores the expiry | `test_viewers_outlast_failures_of_codecs_and_of_the_gateway` |
 | A WHIP decoder's input is always confirmed | `test_decoder_that_may_read_another_whip_phone_shows_nothing` |
 | SRT sets no passphrase | Two tests |
-| 15 single changes in `MaskGate`, the authorizers and the SRT credential | 12 by unit tests. Accepting a second answer, and a mask that expires in the gate, got new tests, which were not run against those mutations. Storing a late mask has no effect, because two later checks discard it. |
+| 15 single changes in `MaskGate`, the authorizers and the SRT credential | 12 by unit tests. Accepting a second answer, and a mask that expires in the gate, got new tests, which catch them. Storing a late mask has no effect, because two later checks discard it. |
 
 ## What it found
 

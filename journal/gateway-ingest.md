@@ -50,7 +50,8 @@ MPEG-TS has a timestamp only for the first AAC frame of a PES packet. Without `a
 Their tokens are checked by a process of its own. Inside `media-server` it would have put a node's key beside MediaMTX, which its unit hides the keys from. MediaMTX's own JWT check needs a claim that the tokens lack.
 
 An HLS viewer who connected after a `force-black` still got up to 6 s of earlier pictures. MediaMTX has no call that discards segments, and removing the path would disconnect the encoder and every viewer.
-So the authorizer refuses HLS for 9 s. A gateway that is cut off does not learn of the `force-black`, and a phone that stalls keeps old segments in the playlist for longer.
+So the authorizer refuses HLS for 9 s. A gateway that is cut off does not learn of the `force-black`, nor does one whose phone has disconnected, and a phone that stalls keeps old segments in the playlist for longer.
+Those three cases are open. The authorizer would have to watch the overrides itself.
 
 ## Sandbox
 
@@ -62,4 +63,5 @@ signals on every kernel. The codec of `publish` and `subscribe` has none, becaus
 The host's idle time would refuse phones whenever anything else runs, also at idle priority. So the gateway counts only its own CPU time and its children's, against `core_count`, as workers do.
 It uses one mean for all streams, at its peak of the last minute. The limit of 75% is a choice, not a measurement: no run has filled a gateway.
 
-A phone without pacing took 0.8 cores in each codec. The decoder now blocks it at 101% of real time.
+A phone without pacing took 0.8 cores in each codec. The decoder now blocks it at 101% of real time, once it is 15 s ahead.
+A first allowance of 2 s turned the 7 s of backlog of a sender that had probed its input into a delay of 5.3 s, for nine minutes.

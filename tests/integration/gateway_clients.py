@@ -67,8 +67,9 @@ class Phone:
 
     def send_tags(self, start_seconds):
         self.process.stdin.write(FLV_HEADER + b"".join(tag.encode() for tag in self.clip.header_tags))
-        tracks = (self.generate_tags(tag_type, start_seconds)
-                  for tag_type in {tag.type for tag in self.clip.tags})
+        # The video is first among equal times, because ffmpeg maps only the tracks that it has probed.
+        tag_types = sorted({tag.type for tag in self.clip.tags}, reverse=True)
+        tracks = (self.generate_tags(tag_type, start_seconds) for tag_type in tag_types)
         for send_time, seconds, tag in heapq.merge(*tracks, key=lambda entry: entry[0]):
             time.sleep(max(0, max(send_time, self.stall_end_time) - time.monotonic()))
             if self.is_stopped:

@@ -28,7 +28,12 @@ def clip_path(tmp_path_factory):
 
 
 def count_seccomp_filters(pid):
-    return int(re.search(r"Seccomp_filters:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+    """Return the lowest count among the threads of the process."""
+    counts = []
+    for path in Path(f"/proc/{pid}/task").glob("*/status"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A connection's thread may exit.
+            counts.append(int(re.search(r"Seccomp_filters:\s*(\d+)", path.read_text())[1]))
+    return min(counts)
 
 
 def start_broadcast(gateway, clip_path):
@@ -255,7 +260,8 @@ def test_earlier_segments_are_withheld_after_a_force_black_and_a_termination(sta
     assert gateway.request_playlist().status == 401
     wait_until(lambda: gateway.request_playlist().status == 200, 30)
     viewer.stop()
-    assert float(probe_video(viewer.path)["format"]["duration"]) < time.monotonic() - start_time + 3
+    # A phone may be 15 s ahead of real time.
+    assert float(probe_video(viewer.path)["format"]["duration"]) < time.monotonic() - start_time + 16
 
     gateway.cluster.run_command("stream", "end", "--creator", 42)
     assert phone.wait(20) != 0

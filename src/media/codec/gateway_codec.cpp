@@ -97,14 +97,12 @@ class InputThrottle {
   void wait_for_picture(Duration timestamp) {
     const Duration now = read_clock(CLOCK_BOOTTIME);
     const Duration step = std::min(timestamp - std::exchange(previous_timestamp_, timestamp), kMaxStep);
-    due_time_ =
-        std::max(due_time_.value_or(now - kInitialCredit), now - kMaxCredit) + step * 100 / kMaxSpeedPercent;
-    std::this_thread::sleep_for(*due_time_ - now);
+    due_time_ = std::max(due_time_, now - kMaxCredit) + step * 100 / kMaxSpeedPercent;
+    std::this_thread::sleep_for(due_time_ - now);
   }
 
  private:
-  // For the frames that wait while the decoder starts, and for those of a stall.
-  static constexpr Duration kInitialCredit = 2s;
+  // For the backlog with which a sender connects, and for that of a stall.
   static constexpr Duration kMaxCredit = 15s;
   // A jump of the timestamps must not delay a live input.
   static constexpr Duration kMaxStep = 1s;
@@ -112,7 +110,7 @@ class InputThrottle {
   static constexpr int kMaxSpeedPercent = 101;
 
   Duration previous_timestamp_{};
-  std::optional<Duration> due_time_;
+  Duration due_time_ = Duration::min();
 };
 
 // Enters the sandbox before it reads any of the phone's media.
