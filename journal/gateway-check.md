@@ -45,6 +45,16 @@ No run had a leak, a repeated frame, or a picture or sound after a `force-black`
 With one stream of 15 frames/s on 4 cores, 110 s of killed, paused and cut-off relays and lying workers cost no frame and hid nobody. With two streams on 3 cores, or two of 30 frames/s on 5, 8% to 14% of the
 required frames were black or hid the creator, also without a fault but most often while a relay restarted. Those cores were saturated, and the cluster had admitted both streams. One black frame hides the creator for 10 more.
 
+On the final code, with one stream and every fault:
+
+| Run | Faults | Lost, of the required frames | Delay from the phone: p50, p99 | Recoveries |
+| --- | --- | --- | --- | --- |
+| 720p at 30 frames/s, 240 s, 4 cores | 46 | 1 black and the 10 hidden after it, of 2,235, during a relay's pause. Not traced, and over the limit of 0.1%. | 29, 123 ms | 0.50 to 0.63 s |
+| `strangers`, 10 frames/s, 130 s | All kinds | 0 of 287 | 40, 129 ms | 0.54 to 0.78 s |
+| SRT, 15 frames/s, 150 s | 20 | 0 of 440 | 284, 349 ms | 12.5 s, from a fault of the check: its ffmpeg had probed only the sound. With that fixed, 7 took 0.42 to 0.59 s. |
+
+The delay includes ffmpeg at both ends and both codecs. Most frames are not required, because the check excuses 5 s after each fault that may end a stream.
+
 ### WHIP
 
 MediaMTX aligns tracks by arrival, and Chromium's first video is late. With `useAbsoluteTimestamp` it passes on the sender's reports, and `RtpDemuxer` shifts the sound by them.
