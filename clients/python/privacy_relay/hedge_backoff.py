@@ -38,9 +38,12 @@ class HedgeBackoff(threading.local):
         """This process was stalled, so hedges would only queue behind its backlog."""
         self._backlog_end_time = now + FRAME_DEADLINE
 
-    def add_tokens(self, count: float) -> None:
-        """Wins may exceed the capacity, because a stall's losses follow its wins."""
-        self._balance = min(max(self._balance + count, -len(self._publishers)), 2 * self._get_capacity())
+    def add_tokens(self, count: float, credit: float) -> float:
+        """Return the publisher's new `credit`, which keeps the tokens that do not fit, and pays first."""
+        total = self._balance + credit + count
+        limit = self._balance if count < 0 else max(self._balance, self._get_capacity())
+        self._balance = min(max(total, -len(self._publishers)), limit)
+        return min(max(total - self._balance, 0), _BASE_CAPACITY)
 
     def _get_capacity(self) -> float:
         return _BASE_CAPACITY + _CAPACITY_PER_PUBLISHER * len(self._publishers)

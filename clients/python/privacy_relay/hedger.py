@@ -52,6 +52,7 @@ class Hedger:
         self._max_unanswered_count = 1 + max(1, frames_per_second * FRAME_DEADLINE)
         self._frame_budget, self._byte_budget = (_TokenBucket(rate * _BUDGET_SHARE, rate * _BUDGET_BURST)
                                                  for rate in (frames_per_second, bytes_per_second))
+        self._credit = 0.0
         self._is_last_won = False
         self._failure_time = -math.inf  # Of the last failure that was charged.
         self._verified_time = -math.inf  # Of the last acknowledgment without a provisional black frame.
@@ -93,7 +94,7 @@ class Hedger:
             result_time = self._unconfirmed_wins.popleft()[1]
             if message.provisional_sequence >= end and now - result_time < _MAX_ACKNOWLEDGMENT_DELAY:
                 self._is_last_won = self.is_behind = False
-                BACKOFF.add_tokens(-2)
+                self._credit = BACKOFF.add_tokens(-2, self._credit)
         pending = self._find_frame(end)
         self.is_behind &= (pending is not None and BACKOFF.has_spare_tokens(now)
                            and now >= pending.publish_time + self._get_hedge_delay())
@@ -105,10 +106,10 @@ class Hedger:
         is_won = is_timely and (frame is not None or result.sequence < self._provisional_end)
         self._is_last_won, self._won_end = is_won, result.sequence + 1 if is_won else self._won_end
         if is_won:
-            BACKOFF.add_tokens(2)
+            self._credit = BACKOFF.add_tokens(2, self._credit)
         elif not is_timely and now - self._failure_time > FRAME_DEADLINE:
             self._failure_time = now  # The failures of one stall of the standby count once.
-            BACKOFF.add_tokens(-_FAILURE_COST)
+            self._credit = BACKOFF.add_tokens(-_FAILURE_COST, self._credit)
         if is_won and frame:
             self._unconfirmed_wins.append((result.sequence, now))
         self._is_move_needed = result.outcome == HEDGE_REFUSED or result.plain_watch_count > 0
@@ -179,7 +180,7 @@ class Hedger:
             if (self._standby.unanswered_hedge_count + 1 > self._max_unanswered_count
                     or (self._is_relay_answering() and not BACKOFF.has_tokens(now))):
                 return False
-            BACKOFF.add_tokens(-1)
+            self._credit = BACKOFF.add_tokens(-1, self._credit)
             self._deadlines = {key: value for key, value in self._deadlines.items() if value >= now}
             self._deadlines[frame.sequence] = frame.publish_time + FRAME_DEADLINE
             self._frame_budget.token_count -= 1

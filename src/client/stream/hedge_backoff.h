@@ -30,9 +30,14 @@ class HedgeBackoff : public std::enable_shared_from_this<HedgeBackoff> {
   [[nodiscard]] bool has_spare_tokens(TimePoint now) { return refill_tokens(now) > get_capacity() / 2; }
   // This process was stalled. Hedges would only queue behind the frames that it now publishes at once.
   void record_stall(TimePoint now) { backlog_end_time_ = now + kFrameDeadline; }
-  // `count` is negative for a charge. Wins may exceed the capacity, because a stall's losses follow its wins.
-  void add_tokens(double count) {
-    balance_ = std::clamp(balance_ + count, -count_publishers(), 2 * get_capacity());
+  // `count` is negative for a charge. `credit` is the publisher's: it keeps the tokens that do not fit, and
+  // pays first, because a stall's losses follow its wins. In the bucket they would allow a burst of all
+  // publishers.
+  void add_tokens(double count, double& credit) {
+    const double total = balance_ + credit + count;
+    balance_ = std::min(std::max(total, -count_publishers()),
+                        count < 0 ? balance_ : std::max(balance_, get_capacity()));
+    credit = std::clamp(total - balance_, 0.0, kBaseCapacity);
   }
 
  private:

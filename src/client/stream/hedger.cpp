@@ -70,7 +70,7 @@ void Hedger::record_acknowledgment(const VerifiedAcknowledgmentHeader& header, T
         arrival_time - unconfirmed_wins_[0].second < kMaxAcknowledgmentDelay) {
       is_last_won_ = false;
       phase_ = Phase::kOnTime;
-      backoff_->add_tokens(-2);
+      backoff_->add_tokens(-2, credit_);
     }
   }
   if (end == frames_.get_next_sequence() || !backoff_->has_spare_tokens(runtime_.now()) ||
@@ -88,10 +88,10 @@ void Hedger::record_result(const HedgeResultHeader& result, TimePoint arrival_ti
   is_last_won_ = is_timely && (is_pending || result.sequence < provisional_end_);
   won_end_ = is_last_won_ ? result.sequence + 1 : won_end_;
   if (is_last_won_) {
-    backoff_->add_tokens(2);
+    backoff_->add_tokens(2, credit_);
   } else if (!is_timely && arrival_time - kFrameDeadline > failure_time_) {
     failure_time_ = arrival_time;  // The failures of one stall of the standby count once.
-    backoff_->add_tokens(-kFailureCost);
+    backoff_->add_tokens(-kFailureCost, credit_);
   }
   if (is_last_won_ && is_pending) {
     unconfirmed_wins_.push_back({result.sequence, arrival_time});
@@ -150,7 +150,7 @@ bool Hedger::advance_hedges(TimePoint now) {
       return false;
     }
     budget_.consume_tokens(1, record.frame.size());
-    backoff_->add_tokens(-1);
+    backoff_->add_tokens(-1, credit_);
     // A lost connection leaves hedges without a result.
     std::erase_if(deadlines_, [now](const auto& entry) { return entry.second < now; });
     deadlines_[next_sequence_] = record.publish_time + kFrameDeadline;

@@ -58,6 +58,7 @@ class Hedger {
   RateLimiter budget_;
   std::shared_ptr<HedgeBackoff> backoff_;
 
+  double credit_ = 0;  // See HedgeBackoff::add_tokens().
   Phase phase_ = Phase::kInactive;
   Epoch epoch_{};
   SequenceNumber next_sequence_{};             // The first frame that may still be hedged.
