@@ -33,4 +33,4 @@ See [gateway-ingest.md](gateway-ingest.md).
 | `test_sound_is_in_sync_and_stops_with_the_masks`, `test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase` | The URL has the derived stream ID and passphrase | `srt_passphrase` is deleted. The assertions are unchanged. |
 | `media_authorizer_test.cpp` | It calls the two functions that replace the class, with real tokens | Every case remains, and some have more assertions |
 | `assert_viewer_gets_creator_and_sound` | It also waits until the recording has the creator | A count of verified frames does not imply that. The assertions are unchanged. |
-| `Gateway.start_phone` without a URL | It connects again after `NO_CAPACITY`, and returns once it is admitted | With five clusters on 8 cores, the workers once allowed 4 of the 5 frames/s |
+| `Gateway.start_phone` without a URL, and the phones of creator 43 that must be admitted | It connects again after `NO_CAPACITY`, and returns once it is admitted | With five clusters on 8 cores, the workers once allowed 4 of the 5 frames/s |

@@ -180,14 +180,14 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
         os.kill(gateway.list_codec_pids(command)[0], signal.SIGSTOP)
     gateway.wait_for_log("the decoder has written no picture for 15 s")
     wait_until(lambda: not gateway.list_codec_pids("gateway-"), description="the exit of both codecs")
-    gateway.start_phone(clip_path, gateway.format_push_url(43))
+    gateway.admit_phone(lambda: gateway.start_phone(clip_path, gateway.format_push_url(43)))
     gateway.wait_for_frames(1)
 
 
 def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, clip_path):
     gateway = Gateway(start_cluster, "drain_seconds = 0\ncore_count = 64", model_directory=MODEL_DIRECTORY)
     phone, viewer = start_broadcast(gateway, clip_path)
-    other_phone = gateway.start_phone(clip_path, gateway.format_push_url(43))
+    other_phone = gateway.admit_phone(lambda: gateway.start_phone(clip_path, gateway.format_push_url(43)))
     wait_until(lambda: len(gateway.list_codec_pids("gateway-decode")) == 2)
 
     os.kill(gateway.find_codec_pid(43, "gateway-decode"), signal.SIGKILL)
