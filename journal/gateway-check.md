@@ -78,12 +78,16 @@ What Chromium plays varies more than that. It corrects nothing below 30 ms, and 
 After that, 4 medians of 2 s were outside 45 ms in a run of 160 s, at -64 to 55 ms. In a run of 11 minutes before the last step, with stalls of the host, the median was -12 ms and 101 of about 310 were outside.
 An RTMPS viewer had -16 to 23 ms throughout that run, which ended with stalls and reconnections.
 
+On the final code, a phone whose sound led by 100 ms sent for 11 minutes at 30 frames/s, with a stall of 3 s after 10.5 minutes and no reconnection. None of 19,557 frames was lost.
+AAC was -4 to 0 ms from its picture, and Opus 10 to 11 ms by the sender reports. The delay to the RTMPS viewer had a p50 of 18 ms and a p99 of 79.
+
 ## Left to do
 
-1. The run of 30 minutes, on dedicated cores: `tests/integration/gateway_check.py --seconds 1800 --fps 30 --height 720`. Ten minutes with `--extra-viewers opus browser` belong there too.
+1. The run of 30 minutes, on dedicated cores: `tests/integration/gateway_check.py --seconds 1800 --fps 30 --height 720`. Ten minutes with `--extra-viewers browser` belong there too.
 2. Chromium's offset after a reconnection. MediaMTX numbers Opus packets without gaps, so each gap between two streams is a step in the sender reports.
 3. SRT: a refusal by the cluster comes after the handshake, and `strangers` needs the sequence numbers in the decoder.
 4. Fill a gateway, and check the limit of 75% against blanks.
 5. Viewers must use their phone's host, so the loss of that host disconnects them. The controllers and the status page do not know gateways.
 6. Real phones, OBS, lossy links, and the units under systemd.
-7. `examples/mediamtx` still serves `publish` and `subscribe`.
+7. HLS segments after a `force-black` that the gateway does not see ([gateway-ingest.md](gateway-ingest.md#viewers)).
+8. `examples/mediamtx` still serves `publish` and `subscribe`.
