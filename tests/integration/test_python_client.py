@@ -85,6 +85,35 @@ def test_subscriber_waits_for_each_next_stream_and_names_a_skipped_one(shared_cl
     run_test(follow_creator())
 
 
+def test_stream_that_starts_during_the_handshake_of_a_wait_is_received_whole(shared_cluster, monkeypatch):
+    creator = 3902
+
+    async def follow_creator():
+        subscriber = create_client(client.Subscriber, shared_cluster, creator, wait=60)
+        is_connecting, is_published = asyncio.Event(), asyncio.Event()
+        connect = client.connection.Connection._connect
+
+        async def connect_late(connection):
+            if connection._tls_context is subscriber._cluster.tls_context:
+                is_connecting.set()
+                await is_published.wait()
+            await connect(connection)
+
+        async def receive_stream():
+            async with subscriber:
+                return [frame.sequence async for frame in subscriber]
+
+        monkeypatch.setattr(client.connection.Connection, "_connect", connect_late)
+        receiver = asyncio.create_task(receive_stream())
+        await is_connecting.wait()
+        await asyncio.sleep(0.2)  # More than the request's transit, which the controller cannot know.
+        async with create_client(client.Publisher, shared_cluster, creator) as publisher:
+            publisher.publish_frame(create_frame(0))
+        is_published.set()
+        assert await receiver == [0]
+    run_test(follow_creator())
+
+
 def test_frames_beyond_the_default_rate_raise_an_error(shared_cluster):
     async def publish_large_frames():
         async with create_client(client.Publisher, shared_cluster, 8) as publisher:
