@@ -59,3 +59,9 @@ def test_corrupt_message_is_parsed_or_raises_relay_error(message_type, body):
 def test_generated_messages_are_current():
     expected = subprocess.check_output([SOURCE_DIRECTORY / "scripts/generate_python_messages.py"], text=True)
     assert (CLIENT_DIRECTORY / "privacy_relay/wire.py").read_text() == expected, "run the generator"
+
+
+def test_hedge_result_of_a_relay_is_decoded():
+    body = memoryview(struct.pack("<QII", 7, 2, 3))
+    messages = client.messages
+    assert messages._decode_body(messages.HedgeResult, body) == messages.HedgeResult(7, 2, 3)

@@ -123,7 +123,7 @@ def _decode_body(message_class: type, body: memoryview) -> object:
     if message_class is VerifiedAcknowledgment:
         return VerifiedAcknowledgment(*struct.unpack("<QQ", body))
     if message_class is HedgeResult:
-        return HedgeResult(*_HEDGE_HEADER.unpack(body))
+        return HedgeResult(*struct.unpack("<QII", body))
     if message_class is not OutputFrame:
         return parse_message(message_class, bytes(body))
     (_, sequence, face_version, subscription_id, frame_count, column_count, row_count, is_black,
