@@ -1,7 +1,7 @@
 # Each target first installs the Debian packages that it lacks (as root, or through sudo).
 CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of a dozen processes, and mostly waits for timeouts.
-CLUSTER_COUNT := $(shell echo $$(( $(CORE_COUNT) > 4 ? ($(CORE_COUNT) + 3) / 4 : 2 )))
+CLUSTER_COUNT := $(shell echo $$(( $(CORE_COUNT) > 4 ? ($(CORE_COUNT) + 2) / 3 : 2 )))
 PYTEST := /usr/bin/python3 -m pytest --numprocesses $(CLUSTER_COUNT)
 # These assign all cores among themselves, so nothing else may run beside them.
 REGRESSION_TESTS := /usr/bin/python3 -m pytest -rfEsxX tests/regressions
