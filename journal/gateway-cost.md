@@ -1,6 +1,6 @@
 # The cost of a gateway's stream
 
-## Beside 02fe6bb
+## The first gateway beside 02fe6bb
 
 `bench/video/cost.py`, alternating, for 10 s each, on 8 virtual cores of a busy Intel host with AVX-512 and no AMX. It counts every node but the store, with both codecs and the canaries.
 02fe6bb ran `publish` and `subscribe` on files, without MediaMTX or sound. Both got `--cores 32`, without which 02fe6bb may refuse the stream. The clip is Intel's two-person head-pose video,
@@ -34,14 +34,60 @@ recognized, after a search over shifts, for at most 9 frames. The local mean is 
 The one cut is between two copies of one photograph, which LFW has under two names. The clips are Intel's sample videos at their own frame rates, 12 frames/s for head poses.
 How often SFace itself matches such blends is not measured.
 
-## Left to do
+## Tuning
 
-Workers are now over half of the cost. One detection of 640 x 480 takes 9.6 ms in oneDNN with AVX-512, at best, of 13 runs for each layer.
+| Change | Gain by itself |
+| --- | --- |
+| [Streamed networks in fixed point](video-inference.md) | A worker's attempt: 14.9 to 7.4 ms, and 34 to 14 ms with `strangers`, together with libyuv's rotation. An embedding: 14.5 to 7.1 ms. |
+| A face that is not shown is embedded 4 times a second while someone is shown, and otherwise at most 16 times | Not measured by itself. Two similar faces are still embedded in every frame, so that a twin keeps hiding both. |
+| JPEG canaries from the start, for SFace's workers | An idle cluster sends 2.9 Mbit/s. A stream's 24 to 41 became 24. |
+| x264 `ultrafast` with deblocking, CABAC and the 8 x 8 transform | 9.0 to 4.7 ms offline, for 1.1 dB less at 56% of the bit rate; then CRF 21. On a cluster the encoder's 0.22 cores barely fell. |
+| The canary that follows a frame has a scene of 180 rows | 42% of the pixels; calculated as 3.3 ms of a worker's time |
+| [Soft masks](soft-masks.md) | A cost of 0.5 ms, and 2.2 ms with `strangers` |
+| Reuse at a correlation of 0.99, not 0.95 | A cost of 1.9 ms |
+
+**Reuse leaked in dissolves.** The table above had counted only whether the tracker follows a blend from a pure face. But SFace itself matches a blend of about half, and the tracker continues from there.
+`footage.py transitions` has 690 frames of dissolves in which the stranger has half of the picture or more. No setting showed any of the 1,080 frames of the stranger alone.
+
+| Correlation | Shown, of 690 | The gateway's thumbnail and recognition, ms |
+| --- | --- | --- |
+| 0.95 | 31 | 4.4 |
+| 0.98 | Not run | 5.0 |
+| **0.99** | 15 | 6.3 |
+| No reuse (with JPEG at quality 100) | 8 | 11.8 |
+
+## Beside 02fe6bb again
+
+As above, but the clip's 12 frames/s are played at 30, so its faces move 2.5 times as fast as in life and no frame repeats. The host's load was 35 to 90 on 32 cores. The build differed from the final one in the shoulders' cells.
+
+| | Gateway, cores | Its black frames | 02fe6bb, cores | Its black frames | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| `creator_only` | 1.45; 1.66; 1.71 | 0 of 979 | 4.47; 4.80; 2.96 | 44%; 0; 92% | 0.32; **0.35**; 0.58 |
+| `strangers` | 2.32; 2.35; 1.94 | 0 of 975 | Refused; 3.07; refused | 92% | No valid pair. Against the earlier 6.66, 0.35. |
+| `creator_only`, AVX2 | 2.23 | 0 of 333 | 4.88 | 1% | 0.46 |
+| `strangers`, AVX2 | 3.00 | 2 of 340 | 6.90 | 18% | 0.43 |
+
+02fe6bb skips work when its frames are black, so only the run without any is a fair ratio. `ONEDNN_MAX_CPU_ISA=AVX2` limits only the networks, not the codecs. `creator_only` sent 24 Mbit/s and `strangers` 31 to 34, of which the idle cluster has 3.
+An earlier build, with the old masks and a correlation of 0.95, took 1.32 cores in one run.
+
+deface, with conda-forge's ONNX Runtime on one thread, 640 x 360, solid covers and x264 `superfast`, took 2.8 CPU seconds for each further second of the same clip, in one run. It neither recognizes nor verifies.
+
+## Capacity
+
+A relay's loop admitted 200 pictures a second, for its own recognition of raw ones. It now admits 750, because admission cannot tell a gateway's stream from a small raw one. Raw 720p is still limited by its bytes, but small raw pictures
+can now be admitted beyond what a loop can mask, by about half at 360p (calculated). Then only the relay's measured load refuses them.
+
+**Sixteen streams have not been run.** `capacity.py` failed twice on cores that were shared with idle-priority work, at a load above 80. On 8 cores it admitted 3 streams, with 23% blanks, and on 12 cores 4, with 18%.
+Further phones were refused by the worker pool. The processes used only 3.2 and 3.9 cores, and most blanks were missing frames, not black ones. Their cause is not known.
+
+## Left to do
 
 | Step | Expected gain, calculated |
 | --- | --- |
-| Under `creator_only`, the gateway's own search in place of the second worker. It needs a measurement of that search. | Half of the workers' time |
-| Small decoys in YuNet's padding rows, in place of 120 rows | A fifth |
-| Fusing each 1 x 1 convolution with its depthwise one and the pooling. The 64-channel layers are already at the FMA limit, so only the 16-channel stage (2.05 ms) and memory traffic gain. | A fifth |
-| x264 `ultrafast`; shared memory in place of pipes | About 0.05 cores each |
-| A relay without thumbnails sends raw canaries, 18 Mbit/s whatever the number of streams | |
+| `capacity.py` on 32 idle cores, and the cause of those missing frames. The gateway does not count the frames that its pacer drops. | |
+| Under `creator_only`, the gateway's own search in place of the second worker. Its accuracy is still unmeasured. | 0.2 cores |
+| Small decoys in YuNet's padding rows. A face at the bottom edge must not suppress them, and dlib cannot see them. | 0.1 cores, and 0.15 with `strangers` |
+| The mask returns the match's margin, and reuse depends on it | Fewer embeddings for a clear match, and none reused near the limit |
+| Pictures are copied six times between decoder and encoder, through pipes and vectors | 0.08 cores |
+| SFace in int8 | 0.06 cores |
+| A request that says whether a stream has thumbnails, so that raw pictures get their own limit again | |

@@ -60,6 +60,8 @@ The clip has 768 x 432 pixels, so a larger scene cannot help much. A looser dist
 
 ## Left to do
 
+[small-and-dim-faces.md](small-and-dim-faces.md) and [video-inference.md](video-inference.md) continue this, with new distances and parallel recognition.
+
 - A box without a recognizable face skips SFace, now that workers compute no embeddings. The relay could also start its recognition at the first result, and embed its two faces in parallel.
 - SFace in int8. In f32 its 1 x 1 convolutions take 7.9 ms, at the CPU's peak, and the last layer's 25 MB of weights 2.7 ms. Every instance also has its own copy of the weights.
 - The quality limits of a face were chosen for dlib, and not again for SFace.
