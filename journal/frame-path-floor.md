@@ -46,6 +46,7 @@ Whole runs cannot resolve 3 µs. So a temporary patch switched each change every
 | Prefetch libssl's session; the buffer of a decryption; the input of a patch | +0.3; +0.3; 0.0 | | | No |
 | An AVX-512 copy loop instead of `memcpy` around libssl | +1.3 | +1.7 | +2.5 | No |
 | No staging copy: write the header in front of the payload, and restore those bytes | −1.1 | −1.3 | −1.4 | No. It writes to shared, verified buffers. |
+| End a record at a large message's boundary | +0.4 | −0.2 | −0.2 | No |
 | Write at once from 48 KB instead of 112 KiB | +1.5 | +1.3 | +2.3 | No |
 | From 230 KB, two series | +0.2, −1.0 | −0.2, −0.3 | −0.8, −1.9 | No. It adds 0.5 ms of delay. |
 | A worker reads at once instead of at its next timer | +0.2 | +4.5 | | No |
@@ -86,7 +87,15 @@ On the busy Emerald Rapids host, three runs of 6 s, with the delay limit lifted:
 | Shared connections, 6 workers | 34, 38, 45 | 59, 93, 98; 54, 66, 74 | 70, 83, 85; 64, 69, 69 | **1.74** | 2.19 |
 | Own connections, 45 workers | 58, 59, 65 | 70, 92, 98; 63, 63, 68 | 73, 89, 107; 73, 80, 85 | **1.07** | 1.52 |
 
-So most of the earlier advantage with own connections was batching, which a proxy can have too. With shared connections, 2.0 needs 33 µs; the roofline above has the rest.
+On the idle Zen 3, with every limit, and with the three comparisons side by side on 8 cores each:
+
+| µs per frame | Relay; whole results | HAProxy; batching | nginx; batching | Ratio | Without batching |
+| --- | --- | --- | --- | --- | --- |
+| Shared connections, 6 workers | 58, 61, 64; 62, 65, 68 | 123, 137, 138; 95, 96, 98 | 112, 125, 135; 96, 115, 127 | **1.58** | 2.05 |
+| Own connections, 45 workers | 76, 80, 84; 82, 83, 83 | 131, 135, 137; 103, 103, 109 | 116, 145, 147; 105, 109, 117 | **1.29** | 1.70 |
+| 300 streams; saturated proxies with 200 connections | 63, 67, 75; 70, 73, 75 | 65, 66, 83 | 77, 83, 87 | | **0.99** |
+
+So much of the earlier advantage was batching, which a proxy can have too. **The goal of 2.0 is missed.** With shared connections on Emerald Rapids it needs 33 µs; the roofline above has the rest.
 
 ## Wrong guesses
 
@@ -96,6 +105,5 @@ So most of the earlier advantage with own connections was batching, which a prox
 ## Left to do
 
 - These runs on an idle host with VAES and AVX-512. The busy host's ranges are as wide as the differences.
-- Ending a record at a large message's boundary, which is the safe half of the row "No staging copy".
 - Fewer acknowledgments on a publisher's own connection. Hedging raised them from a third to half of the frames.
 - A measurement over a network card, where the sender does not pay for the receiver.
