@@ -104,12 +104,97 @@ and it should help publishers whose round trip is too long for hedges, which was
 - Four deviations without a cap gave hedge delays of 80 to 113 ms on a busy host, too late to help.
 - A publisher above its rates took the relay's throttling for lateness, so a throttled connection gets no `probe_number`.
 
+## Tracing the remaining blanks
+
+A temporary patch logged each hedge's decision, each result and refusal, each move, each pause and each blank, and a script joined them by frame. On the 32-core machine,
+`stalling_fleet` had 3,706 and 4,043 blank frames, of which the limit allows 2,700. The simulator, at the same CPU time for each frame, had 2,090.
+
+| The blank frame's hedge | Real | Simulated | Cause | Change | Real, after |
+| --- | --- | --- | --- | --- | --- |
+| Refused as busy | 854 | 28 | The standby had just resumed, and took its own backlog for a slow pool | It refuses none for 140 ms after its own stall | 13 to 29 |
+| Withheld by the backoff | 525 | 73 | The five failures of one double stall doubled their own cost, and blocked the stream for up to 40 s | [hedge-backoff.md](hedge-backoff.md) | 0 |
+| No standby connection | 115 | 6 | Both of the above ended `is_covering()`, so 162 streams moved on silence and then waited 0.25 to 2.25 s | A due hedge connects at once, and waits for it | 0, and no move |
+| Sent, but too late | 2,150 | 1,980 | Both relays were stopped | See below | 2,230 to 2,520, with those of the other rows that no hedge saves |
+
+So both suspects above were half right, and the simulator missed the largest cause: its resumed relay reports a shorter pool wait.
+
+- **Every unacknowledged frame is hedged at the first overdue one**, not the second, which is 33 ms earlier. With the new backoff, the simulator went from 1,152 to 920 per million. The two were not measured apart.
+- **Hedged frames carry the publisher's clock.** Those of one read shared the newest one's arrival time, so a resumed standby verified expired frames, and 700 to 800 reached viewers late. Now 60 to 100 do.
+  I expected 12% fewer blanks, because the expired frames no longer delay the others. The simulator shows none, and the real runs (1,378 to 1,652 before, 1,260 and 1,417 after) differ too much in their hosts' noise to tell.
+- **A replaced standby names its successor** in its Pong. In `stalling_relays` the leader replaces standbys while the primary is stalled and cannot tell its publisher, which was a third of the blanks. Simulated: 273 to 164 per million.
+- **A relay that sheds for lack of CPU time asks for headers only**, and such frames were never hedged. That was 20 of the 23 blanks in one of three small real runs of `throttled_relay`.
+
+What remains of the fleet: 56% had both relays stopped beyond the frame's last chance, and nearly all the rest had a relay that resumed 15 to 90 ms before the deadline and needed longer for its backlog.
+That backlog has been hedged already, so deferring it should help. It needs a flag in each frame, and was not built.
+
+### Conditions that nothing was tuned on
+
+Simulated, 6,000 frames/s, every relay stopped for the given share of the time with its own period, one seed. Each cell has blanks per million and moved streams. The middle column is of b780d02, before the last three changes.
+
+| Relays; frames/s; stall in ms; share | Before this work | After | Without hedges |
+| --- | --- | --- | --- |
+| 10; 30; 120; 5% | 233; 0 | 12; 0 | 371; 0 |
+| 10; 30; 350; 5% | 1,850; 2 | 1,800; 1 | 24,467; 200 |
+| 10; 30; 600; 5% | 4,358; 33 | 3,862; 29 | 14,796; 200 |
+| 10; 30; 1,200; 5% | 9,588; 193 | 7,629; 197 | 14,442; 196 |
+| 2; 30; 220; 5% | 92; 101 | 133; 0 | 38,058; 200 |
+| 3; 30; 220; 5% | 1,038; 17 | 754; 0 | 28,779; 200 |
+| 24; 30; 220; 5% | 867; 0 | 800; 0 | 27,758; 195 |
+| 6; 5; 220; 5% | 1,633; 200 | 1,308; 0 | 30,333; 9 |
+| 6; 15; 220; 5% | 1,304; 0 | 829; 0 | 28,496; 356 |
+| 6; 60; 220; 5% | 2,533; 15 | 829; 0 | 26,696; 100 |
+| 6; 30; 220; 15% | 17,833; 116 | 11,129; 78 | 81,450; 200 |
+| 6; 30; 220; 1% | 0; 0 | 0; 0 | 5,071; 184 |
+
+With stalls of 600 and 1,200 ms, the traced blanks were overlaps of two stalls. The stalls of 120 ms cost 7.5% more dispatches instead of 3.4%.
+Without faults, the dispatches per frame are 1.000 to 1.001 at 5, 30 and 60 frames/s, with and without hedges.
+
+## Streams stay in their zone
+
+The leader moved a zone's streams away once three quarters of their relay's canaries took 105 ms, which on a starved host made each frame cross its link twice ([time-budget.md](time-budget.md)).
+It now does so only for publishers that do not hedge, which have no other way out. A hedging one leaves if the relay is gray, the standby's Pongs are timely, and either its hedges win or the relay has verified nothing for 0.56 s.
+Pongs count from when they are read, not from their kernel timestamp: a publisher that stalled with its relay had blamed only that relay. No run on many hosts has checked this. New streams of such a zone still go elsewhere.
+
+## Shared stalls, and streams that do not hedge
+
+Over 24 seeds, every such move was for silence, in the first stall, or was the leader's correction of those. A publisher leaves a silent relay after 153 to 253 ms, by the phase of its acknowledgments, so a first stall of 160 ms cannot be told from
+a loss. Waiting 50 ms longer gave no move in 24 seeds, but six blank frames for a lost relay where five are promised. About 15 ms would satisfy both tests and no other stall length, so nothing changed. Stalls of 150 ms moved nothing in 24 seeds.
+
+## Clients of 02fe6bb
+
+The load generator of 02fe6bb ran as a second host on loopback, with 250 streams and five relays, on four shared cores.
+
+| Nodes | `relay_silent`: per million; longest run | `gray_relays` with one gray relay: per million; last blank after the fault began |
+| --- | --- | --- |
+| 02fe6bb | 1,440; 200 ms | 1,762 and 1,771; 0.5 s |
+| New | 1,343; 200 ms | 2,543 and 3,410; 1.3 s |
+
+A first pair of `relay_silent` runs is void: the generator lagged by 200 to 300 ms, and both had over 150,000.
+
+## The promise check
+
+Relays now also stall for 0.15 to 0.35 s, which may cost one black frame for each stream. One run of 200 s had no violation with `--allow-stalls`, 902 frames that only a hedge had verified, each with its audit record, and no black frame in the stalls that had no other fault.
+
+## Size
+
+`RelaySelector` and `RelaySearch` are deleted. A move probes on the standby connection itself, which also keeps hedging meanwhile, and replaces it if it is half open instead of racing a second one. The tolerance for announcing the peer delay, both limits of
+the unusable list and three separate confirmation times are gone too. Counted with `wc -l`, and `constexpr` names that start with `k`:
+
+| | 02fe6bb | Before | Now |
+| --- | --- | --- | --- |
+| Moving: lines; constants | 1,402; 42 | 1,708; 39 | 1,387; 26 |
+| What `StandbyConnection`, which no count includes, has gained | | | 75; 1 |
+| Shedding | 1,351; 66 | About 1,290; 47 | 1,265; 26 |
+| Sum | 2,753; 108 | 3,000; 86 | 2,727; 53 |
+
+Hedging itself moves and sheds nothing, and has 10 more constants. Some of the saving is one constant in place of several equal ones, and a few factors such as 7/8 have no name.
+
 ## Left to do
 
-- `stalling_fleet` and `stalling_relays` miss their limits on real nodes.
-- Three runs of each scenario, and the runs on many hosts.
+- The runs on many hosts. `host_stall_blank_ppm` in the report separates the blanks during stalls of the clients' own host; only its arithmetic has a test.
+- Relays that all starve alike are still ejected in turn: with 7% steal, `full_pool` moved over half of its streams.
+- A move that made things worse is not undone for 60 s.
+- Deferring a resumed relay's backlog, as above.
+- A stream whose two relays stall asks the controllers only after 1 s.
+- The hedging of frames without a payload has no test of its own.
 - A class of stream that is sent twice and that admission counts twice, if distant publishers gain from it.
-- A stream whose two relays stall loses frames until the leader has replaced one.
-- The backoff is for each stream. Streams of one process that share a saturated link should share it.
-- A hedged frame's age omits the time that it waited in a stalled standby's socket behind a newer one, at most one deadline.
-- The constants of moves have not been halved: `RelaySelector`, `RelaySearch` and `SilenceDetector` are untouched, and hedging added its own.
