@@ -18,3 +18,15 @@ frame. A subscriber cannot check either: it shares no clock with the relay, and 
 - **Cost.** Frames that follow expired ones in the backlog of a relay's stall can be black although they are in time.
 - **Tests.** `PollTrackerTest`, `FramesThatExpiredAtThePublisherMakeNoLaterFrameLookYounger`, and the regression case `paused_relay_emits_late_visible_frames`. Its earlier
   assertion is the variant `--until_delivery=1`, an expected failure for the third cause.
+
+## A fourth pattern, which is open
+
+The case failed once in a run of all tests, and in 2 of 60 runs beside a build. One of those was the test's error: it took the time of `kill()` for the start of the pause, and the relay still
+processed a frame that was published 2 ms later. It now waits until every thread has stopped, with the same assertion.
+
+The other, and 2 of 90 later runs, had a visible frame that was 0.31 to 0.33 s old. In the two whose earlier frames were listed, over 1 s of that stream's frames was answered at once. The likely cause is that
+`PollTracker` counted a slice of 5 ms as a read of all connections, although this stream's backlog was left. `ArrivalEstimator` then starts its schedule at that time, and the older frames advance it too far.
+That is inferred from the clients' times, and 02fe6bb was not run.
+
+Without that lower bound, a publisher that sends less than it declared would age without limit. The estimate should go instead: `HedgedFrame` already has the sender's time, which `SenderClock` turns into a
+measured wait. `InputFrame` needs the same field.

@@ -11,6 +11,7 @@ includes frames that were in time when the relay was stopped between its last ch
 import os
 import signal
 import time
+from pathlib import Path
 
 from harness.case import run_main
 from harness.clock import get_time
@@ -30,11 +31,19 @@ VARIANTS = [
 MAX_DELAY_SECONDS = 0.3
 
 
+def is_stopped(process_id):
+    paths = Path(f"/proc/{process_id}/task").glob("*/stat")
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in paths)
+
+
 def throttle_process(process_id, pause_queue):
     """Put the list of (start_time, end_time) of the pauses into `pause_queue`."""
     pauses = []
     for _ in range(0 if IS_CONTROL else 20):
         os.kill(process_id, signal.SIGSTOP)
+        # On a busy machine, the threads can process a frame after the signal is sent.
+        while not is_stopped(process_id):
+            time.sleep(0.0002)
         start_time = get_time()
         time.sleep(0.4)
         pauses.append((start_time, get_time()))
