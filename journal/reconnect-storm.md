@@ -76,3 +76,65 @@ The Spin model has no notion of unopened grants, so only unit tests and the simu
 ### Records of deleted creators
 
 Deleting the key would let the ticket of a replaced stream resume as an unrecorded grant, and versions would restart at 0. The record shrinks to its newest ID instead, as a face leaves a tombstone.
+
+## Results
+
+An idle virtual machine with 32 AMD EPYC hardware threads, 100 relays, 40 workers, storms of 4 s and 50 face writes a second. Each figure is one run, so differences of 10% mean nothing. "Before" has the new lookups and nothing else of this entry.
+The host kept the machine waiting for up to 36 s in all during three runs, among them those with a killed leader at 4,000 a second. Rates are of the storm's last 3 s.
+
+Grants, of which 2% go on to publish:
+
+| Offered each second | Build | Grants a second | Unserved after 10 s | p99 admission, s | Leader's loop; all controllers, µs a grant | p99 write, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8,000 | Before | 2,007 | 38% | 9.2 | 461; 1,368 | 1,073 |
+| | Frontends, queue, client and registry changes; every relay is searched | 2,917 / 2,658 | 0 | 6.7 / 6.6 | 232 / 221; 1,982 / 2,026 | 212 / 279 |
+| | With the sample of 16 | 3,240 / 2,902 | 0 | 4.6 / 5.8 | 171 / 187; 1,585 / 1,824 | 163 / 200 |
+| 6,000 | All | 3,395 | 0 | 2.7 | 170; 1,380 | 108 |
+| 4,000, leader killed | Before | 640 | 36% | 10.0 | 954; 2,101 | 2,949 |
+| | All | 1,494 | 0 | 2.2 | 201; 1,574 | 177 |
+| 2,000, leader killed | All | 1,970 | 0 | 1.8 | 201; 1,453 | 54 |
+| 300, controllers run 10 ms of every 100 | All | 187 | 0 | 3.3 | 565; 3,183 | 819 |
+
+Once the arrivals had stopped, and with them the generator's new connections, up to 4,900 were granted in a second. The leader's loop would be full at about 5,800.
+
+With one core for each controller:
+
+| Offered each second | Build | Grants a second | `force-black`, ms | p99 write, ms | The generator's own p99 lag, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1,500 | All | 1,502 | 63 | 35 | 2 |
+| 3,000 | All | 2,581 | 167 | 150 | 2 |
+| 9,000 | All | 1,692, and 1,470 to 2,400 in each of the first 10 s | 285 | 2,589 | 1,171 |
+| 9,000 | Frontends at nice 0 | 713 | 650 | 2,228 | 1,057 |
+| 9,000 | Before | 1,728, falling to 620 | 96 | 2,007 | 1,049 |
+
+So three times the limit keeps 66% of the goodput, not 90%. The generator was saturated there too: it answers handshakes late, its face writes share its threads, and 60% of the running streams' frames were late. I have not separated its share from the controllers'. The delay of leases was not measured; no frame was black for lack of one.
+
+Whole starts, counted at the first verified frame. "Frontends" is the build with the frontends, the queue and the client changes alone.
+
+| | Before | Frontends | All |
+| --- | --- | --- | --- |
+| Starts a second, of 4,000 offered | 1,856 | 1,961 | |
+| Of 2,000 offered | | | 1,692 |
+| p99 admission at 4,000, s; with the leader killed | 10.0; 10.0 | 3.5; 3.9 | |
+| Leader requests for each start at 4,000 | 2.3 | 1.01 | |
+| 4,000 streams on 20 relays visible after a restart of every node, s | 4.9 | 4.5 | 4.5 |
+| 1,000 a second while controllers run a tenth of the time: starts a second; leader requests for each | 24; 30 | 72; 17 | |
+
+The restart needed none of this work: the 14 s of an earlier measurement came from a saturated generator, or from before the stream record. In a local run of the last row's fault, nearly all refusals were for a late renewal of the term, so admissions now wait for it.
+The script counts leader requests only until the end of the load, so its figure is too low when grants come later; it was 0.98 to 1.02 in the runs that ended in time or nearly so.
+
+`scenarios/extra/reconnect_storm_one_host.toml` passed, with no blank, a p99 admission of 69 ms and a p99 write of 28 ms.
+
+The frontends, the queue and the client's changes were not measured apart from each other, nor were the registry's changes, the spare connections, the limit of 4,096 handshakes or the relay's incremental ranks.
+
+Of simulator seeds 13 to 600, ten failed, on two builds. Six are a successor that waits up to 7.9 s for its confirmation (144, 290, 291, 454, 481, 585); four of those six fail without these changes too. Two fill the pool after a loss of workers (23, 134).
+Seed 104 is not ready after 90 s, as before, and in 178 a stream stays shed without controllers. Seeds 114 and 207 pass, without a change that was aimed at them.
+
+## Left to do
+
+- **8,000 a second.** A grant costs the controllers 1.0 to 2.0 ms, against about 0.2 ms for one server handshake on an idle core. Under overload a client opens up to three connections, and all frontends wake for each. Profile that on an idle machine, with the generator on other hosts. Then cut the leader's loop from 170 to under 120 µs: each start takes two rounds of messages with each relay, and the face could travel with the assignment.
+- **90% of the goodput in an overload.** A frontend could tell a client to wait before its handshake only by closing the connection, so longer attempt timeouts during the handshake are the next thing to try.
+- A successor waits for the leases of restarted controllers, also when every relay is connected and has closed its predecessor. The leader could ask all lease holders instead, with `ReleaseConfirmation`. That needs the Spin model first, as does `is_opening_unknown`.
+- The Python client sends a request on every connection whose handshake completes, and ignores `is_authoritative`.
+- The erasure of a deleted creator's streams is lost if every controller restarts within its delay.
+- The simulator charges handshakes to the controller's one thread, so it underestimates a storm's rate.
