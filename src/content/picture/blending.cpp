@@ -34,6 +34,10 @@ float compute_smooth_step(float value) {
 
 void draw_cell_means(const PictureView& input, int column_count, int row_count,
                      const MutablePictureView& output) {
+  // libyuv's 16.16 fixed-point positions overflow in a much larger grid, and it then reads outside the grid.
+  constexpr int kMaxCellCount = kMaxPictureSide >> kSubdivisionCount;
+  column_count = std::min(column_count, kMaxCellCount);
+  row_count = std::min(row_count, kMaxCellCount);
   std::array<std::vector<float>, 3> planes;
   for (int row = 0; row < row_count; ++row) {
     for (int column = 0; column < column_count; ++column) {

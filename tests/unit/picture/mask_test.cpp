@@ -136,7 +136,8 @@ TEST(MaskTest, BoxesAreHiddenUpToTheEdgesOfTheScene) {
 }
 
 TEST(MaskTest, OutputHasTheHeaderOfTheInputAtAnySize) {
-  for (const PictureSize size : {PictureSize{2, 2}, {4096, 2}, {2, 4096}, {6, 10}, {1080, 1920}}) {
+  for (const PictureSize size :
+       {PictureSize{2, 2}, {4096, 2}, {2, 4096}, {4096, 18}, {18, 4096}, {6, 10}, {1080, 1920}}) {
     const Buffer output =
         apply_mask(create_noise(size).view(), {.shown_faces = {{.outline = {-5, -5, 50, 50}}}});
     const PictureHeader header = validate_picture(output.view()).value();
