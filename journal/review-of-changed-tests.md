@@ -50,3 +50,49 @@ and the earlier ones below. `promise-check.md` covers the promise check.
 | The promise check's `visible again` allows 13 s instead of 5 while clients are cut off from both relays | It follows two documented connection timeouts of 4 s. The product was not made faster. |
 | `parallel_canary_misses_onset`: workers become slow with their first frame | Slow workers now admit no stream. It was not rerun on a build with the bug. |
 | `reconnect_storm`: the passing variant omits the timing checks | They remain in its other variant, an expected failure. |
+
+# Changes with the gateway, the backend API and the common cutoff
+
+A second model review, again by a model that wrote none of the tests. It read each removed or changed line of `tests/` and `scenarios/` since 3750b71, and the gateway's
+earlier changes in cf9ec6b6 and 6c5dad64, against the `changed-tests-*.md` files and `start-of-stream-retention.md`. It did not rerun replacements on a build with the bug.
+No existing scenario changed, and no expected failure was added. Four were removed. The only new skip is the cipher's test on a processor without VAES.
+
+## Weaker
+
+| Test | What it lost | State |
+| --- | --- | --- |
+| `test_guest_is_shown_through_the_gateway_until_revoked_or_expired` | Every picture at the viewer after a revocation or an expiry had to hide the guest. Now one does, and the relay's own audit log vouches for the rest. | **Open, and not listed.** It should assert that for all pictures after the first one without the guest. |
+| `RandomizedRun::wait_until_ready` | It accepts a pool that its steady streams fill, so such a run does not show that admission resumes. | Listed after the review. Its author reports that the one seed which needs it also fails on 02fe6bb. |
+| `EndedStreamIsReplacedAfterTheLossOfATenth…`, deleted | No test asserts that outcome, because the product no longer has it. | Listed. It is the behavior of 02fe6bb. |
+| `StallsThatAllRelaysShareMoveNothingWithAnySeed`, an expected failure | Its two replacements permit a move at the first stall, or have shorter stalls, and use 3 seeds instead of 24. | Listed, and still a known issue. The other 21 seeds were not run. |
+| `FollowsAPeerAtOnceAfterACountedLoss` | Its tolerance is 0.05 instead of 10^-6. | Listed |
+| `Election.EachTermHasOneLeader…` | Seven terms may take 40 rounds instead of 20. The check for two leaders is unchanged. | Listed |
+| `test_ended_stream_frees_its_capacity…` | One forced frame instead of five, and hedged frames count toward the total | Not listed; the test itself is new |
+| `test_earlier_segments_are_withheld…` | A fast phone may be 16 s ahead instead of 3 s. | Not listed; it follows the fix for a phone that connects with a backlog |
+
+## Restored after the review
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| The gateway's check of seccomp | It read only each process's main thread. | Every thread again |
+| `gateway_reads_replaced_phone` | Its phones no longer passed MediaMTX, so it could not fail. | Replaced by a test of WHIP with a control |
+| `WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces` | A proposed change would have passed a mean of 2.26 s instead of 2 s. | It was dropped, and the product recovers sooner. |
+| `test_subscriber_waits_for_each_next_stream…` | It waits for the first answer before it publishes. | A further test starts a stream during the handshake. |
+
+## Confirmed
+
+| Change | Why the present test is as strict |
+| --- | --- |
+| Eight tests of `region_verifier_test.cpp`, and `damaged_relay_model_quarantines_all_workers` | Workers' embeddings no longer decide anything. Each test hides the same strangers, and the verdict on quarantines is unchanged. |
+| `video_pilot.sh` | It follows the manual, with the same assertions. |
+| `LateSubscriberGetsBlackForEvictedFrames…` subscribes after 3.2 s | A new test has the earlier time, and requires the old result of a second subscriber. The longer retention also suffices for `election_blanks_first_frames_of_subscription`, so only a unit test shows that a follower answers. |
+| RTP tests allow `creator_only` | Only after a loss with B-frames or a tenfold step. Damaged pictures must still be obscured. |
+| The page's Undo succeeds after an unrelated change | On real controllers, setting the override again changes its fingerprint in all four ways: HTTP without an ID, the command, that of 02fe6bb, and through the relays. No test has the text "other overrides changed" any more. |
+| `UnreachableRelaysTest` asks the leader | It also asserts the follower's answer. |
+| `GrayLinkTest.HedgingStreamsLoseLittle`, `StandbyWithoutALease…`, the promise check's stalls | Tighter limits, or the same assertion under a wider fault |
+| `test_every_operation_follows_the_specification` omits six operations | All are new. No test sends five of them a missing or a publish token; a script with 8 kinds of token gave the right status for each. |
+| The tests of masks | What must be hidden is unchanged, or follows the documented cells. They did not bound the resolution around the shoulders, which `ShouldersHaveAtMostSixCellsAcross` now does. |
+| A quarter of the simulated creators use substreams; limits recalculated for 87%; 133 streams instead of 123 | The checkers and the absolute limits are the same. |
+| The gateway's tests retry a phone after `NO_CAPACITY` | It is their set-up. Refusals are asserted without a retry. |
+| `make test` runs a cluster for every three cores instead of four | No assertion changed, but each test has less CPU time. |
+| `paused_relay_emits_late_visible_frames` waits until the relay has stopped | The assertion is about frames that were published to a stopped relay, and its limit and pauses are unchanged. The case still fails in about 1 of 50 runs, through a known issue. |
