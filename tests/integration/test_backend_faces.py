@@ -233,6 +233,7 @@ def test_guest_is_shown_through_the_gateway_until_revoked_or_expired(start_clust
     assert [guest.guest_id for guest in run_test(faces.list_guests())] == ["grace"]
     run_test(faces.revoke_guest("grace"))
     revocation_time = datetime.now(timezone.utc)
+    revocation_index = wait_for_picture(False)
     wait_for_picture(False)
     times = list_guest_times(start_time, datetime.now(timezone.utc))
     assert addition_time - timedelta(milliseconds=1) <= min(times)
@@ -243,17 +244,21 @@ def test_guest_is_shown_through_the_gateway_until_revoked_or_expired(start_clust
     run_test(guest_faces.enroll_face([GUEST_PATH.read_bytes()]))
     reference = run_test(guest_faces.get_face()).reference
     controller, previous_count = cluster.controllers[0], count_guest_frames()
-    addition_time = datetime.now(timezone.utc)
+    second_addition_index, addition_time = viewer.get_position(), datetime.now(timezone.utc)
     expiry = addition_time.replace(microsecond=0) + timedelta(seconds=8)
     assert send_backend_request(controller, "PUT", GUEST, reference, {"expires_at": expiry.isoformat()},
                                 creator=42, guest="grace").status == 200
     wait_until(lambda: count_guest_frames() > previous_count)
     controller.pause()
     wait_until(lambda: datetime.now(timezone.utc) >= expiry)
+    expiry_index = wait_for_picture(False)
     wait_for_picture(False)
     viewer.stop()
     controller.resume()
     assert max(list_guest_times(addition_time, datetime.now(timezone.utc))) <= expiry + FRAME_DEADLINE
     run_test(streams.end_stream())
     phone.wait(20)
-    assert not any(picture.shows_stranger for picture in read_pictures(viewer.path)[:addition_index])
+    pictures = read_pictures(viewer.path)
+    for period in (pictures[:addition_index], pictures[revocation_index:second_addition_index],
+                   pictures[expiry_index:]):
+        assert period and not any(picture.shows_stranger for picture in period)
