@@ -61,7 +61,7 @@ No existing scenario changed, and no expected failure was added. Four were remov
 
 | Test | What it lost | State |
 | --- | --- | --- |
-| `test_guest_is_shown_through_the_gateway_until_revoked_or_expired` | Every picture at the viewer after a revocation or an expiry had to hide the guest. Now one does, and the relay's own audit log vouches for the rest. | **Open, and not listed.** It should assert that for all pictures after the first one without the guest. |
+| `test_guest_is_shown_through_the_gateway_until_revoked_or_expired` | Every picture at the viewer after a revocation or an expiry had to hide the guest. Now one does, and the relay's own audit log vouches for the rest. | Restored afterwards: no picture from the first such check on may show the guest. |
 | `RandomizedRun::wait_until_ready` | It accepts a pool that its steady streams fill, so such a run does not show that admission resumes. | Listed after the review. Its author reports that the one seed which needs it also fails on 02fe6bb. |
 | `EndedStreamIsReplacedAfterTheLossOfATenth…`, deleted | No test asserts that outcome, because the product no longer has it. | Listed. It is the behavior of 02fe6bb. |
 | `StallsThatAllRelaysShareMoveNothingWithAnySeed`, an expected failure | Its two replacements permit a move at the first stall, or have shorter stalls, and use 3 seeds instead of 24. | Listed, and still a known issue. The other 21 seeds were not run. |
