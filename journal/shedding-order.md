@@ -88,6 +88,18 @@ a few plain factors, such as its three deadlines, which that method does not cou
 Seed 104 was the check's error: canaries take a fifth of that pool, and its steady streams leave no room for another. The check now accepts a full pool whose load is exactly theirs and whose
 capacity is within a tenth of the true one. Seeds 397 and 436 passed before this work, because other changes had altered their schedules, so they are not traced.
 
+Of 420 new seeds (31000 to 31659, 60 of each hundred), on the commit before the last step above, 7 fail. None breaks P1 to P5. An earlier sweep had 12 in 2,000, and I did not
+sweep the commit before this work, so the rise may or may not be from it.
+
+| Seeds | Failure |
+| --- | --- |
+| 31320 | Without a leader, one relay keeps 16% while the others keep all. It takes the pool's 40% of utilization for that of its own share, so the next stream never fits until noise lets it in. |
+| 31542, 31559 | `witness` without a leader, after a pool outage. The workers are 90 to 100% busy at under half of a load that fitted before. Why is not traced. |
+| 31231, 31330, 31631 | Black for `deadline` or `no_lease` more than 5 s after the faults. Not traced. |
+| 31406 | 11 blanks, 1 s after the undo of a `force-black`. Not traced. |
+
+52 files of `scenarios/` and `scenarios/extra/` ran in the simulator with frames of 600 bytes, and all passed. The other 17 are too large, or did not finish in the time that I had.
+
 ## Left to do
 
 1. A relay that lacks CPU time in bursts should shed, and streams should not move between relays that all starve.
@@ -95,3 +107,4 @@ capacity is within a tenth of the true one. Seeds 397 and 436 passed before this
 3. After a stall of all workers of over a second, a fifth of the frames miss their deadline for 0.3 s. After one of half of them, some streams stay shed for 0.4 s.
 4. The first cut after a slowdown is still up to half, however small the shortfall is.
 5. With `witness`, the reserve does not cover a loss outside the largest failure domain, and small pools refuse early.
+6. The seeds above. For 31320, a relay without a leader could raise its share while the pool is under half busy.
