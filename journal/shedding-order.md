@@ -71,6 +71,20 @@ the variant, and I did not separate its moves from its steal.
 `noisy_hosts` had 1.046 dispatches for each frame, in one run. `full_pool` failed twice with 7 to 8% steal: 2,386 and 2,459 admitted, 32,810 and 14,589 per million, and over 1,300 moves.
 Its slots took 14.3 ms there instead of the nominal 13.6, which is why real runs admit fewer streams than the simulator's 2,537.
 
+Commit aba4ea0 has all steps, and ran three times on a machine of the same kind:
+
+| Scenario | Runs | Limit |
+| --- | --- | --- |
+| `shared_worker_stalls`, blanks per million, none shed | 5 / 0 / 17 | 100 |
+| `noisy_hosts`, dispatches for each frame | 1.046 / 1.046 / 1.046 | 1.06 |
+| `full_pool`, admitted streams | 2,469 / 2,505 / 2,461 | 2,450 |
+| `full_pool`, blanks per million | **269** / 0 / **3,897** | 25 |
+| `full_pool`, shed streams; moved streams; steal | 0; 510; 3.0% / 0; 0; 0.4% / **194**; 907; 3.8% | 0 shed |
+| `capacity_loss`, one run, blanks per million | 105,756, with 254 blanks on kept streams | 150,000 |
+
+So `full_pool` passed one run of three. It keeps the machine 79% busy, and failed in all four runs with 3% of steal or more. The limit of 87% leaves its workers
+less slack than 86.4% did, and I did not measure whether that contributes.
+
 ## Deleted
 
 | Mechanism | Why it was not needed |
@@ -103,7 +117,7 @@ sweep the commit before this work, so the rise may or may not be from it.
 ## Left to do
 
 1. A relay that lacks CPU time in bursts should shed, and streams should not move between relays that all starve.
-2. `full_pool` needs three runs on a quiet host. The limit of 87% gains only 15 streams over 86.4%.
+2. `full_pool` fails with 3% of steal, and moves hundreds of streams then. Find out whether the moves cause its blanks.
 3. After a stall of all workers of over a second, a fifth of the frames miss their deadline for 0.3 s. After one of half of them, some streams stay shed for 0.4 s.
 4. The first cut after a slowdown is still up to half, however small the shortfall is.
 5. With `witness`, the reserve does not cover a loss outside the largest failure domain, and small pools refuse early.
