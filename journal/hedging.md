@@ -189,8 +189,33 @@ the unusable list and three separate confirmation times are gone too. Counted wi
 
 Hedging itself moves and sheds nothing, and has 10 more constants. Some of the saving is one constant in place of several equal ones, and a few factors such as 7/8 have no name.
 
+## Three runs of each scenario
+
+Commit a59c82c, on the idle 32-core machine. For lack of time, 02fe6bb ran only three scenarios, once each, and the last three rows ran once.
+
+| Scenario | Limit, blanks per million | Passed | Blanks per million | Longest blank run, ms | 02fe6bb, one run |
+| --- | --- | --- | --- | --- | --- |
+| `stalling_fleet` | 1,500 | **2 of 3** | **3,992** / 1,369 / 1,339 | **467** / 233 / 200 | 97,823, with 19% steal |
+| `shared_worker_stalls` | 100 | 3 of 3 | 5 / 5 / 0 | 33 / 33 / 0 | |
+| `relay_silent` | 25 | **2 of 3** | 0 / 0 / **25.4** | 0 / 0 / 67 | |
+| `gray_relays` | 200 | 3 of 3 | 0 / 1 / 0 | 0 / 33 / 0 | |
+| `stalling_relays` | 750 | 3 of 3 | 172 / 196 / 396 | 267 / 267 / 367 | 1,886 |
+| `throttled_relay` | 50 | 3 of 3 | 0 / 0 / 0 | 0 / 0 / 0 | 819 |
+| `zone_loss` | 280 | 3 of 3 | 20 / 30 / 38 | 33 / 33 / 33 | |
+| `full_pool`: 2,503 / 2,507 / 2,505 streams admitted, of which it requires 2,450 | | 3 of 3 | 0 / 0 / 0 | 0 / 0 / 0 | |
+| `amplification` | | 1 of 1 | 0 | 0 | |
+| `noisy_hosts`, 1.046 dispatches per frame | 250 | 1 of 1 | 20 | 33 | |
+| `capacity_loss` | | 1 of 1 | 105,450 | 10,333 | |
+
+The first runs of `stalling_fleet` and `shared_worker_stalls` had 5.3% and 2.1% steal, and every other run of a59c82c under 1%. In the third of `relay_silent` the load generator
+lagged by up to 27 ms, against 15 and 10 in the others. Only `capacity_loss` shed a stream, and no run had a wrong frame.
+
+The fleet moved 226, 4 and 2 streams. The independent timer saw no stall of 100 ms in any run, so the steal came in shorter pieces. Before the surplus of wins stayed with its stream, `throttled_relay` had 0, 70 and 58.
+Other changes landed in between, so these runs do not prove that this one fixed it. Earlier real runs of this work: `stalling_fleet` 1,652, 1,479, 1,378, 1,417 and 1,260; `stalling_relays` 510 and 212; `throttled_relay` 235; `noisy_hosts` 41.
+
 ## Left to do
 
+- `stalling_fleet` has only 10% of margin, and `relay_silent` missed once, which is not traced.
 - The runs on many hosts. `host_stall_blank_ppm` in the report separates the blanks during stalls of the clients' own host; only its arithmetic has a test.
 - Relays that all starve alike are still ejected in turn: with 7% steal, `full_pool` moved over half of its streams.
 - A move that made things worse is not undone for 60 s.
