@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Compares the frames per core-second of one relay with those of HAProxy and nginx.
 
-All three use the same TLS and cipher libraries. The last lines are the ratios. docs/performance.md describes
+All three use the same TLS and cipher libraries. The last lines are the ratios. performance.md describes
 the method.
 """
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times the calls of docs/backend-api.md, and the cost of docs/events.md, on local clusters."""
+"""Times the calls of backend-api.md, and the cost of events.md, on local clusters."""
 import argparse
 import asyncio
 import base64

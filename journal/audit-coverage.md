@@ -37,7 +37,7 @@ The first design skipped this question if one stream's frames spanned the period
 
 ## Two simultaneous streams of one creator
 
-- **Found by** reading the rule above, and shown by `tests/regressions/audit_misses_overlapping_stream.py`.
+- **Found by** reading the rule above, and shown by `tests/regressions/audit/audit_misses_overlapping_stream.py`.
 - **Symptom.** A replaced stream ran on cut-off relays, which were then killed. `--creator` said "no leak" from the records of its successor.
 - **Cause.** One stream that spans the period was taken as proof that the creator had no other.
 - **Fix.** `audit` now needs the coverage of every relay, the option that the table rejects. Two further
@@ -55,7 +55,7 @@ The first design skipped this question if one stream's frames spanned the period
 - **Symptom.** After a failover, TCP delivered seven old frames to the former primary, 6.7 s late. With the standby and its copy down, `--stream` said "no leak" for 60 unrecorded frames.
 - **Cause.** A frame after the period was taken as proof that the publisher had not left.
 - **Fix.** `--stream` needs every relay's coverage too. Ignoring the frames just before a closing event would fail on a slow link, where old frames arrive for many seconds.
-- **Test.** `tests/regressions/audit_trusts_late_frames_of_previous_relay.py`.
+- **Test.** `tests/regressions/audit/audit_trusts_late_frames_of_previous_relay.py`.
 
 ## A run without a log
 
@@ -64,7 +64,7 @@ The first design skipped this question if one stream's frames spanned the period
 - **Cause.** A clean exit covered the time until the next process that wrote the archive.
 - **Fix.** Coverage ends at the exit. Controllers record the downtime, which any ready process of that name ends. That also keeps a dead relay's downtime after its return.
 - **Cost.** A stop that most controllers miss counts as a crash. An exit waits up to 300 ms for all of them.
-- **Test.** `tests/regressions/audit_confirms_run_without_log.py`.
+- **Test.** `tests/regressions/audit/audit_confirms_run_without_log.py`.
 
 With 21 faults in 22 s on four relays, `audit_under_random_faults.py` gets 19 confirmations in 459 queries. With graceful restarts only, every period is confirmed in the end.
 

@@ -1,7 +1,7 @@
 # `audit` learns a relay's disk from its lease requests
 
 **Problem.** `audit` counts one log for each relay name. A controller noticed a second disk under that name only from two seal requests, so it missed a relay that never reached its HTTP port
-([audit-confuses-relay-without-log.md](audit-confuses-relay-without-log.md)). Reading the code showed a second gap: it dated the end of a relay's leases from the last seal request, which may be much older.
+([audit-confuses-relay-without-log.md](bugs/audit-confuses-relay-without-log.md)). Reading the code showed a second gap: it dated the end of a relay's leases from the last seal request, which may be much older.
 
 **Design.** No relay shows a face without lease requests, so their endpoint now has the disk's ID. For each name a controller keeps *holders*: a disk, and the time from its first request until its last lease has ended or it has stopped.
 A period in which holders with different disks overlap is not confirmed. That replaces the comparison of successive seal requests, and the empty requests of relays without a log.

@@ -50,4 +50,4 @@ Revision ranges prove that a record has no gap, but not that it is complete. On 
 
 The first version accepted a record that had been copied without that file, since records of 0.3.0 have none. A record now says in its SQLite
 `user_version` that it has a marker. A read-only or stalled disk still hid the last writes, until
-[acknowledgments waited for the marker](restore-after-read-only-disks.md).
+[acknowledgments waited for the marker](bugs/restore-after-read-only-disks.md).

@@ -16,7 +16,7 @@ build/release/bin/privacy-relay bench scenarios/smoke.toml --quiet --report smok
 build/release/bin/privacy-relay bench scenarios/peak.toml --quiet --report peak.json
 ```
 
-`docs/benchmarks.md` defines the report fields. Steal is the change of that column of `/proc/stat` over the whole
+`docs/guides/benchmarks.md` defines the report fields. Steal is the change of that column of `/proc/stat` over the whole
 command; the percentage is of all CPU ticks.
 
 **All 12 runs had 0 wrong, 0 duplicate, 0 reordered and 0 missing frames,** had no false quarantine and admitted

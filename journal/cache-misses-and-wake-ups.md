@@ -3,7 +3,7 @@
 The second round of tuning, after [frame-path-tuning.md](frame-path-tuning.md) and before [batch-length.md](batch-length.md).
 [peer-comparison.md](peer-comparison.md) describes the comparison that it was meant to win. Unless a row says otherwise, figures
 are from Zen 5 with OpenSSL 3.6.5's cipher while 22 other cores compiled and tested. They are therefore higher than those in
-`docs/performance.md`.
+`docs/results/performance.md`.
 
 ## Problem
 

@@ -28,7 +28,7 @@ It costs two canaries of CPU time, and only after a wrong answer.
 | Case | Rule |
 | --- | --- |
 | An intermittent fault passes some self-tests | A failure counts for 60 s. |
-| The relay has had no correct answer yet | The verdict waits, and binds when the first one arrives (`NO_DEFERRED_VERDICT`). Until then it binds only [relays that compute canaries alike](wrong-canary-does-not-reach-relay.md). |
+| The relay has had no correct answer yet | The verdict waits, and binds when the first one arrives (`NO_DEFERRED_VERDICT`). Until then it binds only [relays that compute canaries alike](bugs/wrong-canary-does-not-reach-relay.md). |
 | The worker stays wrong | Each binding verdict is sent at once, before the other relays end the previous quarantine. |
 
 It cannot find a relay that miscalculates some canaries in the same way every time and the kept one correctly, or a path that

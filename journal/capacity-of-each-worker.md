@@ -36,4 +36,4 @@ Simulated with `--frame-bytes 2000`, seeds 1 to 3:
 
 Of 60 runs of 20 scenarios, one missed a limit before (`slow_face_loads_surge.toml`) and one after (the 476).
 
-A raised quorum has its own rules: [raised-quorum-admits-and-sheds-late.md](raised-quorum-admits-and-sheds-late.md).
+A raised quorum has its own rules: [raised-quorum-admits-and-sheds-late.md](bugs/raised-quorum-admits-and-sheds-late.md).

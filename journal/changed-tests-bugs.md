@@ -1,6 +1,6 @@
 # Tests that changed with hidden losses and the page's Undo
 
-[hidden-losses.md](hidden-losses.md) and [page-outcomes.md](page-outcomes.md) have the reasons. No test was deleted.
+[hidden-losses.md](bugs/hidden-losses.md) and [page-outcomes.md](bugs/page-outcomes.md) have the reasons. No test was deleted.
 
 | Test | Change | Reason, and what asserts the outcome now |
 | --- | --- | --- |

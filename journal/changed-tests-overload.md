@@ -37,5 +37,5 @@ See [shedding-order.md](shedding-order.md).
 | `FollowsAPeerOnlyIntoAShortageThatItHasSeen` | Replaced by `FollowsAPeerOnlyIfTheShedLoadWouldNotFit` and `FollowsAPeerAtOnceAfterACountedLoss` | The second has the old steps. It allows 0.05 around the peer's share, which now includes the excess. |
 | `RaisedQuorumThatDoesNotFitThePool...` | 133 streams instead of 123; the limits are unchanged | With 123, too few frames were shed for its lower bound. Stricter. |
 | `kStreamLimit`, `ReserveSetsTheLimit`, `PoolThatWasScaledDown...`, `OneDistantRelay...`, the promise check | Recalculated for 87% | The new limit. `reconnect_storm` keeps its absolute limit. |
-| `quiet_relay_recovers_late` | No longer an expected failure | [Fixed](quiet-relay-recovers-late.md) |
+| `quiet_relay_recovers_late` | No longer an expected failure | [Fixed](bugs/quiet-relay-recovers-late.md) |
 | `RandomizedRun::wait_until_ready` | Also accepts a pool without room for a further stream, if its load is exactly the steady streams' and its capacity is within a tenth of the true one | **Weaker**, for such pools only. Seed 104 needs it, and failed in the same way before this work and with 02fe6bb. A leaked reservation or a low estimate still fails. |

@@ -6,7 +6,7 @@ without frames. Every run exited with 0. The tests were run without their fixes,
 | Row | Bug | Test | Seen failing | Reproduction; its control |
 | --- | --- | --- | --- | --- |
 | 1.2 | RTSP over TCP hides losses | `test_lost_rtp_packet_is_obscured_until_the_next_key_frame` | On 02fe6bb, but only because its codec exits with an error at the test's camera | 0 of 40 losses visible for each codec, 120 pictures intact; the same over UDP |
-| 1.3 | Discarded frames, zeroed bytes | `test_video_hidden_loss.py` | 12 of its 13 cases, before [the fix](hidden-losses.md) | None |
+| 1.3 | Discarded frames, zeroed bytes | `test_video_hidden_loss.py` | 12 of its 13 cases, before [the fix](bugs/hidden-losses.md) | None |
 | 1.5 | `witness` leaks on a busy relay | `LaterFramesOnOtherWorkersDoNotReplaceTheOwnCanary` | With `is_held` reverted, the frame is released | None |
 | 1.8 | A scale-in loses the audit's answer | `test_period_stays_confirmed_after_a_scale_in_of_every_relay_that_held_it` | On 02fe6bb, `audit` never exits with 0, in both cases | None |
 | 1.8 | Adopted records have one holder | `test_adopted_records_survive_the_loss_of_one_holder_with_its_disk` | The same, with one receiver | None |
@@ -23,5 +23,5 @@ without frames. Every run exited with 0. The tests were run without their fixes,
 The reproductions of 1.2, 1.10 and 2.5, and the FLV case of 1.9, were run again after the fix of hidden losses, and exited with 0. At a load average above 100, three of those runs hid the creator in 1 to 3 pictures. The codec had logged no damage, so I suspect
 late recognition, but did not confirm it. The same three had none at a lower load.
 
-**Two known issues are not bugs.** The creator is hidden for 10 frames only where the faces of a frame are unknown, or were a stranger's before a registration. Without that rule, [35 of 35 frames](stranger-in-ellipse-is-not-held.md) showed
-a stranger. And `force-black` without controllers cannot exit with 0 while a listed relay is silent: [two](overrides.md) [attempts](direct-force-black-lost.md) found that nothing proves a crash.
+**Two known issues are not bugs.** The creator is hidden for 10 frames only where the faces of a frame are unknown, or were a stranger's before a registration. Without that rule, [35 of 35 frames](bugs/stranger-in-ellipse-is-not-held.md) showed
+a stranger. And `force-black` without controllers cannot exit with 0 while a listed relay is silent: [two](overrides.md) [attempts](bugs/direct-force-black-lost.md) found that nothing proves a crash.

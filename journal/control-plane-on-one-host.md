@@ -21,7 +21,7 @@ The last three runs are overloaded, and leave three leads:
 - In the first of them the overload began with the fault and lasted, with 22,740 moves and 27 ejections. The host also withheld 349 core-seconds.
 - The other two had 204 and 8,237 missing frames, while the load generator lagged by 4 to 5 s.
 - With 5,000 streams on four cores and no fault, 11 to 47 subscribers got `UNKNOWN_STREAM` in 3 of 3 runs. c7dc7ce had none in two runs, and 0ef6d18 has them. These streams, and those with
-  missing frames on four cores, [were never opened](unopened-grant-ends-without-notice.md).
+  missing frames on four cores, [were never opened](bugs/unopened-grant-ends-without-notice.md).
 
 ## `bench` without a report
 

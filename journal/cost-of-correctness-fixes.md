@@ -16,7 +16,7 @@ The fixes add a synced marker to each write, a ledger of streams, audit events a
 | | 9640677 | 0, 0, 0 | 40.7, 40.4, 40.2 | 164, 155, 153 | 11.3, 10.6, 10.7 |
 
 The two failed runs of c7dc7ce had 35% and 15% steal time, and no run of 9640677 had over 1.1%, so they show no improvement. The only visible cost is 0.3 to 0.8 ms in
-the median write. These scenarios use the stand-in transform. The large costs are elsewhere: [`strangers`](rotated-faces-exposed.md), and [`witness` on quiet relays](witness-onset-leak.md).
+the median write. These scenarios use the stand-in transform. The large costs are elsewhere: [`strangers`](bugs/rotated-faces-exposed.md), and [`witness` on quiet relays](bugs/witness-onset-leak.md).
 
 `witness.toml --transform opaque` does not fit 24 cores of a shared host, with either commit. In three alternating runs, c7dc7ce had 392,000, 373,000 and 152,000 blanks per million,
 and 3b3e966 had 361,000, 296,000 and 99,000, after one run with 497,000 beside a build. None had a wrong frame. That says nothing about the cost on a host that can carry it.

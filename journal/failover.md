@@ -8,7 +8,7 @@ about one black frame per moved stream after a crash, ten after a pause or parti
 
 ## Design
 
-docs/protocol.md has the rules. These are the decisions behind them.
+docs/reference/protocol.md has the rules. These are the decisions behind them.
 
 - **No frame is replicated.** The publisher keeps unacknowledged frames and resends them with their age. Whatever
   the new relay lacks is black, which can always be recomputed.

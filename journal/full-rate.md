@@ -2,7 +2,7 @@
 
 The largest earlier run had a quarter of the target's frame rate ([scale.md](scale.md)). Patch results and zones leave one
 network crossing for each frame, which made the full rate possible. This entry has every run on the way. The published ones
-are in [docs/scale.md](../docs/scale.md). No run had a wrong or missing frame or a lost write.
+are in [docs/results/scale.md](../docs/results/scale.md). No run had a wrong or missing frame or a lost write.
 
 ## The control plane: 64 hosts of 4 cores
 

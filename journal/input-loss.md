@@ -2,7 +2,7 @@
 
 A decoder conceals lost data, and the detector then misses a face of which parts are still recognizable. So `publish` must know of
 every loss. It had three sources: five of libav's log messages, every message at the error level, and gaps in the timestamps.
-Six fixes had tuned the last one ([timestamp-gap-threshold.md](timestamp-gap-threshold.md) is typical), and it still failed both ways:
+Six fixes had tuned the last one ([timestamp-gap-threshold.md](bugs/timestamp-gap-threshold.md) is typical), and it still failed both ways:
 
 | Input | Result before | Cause |
 | --- | --- | --- |
@@ -92,6 +92,6 @@ A disconnection made the last two frames of every SRT stream count as truncated.
 
 ## Left to do
 
-- Frames that a sender discards, overwritten bytes and H.265's padding continue in [hidden-losses.md](hidden-losses.md).
+- Frames that a sender discards, overwritten bytes and H.265's padding continue in [hidden-losses.md](bugs/hidden-losses.md).
 - 4K is still slower than real time on four loaded cores. The conversion runs between two calls of the decoder, and could have its own thread.
 - The end of a chunked HTTP response is still taken from a log line. It affects the exit code, and no picture.

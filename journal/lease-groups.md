@@ -2,7 +2,7 @@
 
 A relay needed a lease from two of three controllers, so anything that silenced two of them turned every stream black: a pause of 1.6 s
 cost 10.7 s. A longer lease is no fix, because a relay behind a partition would ignore a deletion for all of it. The goal was a second
-source of short leases, with writes that still wait at most 5 s for a failed relay. docs/leases.md has the rules.
+source of short leases, with writes that still wait at most 5 s for a failed relay. docs/design/leases.md has the rules.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # A horizon for a controller's leases
 
 **Problem.** In an independent model's fault run, 0 of 126 writes were acknowledged in the 146 s after the last fault, while every `/readyz` was 200. Two
-controllers and one relay had restarted with empty disks. [replaced-controller.md](replaced-controller.md) had accepted that such writes wait for an operator.
+controllers and one relay had restarted with empty disks. [replaced-controller.md](bugs/replaced-controller.md) had accepted that such writes wait for an operator.
 
 **My first reading was wrong.** It looked like a deadlock: each successor keeps the lost relay in its roster until its peers have dropped it. But the wait was
 necessary. The two earlier processes are a majority, grant without the store, and may be serving that relay behind a partition. No rule on the successors' side

@@ -70,8 +70,8 @@ Two leaks appeared only when the test with SRT ran on overloaded cores, which ch
   the fix. `test_frame_that_a_disconnection_may_have_truncated_is_obscured` fails without it: a TCP reset causes the I/O error
   at an exact byte. A truncated HTTP response does not work, because libav logs it, and that message alone marks the loss.
 
-[hevc-rotation-never-ends.md](hevc-rotation-never-ends.md) replaced the first of these fixes.
-[hevc-undetected-loss.md](hevc-undetected-loss.md) covers the loss of a multiple of 16 MPEG-TS packets.
+[hevc-rotation-never-ends.md](bugs/hevc-rotation-never-ends.md) replaced the first of these fixes.
+[hevc-undetected-loss.md](bugs/hevc-undetected-loss.md) covers the loss of a multiple of 16 MPEG-TS packets.
 
 Log messages are matched by their format strings, which is fragile. The tests fail if a new libav changes them.
 

@@ -5,11 +5,11 @@ shares neither: it records what real clients send and receive under random fault
 
 ## The 30-minute runs
 
-[guarantees.md](../docs/guarantees.md#independent-check) has the results. These causes come from the order of the faults and from the logs. None was reproduced on its own.
+[guarantees.md](../docs/design/guarantees.md#independent-check) has the results. These causes come from the order of the faults and from the logs. None was reproduced on its own.
 
 | Run | Finding | Cause |
 | --- | --- | --- |
-| 1237530730 | Black frames from 603 to 631 s; one stream had `no_lease` until 643 s | The controllers and the store failed 0.1 s after a partition had ended. Probably [a fence before the outage](fence-before-outage.md). |
+| 1237530730 | Black frames from 603 to 631 s; one stream had `no_lease` until 643 s | The controllers and the store failed 0.1 s after a partition had ended. Probably [a fence before the outage](bugs/fence-before-outage.md). |
 | 1237530730 | 63 black frames at 402 s | Not traced. Two workers had been removed 7 s earlier, and a third became slow. |
 | 2062147067 | A drained relay handled 286 frames | Not traced. The first was black, as that relay and one other were cut off from the workers. |
 | 2062147067 | Five standbys lacked their streams | The standby's kill began 0.4 s before the probe, so this is probably a race in the check. The check is unchanged. |
@@ -18,7 +18,7 @@ shares neither: it records what real clients send and receive under random fault
 | 3843210877 | Face writes waited 8 and 13 s | Not traced. They follow that outage, and a controller's restart 4 s after it. |
 | 3843210877, every kind | 315 black frames from 430 to 433 s | Not traced. Two workers had been removed 6 s earlier, and a third was faulty. |
 | 3843210877, every kind | Four admissions failed | The leader still reserved its predecessor's load. An earlier `NO_CAPACITY` had hidden that from the check. |
-| 3843210877, every kind | 22 streams had `no_lease` | [A fence before the outage](fence-before-outage.md), which the last case of `recovery` provokes |
+| 3843210877, every kind | 22 streams had `no_lease` | [A fence before the outage](bugs/fence-before-outage.md), which the last case of `recovery` provokes |
 
 An independent model made three runs of 9 to 13 minutes on 25d8aae (seeds 3793634311, 3866305842 and 3242613410), and also judged them with a checker of its own. None had a leak or a lost write. The second shed
 148 frames when a worker stalled after two others had been removed. It found two defects of the check, which were fixed before the runs above: the recorder failed on an exiting client's empty command line,
@@ -60,7 +60,7 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 | Finding | Cause |
 | --- | --- |
 | The 11 false quarantines of seed 3843210877. We had taken them for a defect of the check. | A relay that starts while every worker is wrong defers its verdicts, and published them with an age of 0. The recovered pool was black for 3.3 s instead of 1.6 s. |
-| Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so the bug is [open](fence-before-outage.md). |
+| Every stream was `no_lease` for a whole controller outage | All relays were paused for 2.5 s, a write started a fence, and the controllers failed before the relays resumed. Only a controller replaces a fenced delegation, so the bug is [open](bugs/fence-before-outage.md). |
 | A partitioned relay costs each of its streams 11 frames, where release 0.2.0 cost 2.4 | Its streams are black for 0.43 to 0.63 s, also on `c7dc7ce`, and for 0.17 s on release 0.3.0. The relay waits until its canaries make it gray. The limit was not changed. |
 
 ### Defects of the check
@@ -79,13 +79,13 @@ with pictures. Compilers ran on them at idle priority. Each run was made once. N
 
 ### Pictures
 
-Three runs with `--extended`, on a shared host. The nodes had 4 cores for 8 worker slots, which is half of what [video.md](../docs/video.md#capacity) requires. None showed a stranger or a deleted face.
+Three runs with `--extended`, on a shared host. The nodes had 4 cores for 8 worker slots, which is half of what [video.md](../docs/guides/video.md#capacity) requires. None showed a stranger or a deleted face.
 
 | Commit | Seed | Seconds, options | Black under tolerated faults | Cause |
 | --- | --- | --- | --- | --- |
 | `25d8aae` | 4121834048 | 300, `--infrastructure` | 6 of 944 | All missed the deadline while other processes, such as compilers at idle priority, filled the nodes' cores. The mean slot time was then 45 to 55 ms instead of 35. |
 | `983a99d` | 4121834048 | The same | 1 of 998 | Two frames and their hedges ran at once, with slot times of about 70 ms |
-| `983a99d` | 1647729166 | 420 | 2 of 891 | One had a stalled worker and [no hedge](uneven-service-time-prevents-hedges.md). The other had no fault and no hedge, while the cores were 88% busy. |
+| `983a99d` | 1647729166 | 420 | 2 of 891 | One had a stalled worker and [no hedge](bugs/uneven-service-time-prevents-hedges.md). The other had no fault and no hedge, while the cores were 88% busy. |
 
 All three miss the limit of 0.1%. In the last, the workers' threads waited for a core for a median of 8 ms around the frames that took under 60 ms, and of 108 ms around those that took over 100 ms.
 
@@ -131,7 +131,7 @@ A model that wrote neither `0038d6a` nor `3b34db7` compared what they loosened w
 | 13 s in `visible again` | Too wide. It also applied if the clients lost one relay, where a move is promised in about 250 ms. For both relays no time is promised, but no known limit named the gap, nor any document the 4 s timeout. `P2 delay` still counts it. | Only if two relays are cut off; a known issue |
 | One lost worker with `witness` | Too wide. It began at the admission limit of 78.5%, where nothing may be shed. Beyond that, the reserve for a tenth of the workers does not hold: by calculation, domains of 7, 3, 1 and 1 go from 78.5% to 98%. The exemption still covers the oldest streams too. | Only above the 84% that shedding keeps; a known issue |
 | Stalls and four standard deviations in the short run | Stricter than ignoring 28 checks, but no evidence for those limits: it allows about 0.3% of black frames, and the cluster's own load can cause the stalls. Narrowing it would fail at random. | Kept; a known issue |
-| No pause of every relay in `recovery` | It hid a [bug](fence-before-outage.md): `c7dc7ce` promises that streams continue without controllers. That bug has a known issue and an expected failure. | Restored as the last case, so seeds keep their sequences |
+| No pause of every relay in `recovery` | It hid a [bug](bugs/fence-before-outage.md): `c7dc7ce` promises that streams continue without controllers. That bug has a known issue and an expected failure. | Restored as the last case, so seeds keep their sequences |
 
 The two narrowed exemptions were tested on synthetic records only. The restored case ran once, alone, with seed 11 and 12 streams, and did not
 trigger the bug. That run failed `P2 delay` with a p99 of 1.9 s, as the pause of 2.5 s was over 1% of its 87 s. `make test` reaches none of the three on a real cluster.
@@ -203,7 +203,7 @@ a documented wait of 180 s takes much of a run.
 | Intermittent faults were skipped on several workers, and during any relay fault or partition | They are skipped only if the verdict has no path. Relays count wrong canaries for all workers together, so a worker is named only by its quarantine. |
 | A partition with workers excused any quarantine; any pause excused those since its start, for twice its length | Only on the cut link; only held-back wrong answers, after the delay has ended |
 | An unconfirmed end needed any controller fault near the exit | An outage must cover the whole wait |
-| `P5 load` allowed 80% | The documented limit, 78.5%. The product has no setting for it, so the recorder reads docs/admission.md. |
+| `P5 load` allowed 80% | The documented limit, 78.5%. The product has no setting for it, so the recorder reads docs/design/admission.md. |
 
 New exemptions, each from a documented limit: audit records on a full disk; `force-black` time for an administrator without both
 paths, or while a removed relay is still in the rosters; the canaries of added relays in `P5 refusals`.
@@ -419,9 +419,9 @@ election delay below.
 | A 409 named an outdated version as the current one | Version 36, in a request that began after version 56 was acknowledged | Fixed in `b096e08` |
 | A leader that was cut off from all nodes told subscribers that live streams did not exist | 204 such answers in 7 s; 3 subscribers lost 160 frames each | Fixed in `286a94f` |
 | A stalled worker with 80 ms of service time refused every canary as overloaded, and was never quarantined | 194 canaries and 12 late frames in 4.7 s | Fixed in `286a94f`; not run again with that service time |
-| A new subscription waits for an election, and loses the frames beyond the retention | 28 to 43 frames for each of 4 subscribers | Stated in [guarantees.md](../docs/guarantees.md#what-failures-cost) |
+| A new subscription waits for an election, and loses the frames beyond the retention | 28 to 43 frames for each of 4 subscribers | Stated in [guarantees.md](../docs/design/guarantees.md#what-failures-cost) |
 | A subscriber that finds no leader for 10 s exits with `UNAVAILABLE` | 3 of 1,355 streams, with faults 3.3 times as frequent | It waits 60 s since `022462e`; no later run had such an exit |
-| `witness` leaked 2 frames while all 12 workers skipped faces | Each equals the correct output except for one face | As [verifiers.md](../docs/verifiers.md#witness) states; counted, not failed |
+| `witness` leaked 2 frames while all 12 workers skipped faces | Each equals the correct output except for one face | As [verifiers.md](../docs/design/verifiers.md#witness) states; counted, not failed |
 | When two controllers fail, relays notice it up to 90 ms apart, and streams move between them in vain | 46 moves; `no_face` from 0.7 s on instead of 1.5 s | The moves were fixed in `022462e` and `b3ada11` |
 
 ## Other runs before the first result

@@ -42,7 +42,7 @@ sharpness of 0.85, and a match needs 28 and 0.75. These limits were chosen on th
 Nothing above was measured on held-out data. The split was fixed before the first run. Tuning data: every second of 200
 validation photographs of WIDER FACE, every third person of LFW, deepface's 62 test portraits, and four of Intel's videos
 (`face-demographics-walking`, `store-aisle-detection`, and the two `head-pose` videos with the woman). Everything else is in
-[the manual](../docs/video-accuracy.md), and no constant was changed after it had been run. Tuning ran the detector in one
+[the manual](../docs/results/video-accuracy.md), and no constant was changed after it had been run. Tuning ran the detector in one
 process on single frames.
 
 ## Recall

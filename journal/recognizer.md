@@ -1,7 +1,7 @@
 # SFace replaces dlib's recognition
 
 **Problem.** dlib's ResNet showed a stranger in 1 of 28,000 pairs of LFW and matched 57% of the true ones. No threshold helps
-([creator-recognition-errors.md](creator-recognition-errors.md)). An offline comparison of four models put SFace first, at 98% true matches for 1 false in 100,000, against dlib's 42%.
+([creator-recognition-errors.md](bugs/creator-recognition-errors.md)). An offline comparison of four models put SFace first, at 98% true matches for 1 false in 100,000, against dlib's 42%.
 
 ## Design
 

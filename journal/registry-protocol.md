@@ -7,7 +7,7 @@ stayed. Most of the rest changed, for the reasons below.
 
 All real-cluster figures in this file are from a 32-core AMD EPYC virtual machine that was compiling and
 running other clusters at the same time (load average 30 to 140, one shared disk). Compare only neighbouring
-runs. docs/registry.md has the later figures. [lease-groups.md](lease-groups.md) extends this protocol.
+runs. docs/design/registry.md has the later figures. [lease-groups.md](lease-groups.md) extends this protocol.
 
 ## Who hears about a write
 
@@ -167,7 +167,7 @@ failed before these changes. The Spin model has no store, so it covers neither r
 ## Known limits
 
 - The rollback alarm is a second line of defence behind the store supervisor, and needs a reachable node that
-  remembers the lost revision. docs/guarantees.md lists the remaining cases.
+  remembers the lost revision. docs/design/guarantees.md lists the remaining cases.
 - One head key serializes all batches. Ten times the target needs a head, a log and a confirmation per shard; the
   keys already carry a shard number.
 

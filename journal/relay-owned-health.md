@@ -8,7 +8,7 @@ With 200 relays and 3,000 workers on noisy hosts there were 444 false quarantine
 guessed it, with a clock that stopped during silence, four backlog heuristics and a state that withdrew its vote.
 [quarantine.md](quarantine.md) and [relay-stalls.md](relay-stalls.md) record that design; their variants no longer build.
 
-[docs/worker-health.md](../docs/worker-health.md) has the rules that replace it. Figures are from the simulator unless marked real.
+[docs/design/worker-health.md](../docs/design/worker-health.md) has the rules that replace it. Figures are from the simulator unless marked real.
 
 ## One rule carries P3
 
@@ -81,7 +81,7 @@ by 1/16 with each correct frame.
 | Release 0.2.0 | 0.45 |
 | Reports every 200 ms, heartbeats every 5 s | 0.4 |
 | 400 ms and 20 s | 0.28 on the leader, 0.34 and 0.53 on the followers |
-| Unchanged reports compared whole; no periodic walk over workers | Not measured here; see [docs/scale.md](../docs/scale.md) |
+| Unchanged reports compared whole; no periodic walk over workers | Not measured here; see [docs/results/scale.md](../docs/results/scale.md) |
 
 I expected messages to be the cost, and the simulator, which charges only for them, agreed. The profile did not: the kernel had a
 fifth. The largest item was one tree lookup for each worker of each report, 15,000 a second, at about 2.6 µs each, which I put down

@@ -11,7 +11,7 @@ asked for a lease in the last 4 s".
 | Four of six relays stop gracefully; the controllers restart in turn | Writes wait 163 to 176 s | 0.03 to 0.05 s |
 | Three relays in two domains; the larger one fails | A deletion takes 180 s | 3.4 s |
 
-One run each, on real processes. docs/leases.md has the rules.
+One run each, on real processes. docs/design/leases.md has the rules.
 
 ## Identity
 
@@ -100,7 +100,7 @@ in steps of a 32nd. A wall clock time would have needed no rewriting, but leases
 
 If no relay was left to form a new group, a restart still begins the wait again: the lost group is then the current one, and the record cannot
 say that no grant has named it. That bug is open, and `restart_repeats_wait_for_lost_relays` is an expected failure. An empty group after two leases without a grant fixed it, but
-[blanked running streams](empty-group-ends-group-leases.md) and was reverted.
+[blanked running streams](bugs/empty-group-ends-group-leases.md) and was reverted.
 31 s after the loss, with a bound of 30 s. The cost: relays that return after such a silence have no group lease from that controller until it has stored a new group.
 
 The wait itself cannot be shorter, because the lost members may renew each other's leases behind a partition. The wait of new relays still begins again at a restart: a grant needs no store, so no record bounds the time of the last one.

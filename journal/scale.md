@@ -1,7 +1,7 @@
 # Running on many hosts
 
 The goal was `full_scale.toml` on real machines. It was not reached: the machines' network carries about 40% of
-it. `docs/scale.md` has the final figures. This entry has the steps to them. The hosts were up to 256 virtual
+it. `docs/results/scale.md` has the final figures. This entry has the steps to them. The hosts were up to 256 virtual
 machines whose traffic passes through a single-threaded user-space tunnel. Each figure is one run unless it
 says otherwise, and the product changed between steps.
 

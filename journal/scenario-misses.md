@@ -2,7 +2,7 @@
 
 Real processes on 32 cores of an AMD EPYC, with under 1.5% steal unless the table says otherwise. Every run of this investigation is listed, and [those of c780784](#commit-c780784) follow; those of `stalling_hosts` are in
 [gray-relays.md](gray-relays.md#a-zone-keeps-its-last-relay). Version A is b328a12 without the earlier redirect, the expired frames, the slot time and the weighted hashing; B is b328a12's changes in full; C adds
-[relay-limit-ignores-domains.md](relay-limit-ignores-domains.md).
+[relay-limit-ignores-domains.md](bugs/relay-limit-ignores-domains.md).
 
 | Scenario | Version | Blanks per million | Longest run, ms | p99, ms | Shed streams |
 | --- | --- | --- | --- | --- | --- |
@@ -117,12 +117,12 @@ One run of each commit, alternately, without steal. `uneven_relays` was not comp
 
 - **`gray_relays_beyond_reserve` misses without steal too.** c7dc7ce ejected both gray relays, at 12.9 and 13.2 s, and had no blank after 14 s. c780784 ejected one, at 13.6 s, and
   the other not before the load ended. It kept losing about 1,300 frames a second; 144 streams that never moved had 23,694 of the 33,654 blanks. The scenario expects one relay to stay,
-  and c7dc7ce's earlier runs had 8,891 to 12,041 per million. The cause is in [gray-relay-beyond-reserve.md](gray-relay-beyond-reserve.md).
+  and c7dc7ce's earlier runs had 8,891 to 12,041 per million. The cause is in [gray-relay-beyond-reserve.md](bugs/gray-relay-beyond-reserve.md).
 - **The miss of `popular_stream` did not recur.** The generator's longest lag was 45 and 52 ms on c780784, and 9 ms on c7dc7ce. See [below](#popular_stream).
 
 ## A gray relay beyond the reserve
 
-c7dc7ce and 25d8aae ran alternately. [docs/scenario-results.md](../docs/scenario-results.md#commit-5e090fc) has all runs of the fix, including the other scenarios.
+c7dc7ce and 25d8aae ran alternately. [docs/results/scenario-results.md](../docs/results/scenario-results.md#commit-5e090fc) has all runs of the fix, including the other scenarios.
 
 | Commit | Blanks per million | Longest run, ms | Shed streams | Moved streams | Steal, % |
 | --- | --- | --- | --- | --- | --- |
@@ -162,4 +162,4 @@ A copy with 30 streams ran 16 times on each build, alternately, on four cores of
 | 5e090fc | 7 | 4 |
 | 5e090fc, starting the oldest accepted handshake first | 4 | 1 |
 
-So c7dc7ce has the delay too. [Starting the newest handshake first](handshake-livelock.md) may lengthen it, but these counts do not prove that, and that order ends a livelock. Not changed.
+So c7dc7ce has the delay too. [Starting the newest handshake first](bugs/handshake-livelock.md) may lengthen it, but these counts do not prove that, and that order ends a livelock. Not changed.

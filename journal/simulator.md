@@ -4,7 +4,7 @@
 
 The promises must hold under combinations of faults that a test on real processes reaches rarely and cannot
 repeat. All decision logic is written against `Runtime`, so it can run unchanged on a seeded clock and network.
-`docs/simulator.md` describes the result. Seed numbers below belong to the code of their time.
+`docs/design/simulator.md` describes the result. Seed numbers below belong to the code of their time.
 
 ## Decisions
 
@@ -103,7 +103,7 @@ counts waits that safety requires.
 | A frame is visible after `force-black` succeeded | 4, and one more in which every relay with the override was lost |
 
 My first version waited 180 s after every lost disk, which hid bugs 12 and 13. The run now waits only in the states that
-`docs/simulator.md` lists, and all waits share one deadline.
+`docs/design/simulator.md` lists, and all waits share one deadline.
 
 | | Found by | Cause | Fix |
 | --- | --- | --- | --- |

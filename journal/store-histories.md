@@ -46,4 +46,4 @@ stored groups in its change record, and merges them with any record in the store
 
 - The election, the ends of streams and the barrier keys are still written to an unverified store. They hold no face, lease or override.
 - If every node that knew a position is lost or rolled back together with the store, nothing can notice. With `--accept-incomplete-record`, new versions
-  and stream IDs then rest on the wall clock and on a [marker beside the backup](incomplete-restore-reuses-versions.md). With complete records the clock does not matter.
+  and stream IDs then rest on the wall clock and on a [marker beside the backup](bugs/incomplete-restore-reuses-versions.md). With complete records the clock does not matter.

@@ -74,7 +74,7 @@ The first bootstrap uses the same path with an empty seed. It takes 1.2 s, and e
 ## Cost
 
 Every restart copies the whole database, even when the disk was current, and the other two members have no spare
-meanwhile. If a second member [crashes](store-stops-after-restart.md) while one is down, the store stops until all three run, where plain etcd would
+meanwhile. If a second member [crashes](bugs/store-stops-after-restart.md) while one is down, the store stops until all three run, where plain etcd would
 continue. That is the price of not knowing whether a disk is current. Running streams do not depend on the store.
 
 ## Random faults
@@ -86,7 +86,7 @@ Seeds 11 to 14 with `STORE_FAULT_ROUNDS=50`, on an overloaded machine: 200 round
 lost, and the store recovered by itself after every round.
 
 SIGKILL loses etcd's buffers but not the page cache, so these runs do not prove recovery from power loss.
-`tests/regressions/store_survives_power_loss.py` shuts down the ext4 file systems of all three members without a journal flush,
+`tests/regressions/store/store_survives_power_loss.py` shuts down the ext4 file systems of all three members without a journal flush,
 during writes. It does not cover a disk's volatile write cache or torn sectors.
 
 ## Should controllers persist their revision?

@@ -5,8 +5,8 @@
 A leader rebuilt its streams from the relays. A stream that no relay listed could be one of three things: live with both relays lost,
 expired, or replaced. Only the previous leader's memory had said which. So `Leader::may_resume` accepted every ticket of an earlier term for
 60 s, and `locate_stream` denied every creator without a stream in the table. The first was too wide and the second too narrow:
-[a replaced stream resumed](replaced-stream-resumes.md), [an expired ticket resumed](expired-ticket-resumes.md), and
-[a live stream was denied](live-stream-denied.md).
+[a replaced stream resumed](bugs/replaced-stream-resumes.md), [an expired ticket resumed](bugs/expired-ticket-resumes.md), and
+[a live stream was denied](bugs/live-stream-denied.md).
 
 ## Options
 
@@ -21,7 +21,7 @@ Only the last was built; the others failed on paper.
 | Store the live streams in the background, and the ID ranges for which that list is incomplete | Chosen. Its size is that of the live streams, and it answers both questions. |
 
 A replacement goes to the log of stream ends instead. Every controller follows that log already, which
-[lets a follower stop a replaced stream](replaced-stream-stays-live.md).
+[lets a follower stop a replaced stream](bugs/replaced-stream-stays-live.md).
 
 - **Resuming is narrow.** It needs a record that has not expired. Without a record, in an incomplete range, it needs a valid token.
 - **Locating is wide.** An expired record stays while a relay that may have the stream is out of reach, for up to an hour. The leader says
@@ -43,4 +43,4 @@ A replacement goes to the log of stream ends instead. Every controller follows t
 - A leader of an earlier release does not maintain the ledger. A stream that expired in its term can resume in the next leader's first 60 s.
 - If the leader fails before it has noticed that a stream's relays are cut off and have lost their leases, its successor does not know
   those relays, and denies the stream after 60 s.
-- A replacement is [announced before it is stored](unstored-replacement.md).
+- A replacement is [announced before it is stored](bugs/unstored-replacement.md).

@@ -124,7 +124,7 @@ Four tests failed that way after changes to the registry and the leader. None of
 | `OutageOfEveryWorkerMovesNothing` | 4 of 96; 2 on c7dc7ce | One relay is ejected |
 
 `GrowsWithLoadAndShrinksAfterIt`: the subset's size uses the lowest mean service time of the last minutes, and a mean of only 30 results could set it. With 256, 0 of 64 seeds fail instead of 6.
-`OutageOfEveryWorkerMovesNothing` is [fixed too](healthy-relay-shed-for-cut-off-peers.md), and so is [the first](raised-quorum-admits-and-sheds-late.md).
+`OutageOfEveryWorkerMovesNothing` is [fixed too](bugs/healthy-relay-shed-for-cut-off-peers.md), and so is [the first](bugs/raised-quorum-admits-and-sheds-late.md).
 
 `EveryWorkerCanBeQuarantinedAndReadmittedWithoutAGrayRelay` failed for 7 of 48 seeds. A canary's delay jumped from 140 to 280 ms at its timeout, so the relay whose canaries timed out 10 ms
 earlier looked gray. The delay now grows with time. `SilenceOfEveryWorkerMakesNoRelayGray` still fails for 1 of 48: three of one relay's six canaries are due as the workers stop, and none of the other's.

@@ -84,7 +84,7 @@ Three quarters were verified in time, with a mean of 33 ms in the relay and the 
 
 This does not show what the moved streams would have lost at home: they are on the worst hosts. The best evidence is host 162, which had 51% steal and
 kept 77% of its frames at home, and lost 32,000 frames. Hosts 124 and 87, with 59% and 51%, kept none, and lost 347,000 and 269,000. Release 0.3.0, which ejected nothing, had
-10,716 per million on hosts of similar noise, against 17,344 and 39,709 for versions that did ([docs/scale.md](../docs/scale.md)).
+10,716 per million on hosts of similar noise, against 17,344 and 39,709 for versions that did ([docs/results/scale.md](../docs/results/scale.md)).
 
 The injected faults are the smaller part. The 5 s after 300 workers failed had 200,000 blanks, 16,000 of them shed, and the 5 s before had 136,000.
 

@@ -78,7 +78,7 @@ Its workers took 4.3 cores, and the single process 2.5.
 A shared object would have needed a thread for libav's blocking reads, a way to interrupt it, and position-independent
 copies of the static libraries. A child process needs none, reuses `FrameReader`, and keeps the parser of a phone's bytes
 out of the process that holds the token. It costs one copy through a pipe, which is part of the `publish` and `subscribe`
-rows in docs/video.md.
+rows in docs/guides/video.md.
 
 Two wrong guesses, both found by tests:
 

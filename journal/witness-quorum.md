@@ -85,7 +85,7 @@ Still unused as evidence: the prober's canaries, and a quarantine on the word of
 
 ## Results
 
-[docs/verifiers.md](../docs/verifiers.md#what-can-still-leak) has the table by skip rate: no leak in 60 million frames.
+[docs/design/verifiers.md](../docs/design/verifiers.md#what-can-still-leak) has the table by skip rate: no leak in 60 million frames.
 From 0.1% on, nearly all of the calculated risk lies in the onsets, at 1.1 to 1.8 × 10⁻⁴ each, as designed. At 0.01% the
 32 faults that establish the rate take 53 s at 3,000 frames/s, so most of each 67 s episode ran with a quorum of 2. At 1% a quorum of 4
 with one dissent needs all six workers of a creator, and 1.4% of the frames ran out of them.

@@ -17,7 +17,7 @@ SCALAR_TYPES = {
     FieldDescriptorProto.TYPE_BOOL: ("bool", "False"), FieldDescriptorProto.TYPE_BYTES: ("bytes", 'b""'),
     FieldDescriptorProto.TYPE_DOUBLE: ("float", "0"), FieldDescriptorProto.TYPE_STRING: ("str", '""')}
 HEADER = '''\
-"""The protobuf messages of docs/protocol.md. scripts/generate_python_messages.py writes this file."""
+"""The protobuf messages of protocol.md. scripts/generate_python_messages.py writes this file."""
 from __future__ import annotations
 
 from dataclasses import dataclass

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The measurements of docs/video-accuracy.md, from the decoded output of replay.cpp.
+"""The measurements of docs/results/video-accuracy.md, from the decoded output of replay.cpp.
 
 They need python3-opencv, and the models of sface in PRIVACY_RELAY_MODEL_DIRECTORY.
 """

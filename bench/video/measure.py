@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The measurements of docs/video.md, on 720p at 30 frames/s. They need 8 cores and `make build/video`.
+"""The measurements of docs/guides/video.md, on 720p at 30 frames/s. They need 8 cores and `make build/video`.
 
 The detector is sface if PRIVACY_RELAY_MODEL_DIRECTORY has its weights, and otherwise dlib.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures enrollment and matching on Labeled Faces in the Wild, as in docs/video-accuracy.md.
+"""Measures enrollment and matching on Labeled Faces in the Wild, as in docs/results/video-accuracy.md.
 
 A hash of the name divides the people into two halves. `--half tuning` prints the match distance for
 TUNING_FALSE_MATCH_RATE, and `--half test` the error rates of the other people at the product's distances.

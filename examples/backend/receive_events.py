@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Receives the webhooks of docs/events.md on a loopback port, and prints each event once."""
+"""Receives the webhooks of docs/reference/events.md on a loopback port, and prints each event once."""
 import argparse
 import http.server
 import json

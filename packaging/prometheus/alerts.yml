@@ -1,4 +1,4 @@
-# For one cluster, scraped as the job "privacy-relay". docs/runbook.md has a section for each alert.
+# For one cluster, scraped as the job "privacy-relay". docs/guides/runbook.md has a section for each alert.
 groups:
   - name: privacy-relay-frames
     rules:

@@ -44,7 +44,7 @@ struct ControllerOptions {
   std::uint64_t disk_id = 0;                      // See RegistryOptions.
   // Gets each RelayLoad.stream_reports.
   std::function<void(const std::string& relay_address, const std::string& reports)> on_stream_reports;
-  bool has_events = false;  // Starts and ends are written to the outbox; see docs/events.md.
+  bool has_events = false;  // Starts and ends are written to the outbox; see docs/reference/events.md.
   // Gets each refusal of an authorized AdmitRequest that its client does not retry.
   std::function<void(CreatorId, const wire::Error&)> on_refusal;
 };

@@ -1,4 +1,5 @@
-// The messages and rules of hedging across relays, on which clients and relays must agree (docs/hedging.md).
+// The messages and rules of hedging across relays, on which clients and relays must agree
+// (docs/design/hedging.md).
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The arithmetic of leases that relays and controllers must agree on. docs/leases.md has the protocol.
+// The arithmetic of leases that relays and controllers must agree on. docs/design/leases.md has the protocol.
 #pragma once
 
 #include <algorithm>

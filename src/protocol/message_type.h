@@ -1,4 +1,4 @@
-// Message framing and type numbers. docs/protocol.md is the specification.
+// Message framing and type numbers. docs/reference/protocol.md is the specification.
 #pragma once
 
 #include <cstddef>

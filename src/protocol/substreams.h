@@ -1,4 +1,5 @@
-// Several publishers' connections to one relay as substreams of one shared connection (docs/protocol.md).
+// Several publishers' connections to one relay as substreams of one shared connection
+// (docs/reference/protocol.md).
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -9,7 +9,7 @@
 
 namespace privacy_relay::worker {
 
-// docs/benchmarks.md defines the modes.
+// docs/guides/benchmarks.md defines the modes.
 enum class FaultMode : std::uint8_t {
   kNone,
   kSlow,

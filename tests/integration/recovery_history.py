@@ -107,7 +107,7 @@ class History:
                 creator.is_listed_as_lost = True
 
     def repeat_all_writes(self):
-        """What docs/backup.md requires of the application after --accept-incomplete-record."""
+        """What docs/guides/backup.md requires of the application after --accept-incomplete-record."""
         for creator in self.creators.values():
             self.write_face(creator, creator.face)
         self.change_override("force-black", 0, False)  # Returns once the controllers have loaded the list.

@@ -1,4 +1,4 @@
-"""Steps of docs/runbook.md and docs/backup.md, for a cluster in which each node has its own disk."""
+"""Steps of runbook.md and backup.md, for a cluster in which each node has its own disk."""
 import contextlib
 import os
 import re

@@ -178,7 +178,7 @@ class RecoverySequence:
         with self.write_in_background() if has_writes else contextlib.nullcontext():
             (kill_members if is_crash else stop_nodes)(nodes)
             start_ready_nodes(nodes)
-        if is_crash and len(controllers) > 1:  # docs/backup.md: a crash can lose a record's newest writes.
+        if is_crash and len(controllers) > 1:  # backup.md: a crash can lose a record's newest writes.
             self.record_start_times.update(dict.fromkeys(controllers, time.monotonic()))
 
     def replace_store_disk(self):

@@ -111,5 +111,5 @@ def test_remaining_alerts_on_synthetic_series(alert, series, healthy_values, fau
 
 
 def test_runbook_has_a_section_for_each_alert():
-    runbook = (SOURCE_DIRECTORY / "docs/runbook.md").read_text()
+    runbook = (SOURCE_DIRECTORY / "docs/guides/runbook.md").read_text()
     assert [name for name in re.findall(r"alert: (\w+)", RULES) if f"## {name}\n" not in runbook] == []

@@ -1,4 +1,4 @@
-"""The procedures of docs/backup.md, on a real cluster."""
+"""The procedures of docs/guides/backup.md, on a real cluster."""
 import json
 import shutil
 import sqlite3

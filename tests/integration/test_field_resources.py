@@ -22,7 +22,7 @@ CREATOR_COUNT = int(os.environ.get("PRIVACY_RELAY_CREATOR_COUNT", STREAM_COUNT))
 # Nodes remember a closed stream for a fixed time, so their steady-state memory depends on this rate.
 MAX_STREAMS_PER_SECOND = 200
 CLOSED_STREAM_RETENTION_SECONDS = 5.5
-# A controller caches the record of each creator, up to 64 MiB at this size (docs/registry.md).
+# A controller caches the record of each creator, up to 64 MiB at this size (docs/design/registry.md).
 CACHE_ENTRY_BYTES = 320
 MIB = 1 << 20
 PR_SET_THP_DISABLE = 41
@@ -134,7 +134,7 @@ def test_invalid_frames_are_counted_and_delay_nothing_while_the_log_is_blocked(c
             log = executor.submit(log_reader.read)
             for node in cluster.relays:
                 node.drain()
-    # docs/configuration.md: a burst of 500 lines, and then 20 lines per second.
+    # docs/reference/configuration.md: a burst of 500 lines, and then 20 lines per second.
     line_count = log.result().count(f'"level":"info","node":"{relay.name}"'.encode())
     assert 500 <= line_count <= 500 + 20 * (time.monotonic() - start_time)
 

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/integration.md."""
+"""Runs the commands of docs/guides/integration.md."""
 import json
 import os
 import re
@@ -22,7 +22,8 @@ def test_guide_leads_to_a_broadcast_with_a_guest_and_events(tmp_path):
     shutil.copy(IMAGE_DIRECTORY / "collins.jpg", tmp_path / "creator.jpg")
     shutil.copy(IMAGE_DIRECTORY / "hopper.jpg", tmp_path / "guest.jpg")
     write_scene_clip(tmp_path / "clip.mp4")
-    blocks = re.findall(r"```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs/integration.md").read_text(), re.DOTALL)
+    guide = (SOURCE_DIRECTORY / "docs/guides/integration.md").read_text()
+    blocks = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
     directories = [BINARY.parent, MEDIAMTX.parent, SOURCE_DIRECTORY / "examples/backend", os.environ["PATH"]]
     environment = {**os.environ, "PATH": ":".join(map(str, directories)), "no_proxy": "*",
                    "PYTHONPATH": str(SOURCE_DIRECTORY / "clients/python")}

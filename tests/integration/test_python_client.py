@@ -201,7 +201,7 @@ def test_second_publisher_replaces_the_stream(shared_cluster):
 
 
 def test_documented_example_runs(shared_cluster):
-    page = (SOURCE_DIRECTORY / "docs/python-client.md").read_text()
+    page = (SOURCE_DIRECTORY / "docs/guides/python-client.md").read_text()
     environment = {f"{action.upper()}_TOKEN": shared_cluster.issue_token(action, 42)
                    for action in ("face", "publish", "subscribe")}
     environment.update(PYTHONPATH=CLIENT_DIRECTORY, PRIVACY_RELAY_CONFIG=shared_cluster.config_path)

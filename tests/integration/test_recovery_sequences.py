@@ -1,7 +1,7 @@
 """Seeded sequences of writes, overrides, backups, disk losses, restarts, restores and the runbook's actions.
 
 After each step every acknowledged deletion and override holds, and every acknowledged registration is present
-or was in `lost_creator_ids`. A command may refuse only outside the assumptions of docs/backup.md, and must
+or was in `lost_creator_ids`. A command may refuse only outside the assumptions of backup.md, and must
 then change nothing. `pytest -s` prints the steps as they run.
 
 RECOVERY_SEEDS           comma-separated seeds

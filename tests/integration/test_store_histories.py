@@ -76,7 +76,7 @@ def test_disks_that_return_together_after_a_rollback_are_kept(store, disk_direct
     for member in store.stores:
         wait_for_refusal(member)
 
-    # The procedure of docs/runbook.md.
+    # The procedure of docs/guides/runbook.md.
     store.stores[2].kill()
     replace_disk(store.stores[2])
     store.stores[2].start()
@@ -96,7 +96,7 @@ def test_disk_that_returns_alone_after_a_rollback_is_kept_while_the_others_serve
     assert_value(other_members, "registered")
     wait_for_refusal(returned_member)
 
-    # The procedure of docs/runbook.md.
+    # The procedure of docs/guides/runbook.md.
     kill_members(store.stores)
     replace_disk(other_members[0], returned_member.data_directory)
     replace_disk(other_members[1])

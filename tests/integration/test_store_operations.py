@@ -103,7 +103,8 @@ def test_runbook_commands_work_in_an_exported_key_directory_after_a_revocation(s
                       "--output-directory", tmp_path / "w")
     store.run_command("keys", "revoke", "--node", "w")
     store.run_command("keys", "export", "--role", "store", "--output-directory", tmp_path / "keys")
-    command = re.search(r"(?m)^(etcdctl .*) defrag$", (SOURCE_DIRECTORY / "docs/runbook.md").read_text())[1]
+    runbook = (SOURCE_DIRECTORY / "docs/guides/runbook.md").read_text()
+    command = re.search(r"(?m)^(etcdctl .*) defrag$", runbook)[1]
     for action in ("defrag", "alarm disarm"):
         arguments = f"{command} {action}".replace("STORE_CLIENT_ADDRESS", store.stores[0].address).split()
         subprocess.run(arguments, cwd=tmp_path / "keys", env={"PATH": os.environ["PATH"]}, check=True,

@@ -188,7 +188,7 @@ def test_two_empty_disks_need_an_operator(store):
     assert_unavailable(store.stores)
     assert "2 of 3 members have no data" in get_status(store.stores[0])["detail"]
 
-    # The procedure of docs/runbook.md.
+    # The procedure of docs/guides/runbook.md.
     store.stores[0].kill()
     replace_disk(store.stores[0], store.stores[2].data_directory)
     store.stores[0].start()

@@ -1,4 +1,4 @@
-"""Every node is replaced as in docs/deployment.md, under streams and writes from clients of both builds.
+"""Every node is replaced as in deployment.md, under streams and writes from clients of both builds.
 
 `make build-tests` builds 02fe6bb, the previous release.
 """

@@ -16,7 +16,7 @@ MEDIAMTX = SOURCE_DIRECTORY / "build/video/bin/mediamtx"
 IMAGE_DIRECTORY = SOURCE_DIRECTORY / "bench/video/images"
 
 requires_model = pytest.mark.skipif(not MODEL_DIRECTORY.exists(), reason="run `make build/video`")
-# A directory with the models of every detector. docs/video.md has their sources.
+# A directory with the models of every detector. docs/guides/video.md has their sources.
 YUNET_DIRECTORY = os.environ.get("PRIVACY_RELAY_MODEL_DIRECTORY", "")
 requires_yunet = pytest.mark.skipif(not YUNET_DIRECTORY, reason="set PRIVACY_RELAY_MODEL_DIRECTORY")
 

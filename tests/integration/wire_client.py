@@ -1,4 +1,4 @@
-"""A blocking client of docs/protocol.md without failover, for input that the product's clients never send."""
+"""A blocking client of protocol.md without failover, for input that the product's clients never send."""
 import contextlib
 import functools
 import random

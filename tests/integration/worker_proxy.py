@@ -1,4 +1,4 @@
-"""Makes real workers faulty by rewriting their Result messages (docs/protocol-worker.md) with a script."""
+"""Makes real workers faulty by rewriting their Result messages (protocol-worker.md) with a script."""
 import asyncio
 import contextlib
 import functools

@@ -1,5 +1,5 @@
 /*
- * The verdict rules of docs/worker-health.md (P3), for one worker and the relay that sends it frames.
+ * The verdict rules of docs/design/worker-health.md (P3), for one worker and the relay that sends it frames.
  *
  * Properties:
  *   1. Under any partition or pause, a worker that stays faulty receives no frame more than LIMIT ticks after it

@@ -1,5 +1,5 @@
 /*
- * Hedging across relays (docs/hedging.md): one publisher, two relays that both emit, and one subscriber.
+ * Hedging across relays (docs/design/hedging.md): one publisher, two relays that both emit, and one subscriber.
  *
  * Properties:
  *   P2           The subscriber delivers each sequence number once and in order, and in the end all of them.

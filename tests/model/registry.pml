@@ -1,5 +1,5 @@
 /*
- * The quorum-lease protocol of docs/registry.md, for one relay and one creator.
+ * The quorum-lease protocol of docs/design/registry.md, for one relay and one creator.
  * Property: while the relay can use a face, that face is not older than an acknowledged write (P4).
  *
  * Time advances in ticks, at any point, so every node can be paused for any duration. Controller 0 has

@@ -1,5 +1,5 @@
 /*
- * The stream record of docs/stream-record.md, for one creator and two relays, one of which can be cut off.
+ * The stream record of docs/design/stream-record.md, for one creator and two relays, one of which can be cut off.
  * Properties:
  * - The relays can never show two different streams, nor a stream that is older than one that could be shown.
  * - Only a stream that a publisher has opened replaces an open one.

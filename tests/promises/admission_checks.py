@@ -7,7 +7,7 @@ from intervals import has_overlap
 from record_format import DECLARED_FRAME_RATE, PROBE_CREATOR
 from stream_exemptions import list_stream_partitions
 
-# docs/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
+# docs/guides/administration.md gives 75% for this pool. The measured slot time exceeds the configured one.
 MIN_REFUSAL_UTILIZATION = 2 / 3
 RELEASE_SECONDS = 1
 ABANDONED_RELEASE_SECONDS = ABANDONED_STREAM_SECONDS + RELEASE_SECONDS
@@ -35,7 +35,7 @@ def list_unreported_intervals(history, stream):
 
 
 def get_reservation_end(history, stream):
-    """docs/admission.md: a stream stays counted if its relay is lost and no publisher moves it."""
+    """docs/design/admission.md: a stream stays counted if its relay is lost and no publisher moves it."""
     release_time = get_release_time(stream)
     end_times = [end for _, end in list_unreported_intervals(history, stream) if stream.is_admitted]
     if stream.admission and not stream.is_admitted and "NO_CAPACITY" not in stream.admission["log"]:

@@ -117,7 +117,7 @@ def list_possible_emitters(history, stream, previous_record, output_time):
 
 
 def has_full_disk(history, relays, start_time, end_time):
-    """docs/audit.md: a relay with a full disk drops its records."""
+    """docs/reference/audit.md: a relay with a full disk drops its records."""
     return has_overlap([(fault["time"] - UNWRITTEN_SECONDS, fault["end_time"])
                         for fault in history.faults["disk"]
                         if fault["fault"] == "full_relay_disk" and relays.intersection(fault["nodes"])],

@@ -52,7 +52,7 @@ def get_p99_delay(frames):
 
 
 def is_expected_exit(disruption, client, event):
-    """Whether the client failed in the way that docs/protocol.md specifies for the stream's disruption."""
+    """Whether the client failed in the way that protocol.md specifies for the stream's disruption."""
     if (disruption, client) == ("kill_publisher", "publisher"):
         return True
     causes = {"kill_publisher": ["UNKNOWN_STREAM", "STREAM_REPLACED", "no relay served stream"],

@@ -46,6 +46,6 @@ class CutLinks:
         return CONTROLLERS if is_leader_impaired else CONTROLLERS - candidates
 
     def has_verdict_path(self, relay, other_relay, controllers=CONTROLLERS):
-        """docs/worker-health.md: a verdict travels directly, or through one of `controllers`."""
+        """docs/design/worker-health.md: a verdict travels directly, or through one of `controllers`."""
         return not self.is_cut(relay, other_relay) or any(
             not self.is_cut(relay, node) and not self.is_cut(other_relay, node) for node in controllers)

@@ -1,4 +1,4 @@
-"""Checks the table "What failures cost" of docs/guarantees.md, beyond the faults that cost nothing."""
+"""Checks the table "What failures cost" of docs/design/guarantees.md, beyond the faults that cost nothing."""
 import itertools
 import math
 from collections import Counter, defaultdict

@@ -30,7 +30,7 @@ IDENTITY_LOSING_FAULTS = tuple(fault for fault in STATE_LOSING_FAULTS if fault n
 PLACEMENT_LAG_SECONDS = 1.5
 # The capacity of a publisher that has disappeared is free after this time.
 ABANDONED_STREAM_SECONDS = 10
-# docs/admission.md: shedding keeps more than this utilization, so a lower load must stay intact.
+# docs/design/admission.md: shedding keeps more than this utilization, so a lower load must stay intact.
 SHED_TARGET_UTILIZATION = 0.84
 
 # `reason` is None for a verified frame. `worker`, `face_version` and `hash` are None for a black one.
@@ -278,7 +278,7 @@ class History:
         return workers
 
     def get_admission_limit(self, workers, start_time, end_time):
-        """That of docs/admission.md, in frames per second."""
+        """That of docs/design/admission.md, in frames per second."""
         capacity = self.pool.get_capacity(workers, len(self.list_nodes("relay", start_time, end_time)))
         return self.admission_utilization * self.usable_fraction * capacity
 

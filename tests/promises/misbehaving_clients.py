@@ -12,7 +12,7 @@ CONNECTION_COUNT = 100
 TIMEOUT_SECONDS = 0.2
 REQUEST = b"GET /v1/streams HTTP/1.1\r\nHost: localhost\r\n\r\n"
 CHUNKED_REQUEST = b"PUT /v1/faces/1 HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
-# A message of docs/protocol.md that needs no token.
+# A message of docs/reference/protocol.md that needs no token.
 PING = struct.pack("<IHHQ", 8, 0x0101, 1, 0)
 # The listener, whether the client completes TLS, its first bytes, and the bytes that it repeats.
 BEHAVIORS = {

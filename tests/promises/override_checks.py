@@ -1,4 +1,4 @@
-"""Checks the overrides of docs/administration.md. From a command's success on, no fault excuses them."""
+"""Checks the overrides of administration.md. From a command's success on, no fault excuses them."""
 import math
 from collections import defaultdict
 
@@ -92,7 +92,7 @@ def list_controller_obstacles(history, outages):
 
 
 def list_stale_roster_intervals(history, outages):
-    """docs/administration.md: a relay that is gone stays in the rosters until controllers end its lease."""
+    """administration.md: a relay that is gone stays in the rosters until controllers end its lease."""
     losses = [(fault["time"], fault["end_time"] + LEASE_END_SECONDS * (fault["fault"] in KILL_FAULTS))
               for fault in history.faults["relay"] if fault["fault"] in IDENTITY_LOSING_FAULTS]
     return [(max(start, loss[0]), end) for start, end in intersect_intervals(*outages.values())

@@ -13,7 +13,7 @@ from stream_exemptions import exclude_relay_faults
 
 # The model may miss the creator, but a cluster that never shows them would pass every other check.
 MIN_CREATOR_RATIO = 0.9
-# docs/video.md: a relay hides the creator for this many frames after one that it did not dispatch, and where
+# video.md: a relay hides the creator for this many frames after one that it did not dispatch, and where
 # it has seen a stranger. A new registration turns the stranger into the creator.
 HELD_FRAME_COUNT = 10
 

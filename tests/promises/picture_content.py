@@ -1,4 +1,4 @@
-"""Pictures of two people, and which parts of an output still have detail. docs/media.md has the format."""
+"""Pictures of two people, and which parts of an output still have detail. media.md has the format."""
 import functools
 import itertools
 import struct

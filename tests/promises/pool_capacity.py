@@ -3,7 +3,7 @@ from collections import Counter
 
 from record_format import WORKER_SLOT_COUNT, get_service_ms
 
-# docs/worker-health.md: for each worker, from each event loop of a relay.
+# docs/design/worker-health.md: for each worker, from each event loop of a relay.
 CANARIES_PER_SECOND = 1.7
 
 
@@ -26,7 +26,7 @@ class PoolCapacity:
         return capacities.values()
 
     def get_unusable_capacity(self, workers, relay_count=0):
-        """docs/admission.md: with `witness`, the largest domain counts for at most all others together."""
+        """admission.md: with `witness`, the largest domain counts for at most all others together."""
         capacities = self.sum_domains(workers, relay_count)
         return max(2 * max(capacities, default=0) - sum(capacities), 0) * (self.dispatches_per_frame > 1)
 

@@ -39,7 +39,7 @@ def check_constant_faults(checker):
 
 
 def is_verdict_deliverable(history, event):
-    """docs/guarantees.md: no verdict reaches a relay that is cut off from its sender and the controllers."""
+    """guarantees.md: no verdict reaches a relay that is cut off from its sender and the controllers."""
     interval = (event["start_time"], event["time"] + MAX_QUARANTINE_SECONDS)
     if has_overlap([(fault["time"], fault["end_time"] + 0.5) for fault in history.faults["relay"]
                     if event["node"] in fault["nodes"] and fault["fault"] in SUDDEN_FAULTS], *interval):
@@ -106,7 +106,7 @@ def list_evidence_delays(history, event):
 
 
 def has_quarantine_evidence(history, event):
-    """docs/worker-health.md: only a wrong answer binds other relays. Timeouts count on their own relay."""
+    """worker-health.md: only a wrong answer binds other relays. Timeouts count on their own relay."""
     relay, worker = event["node"], event["worker"]
     interval = (event["start_time"] - MAX_QUARANTINE_SECONDS, event["time"])
     faults = [fault for fault in history.faults["worker"] if worker in fault["nodes"]]

@@ -65,7 +65,7 @@ def get_service_ms(stream_count):
 
 
 def get_usable_fraction(service_ms):
-    """docs/admission.md: the factor of the admission limit for slow workers, without a network delay."""
+    """admission.md: the factor of the admission limit for slow workers, without a network delay."""
     three_deviations_ms = 3 * SERVICE_TAIL_MS / statistics.NormalDist().inv_cdf(0.99)
     slack_ms = 140 - service_ms - min(three_deviations_ms, service_ms)
     return min(max(1 - service_ms / WORKER_SLOT_COUNT / max(slack_ms, 1), 0.26) / 0.966, 1)
@@ -73,7 +73,7 @@ def get_usable_fraction(service_ms):
 
 def read_admission_utilization():
     """The share of the pool's capacity that the product admits. The rest is its reserve."""
-    path = SOURCE_DIRECTORY / "docs/admission.md"
+    path = SOURCE_DIRECTORY / "docs/design/admission.md"
     if not (match := re.search(r"^\| Up to ([\d.]+)% \| Admits", path.read_text(), re.MULTILINE)):
         raise ValueError(f"{path} has no table row '| Up to N% | Admits' with the admission limit")
     return float(match[1]) / 100

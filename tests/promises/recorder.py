@@ -240,7 +240,7 @@ def record_final_state(run, creators):
 
 
 def get_dispatches_per_frame(options):
-    """docs/verifiers.md: `witness` needs two results, and without a checker a canary after each frame."""
+    """verifiers.md: `witness` needs two results, and without a checker a canary after each frame."""
     return 1 + (options.verifier == "witness") + (options.transform == "opaque")
 
 

@@ -49,5 +49,5 @@ def run_recovery_tests(run, generator):
     time.sleep(OBSERVATION_SECONDS)
     for observe_recovery, fault in generator.sample(tests, len(tests)):
         observe_recovery(run, generator, fault)
-    # This fails if a write starts a fence during the pause: see journal/fence-before-outage.md.
+    # This fails if a write starts a fence during the pause: see journal/bugs/fence-before-outage.md.
     observe_without_controllers(run, generator, "pause")

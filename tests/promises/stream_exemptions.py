@@ -90,7 +90,7 @@ def list_assignment_outages(history):
 
 
 def list_placement_losses(history, stream, assignment_outages):
-    """docs/guarantees.md: a stream that loses both its relays has no output until a controller assigns one.
+    """guarantees.md: a stream that loses both its relays has no output until a controller assigns one.
 
     A stream without a recorded placement counts as placed on the relays that fail together.
     """

@@ -1,4 +1,4 @@
-"""Checks how long writes wait. docs/leases.md states the faults during which they must."""
+"""Checks how long writes wait. docs/design/leases.md states the faults during which they must."""
 import itertools
 import math
 

@@ -1,4 +1,4 @@
-"""One test for each variant of each case in this directory. Select cases with `-k NAME`."""
+"""One test for each variant of each case in the subsystems' directories. Select cases with `-k NAME`."""
 
 import os
 from pathlib import Path
@@ -28,7 +28,7 @@ def create_parameter(job):
 
 
 def list_jobs():
-    paths = sorted(path for path in Path(__file__).parent.glob("*.py") if not path.name.startswith("test_"))
+    paths = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.parent.name != "harness")
     return [Job(path, variant) for path in paths for variant in read_variants(path)]
 
 

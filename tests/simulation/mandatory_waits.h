@@ -1,5 +1,5 @@
 // The states in which a controller must wait for registry.max_outage, because relays that were lost with
-// their disks look like relays behind a partition. See docs/leases.md.
+// their disks look like relays behind a partition. See docs/design/leases.md.
 #pragma once
 
 #include "simulation/simulated_cluster.h"

@@ -22,7 +22,7 @@ constexpr Duration kRecoveryTimeout = 90s;
 constexpr Duration kClientTimeout = 30s;
 // A subscriber waits 70 s for a crashed publisher, which may resume for 60 s.
 constexpr Duration kAbandonedSubscriberTimeout = 75s;
-// The leader counts the streams of a relay that it has lost for this long (docs/admission.md).
+// The leader counts the streams of a relay that it has lost for this long (docs/design/admission.md).
 constexpr Duration kLostReservationDuration = 180s;
 constexpr Duration kSettlingTime = 5s;
 // From the end of the faults until every admitted stream must be visible.

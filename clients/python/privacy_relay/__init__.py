@@ -1,4 +1,4 @@
-"""asyncio client of privacy-relay. It implements docs/protocol.md and docs/backend-api.md."""
+"""asyncio client of privacy-relay. It implements protocol.md and backend-api.md."""
 from .backend import Audit, CreatorStreams, StreamInfo
 from .cluster import Cluster, Token
 from .errors import (ApiError, ClientError, ErrorCode, FaceError, RefusalError, RelayError,

@@ -1,4 +1,4 @@
-"""The streams and the audit log of docs/backend-api.md."""
+"""The streams and the audit log of docs/reference/backend-api.md."""
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any

@@ -1,4 +1,4 @@
-"""Decides whether the standby is clearly late less often: "A slow relay" in docs/protocol.md."""
+"""Decides whether the standby is clearly late less often: "A slow relay" in docs/reference/protocol.md."""
 import math
 from dataclasses import dataclass
 

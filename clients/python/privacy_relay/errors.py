@@ -57,7 +57,7 @@ class VersionConflictError(ApiError):
 
 
 class RefusalError(ApiError):
-    """A photograph or a guest is refused. `cause` is one of docs/backend-api.md, such as "blurred"."""
+    """A photograph or a guest is refused. `cause` is one of backend-api.md, such as "blurred"."""
 
     def __init__(self, description: str, cause: str, photograph_index: int | None) -> None:
         super().__init__(422, description)

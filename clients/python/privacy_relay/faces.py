@@ -1,4 +1,4 @@
-"""The face API of docs/registry.md."""
+"""The face API of docs/design/registry.md."""
 import base64
 import secrets
 import urllib.parse

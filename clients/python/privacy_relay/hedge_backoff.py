@@ -1,4 +1,4 @@
-"""Limits the hedges that gain nothing: "The backoff" in docs/hedging.md."""
+"""Limits the hedges that gain nothing: "The backoff" in docs/design/hedging.md."""
 import math
 import threading
 import weakref

@@ -1,4 +1,4 @@
-"""Sends late frames to the standby too: "The publisher" in docs/hedging.md."""
+"""Sends late frames to the standby too: "The publisher" in docs/design/hedging.md."""
 import collections
 import math
 from collections.abc import Callable

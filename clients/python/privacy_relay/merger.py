@@ -1,4 +1,4 @@
-"""Merges the output of a stream's two relays: "The subscriber" in docs/hedging.md."""
+"""Merges the output of a stream's two relays: "The subscriber" in docs/design/hedging.md."""
 import collections
 import dataclasses
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""The messages of docs/protocol.md and their framing."""
+"""The messages of docs/reference/protocol.md and their framing."""
 import struct
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""Publishes one stream and moves it between relays: "Publishing" in docs/protocol.md."""
+"""Publishes one stream and moves it between relays: "Publishing" in docs/reference/protocol.md."""
 import asyncio
 import collections
 import contextlib

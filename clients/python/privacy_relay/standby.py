@@ -1,4 +1,4 @@
-"""Carries hedges, and saves a move its handshake: "The standby connection" in docs/protocol.md."""
+"""Carries hedges, and saves a move its handshake: "The standby connection" in docs/reference/protocol.md."""
 import math
 import random
 import time

@@ -1,4 +1,4 @@
-"""Follows one stream across relays: "Subscribing" in docs/protocol.md."""
+"""Follows one stream across relays: "Subscribing" in docs/reference/protocol.md."""
 import asyncio
 import collections
 import dataclasses

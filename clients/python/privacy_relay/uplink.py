@@ -1,4 +1,4 @@
-"""Bounds the delay on a slow uplink: "A slow uplink" in docs/protocol.md."""
+"""Bounds the delay on a slow uplink: "A slow uplink" in docs/reference/protocol.md."""
 import math
 from dataclasses import dataclass
 

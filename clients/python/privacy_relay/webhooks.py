@@ -1,4 +1,4 @@
-"""The receiving side of docs/events.md."""
+"""The receiving side of docs/reference/events.md."""
 import base64
 import hmac
 import json

@@ -1,4 +1,4 @@
-"""The protobuf messages of docs/protocol.md. scripts/generate_python_messages.py writes this file."""
+"""The protobuf messages of protocol.md. scripts/generate_python_messages.py writes this file."""
 from __future__ import annotations
 
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-// A benchmark scenario: cluster shape, load, events and limits. docs/benchmarks.md describes each key.
+// A benchmark scenario: cluster shape, load, events and limits. docs/guides/benchmarks.md describes each key.
 #pragma once
 
 #include <cstdint>

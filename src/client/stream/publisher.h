@@ -21,7 +21,7 @@ struct PublisherOptions {
   Duration end_timeout = 70s;
   std::string zone;  // Admission prefers a primary relay in this zone. Empty for none.
   FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.
-  // Whether late frames also go to the standby relay (docs/hedging.md). The default is true except for
+  // Whether late frames also go to the standby relay (docs/design/hedging.md). The default is true except for
   // kPicture: the standby lacks the regions of the earlier pictures, so it would obscure the whole picture.
   std::optional<bool> is_hedging;
   // Set it in a process with many streams. Without it, the stream has its own connections.

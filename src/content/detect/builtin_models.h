@@ -1,4 +1,4 @@
-// The recognition models of the built-in detectors. docs/video-accuracy.md has their error rates.
+// The recognition models of the built-in detectors. docs/results/video-accuracy.md has their error rates.
 #pragma once
 
 #include <string_view>

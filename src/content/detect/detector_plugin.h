@@ -1,4 +1,4 @@
-/* The C ABI of a face detector plugin. docs/video.md is the manual.
+/* The C ABI of a face detector plugin. docs/guides/video.md is the manual.
  *
  * A plugin is a shared library that exports privacy_relay_get_detector(). It only finds faces and computes
  * their embeddings. The host compares embeddings and masks the picture, so results need not be bit-exact.

@@ -1,4 +1,4 @@
-/* The C ABI of a transform plugin. docs/plugins.md is the manual.
+/* The C ABI of a transform plugin. docs/reference/plugins.md is the manual.
  *
  * A plugin is a shared library that exports privacy_relay_get_plugin(). The host validates and writes
  * frame headers, so a plugin sees only tiles. Every function must be thread-safe and deterministic.

@@ -1,5 +1,6 @@
 // Measures how often workers return subtly wrong results, and derives the quorum that makes a coincidence of
-// such results improbable. docs/verifiers.md has the model, and journal/witness-quorum.md the alternatives.
+// such results improbable. docs/design/verifiers.md has the model, and journal/witness-quorum.md the
+// alternatives.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,4 +1,4 @@
-// An online copy of the store, and its restore (docs/backup.md). Functions throw std::runtime_error.
+// An online copy of the store, and its restore (docs/guides/backup.md). Functions throw std::runtime_error.
 #pragma once
 
 #include <filesystem>

@@ -8,8 +8,9 @@
 
 namespace privacy_relay::events {
 
-// One controller's part of docs/events.md. Starts and ends come from the store's outbox while it leads. The
-// other events are only in its memory, in a queue of their own, so that they cannot displace those.
+// One controller's part of docs/reference/events.md. Starts and ends come from the store's outbox while it
+// leads. The other events are only in its memory, in a queue of their own, so that they cannot displace
+// those.
 class EventService {
  public:
   // The arguments must outlive the runtime's loop.

@@ -10,7 +10,7 @@ namespace privacy_relay::registry {
 
 // A *predecessor* is an earlier process of this controller that had another disk. It may still run behind a
 // partition, and grant leases to the relays of its roster until its LeaseHorizon. This class has the relays
-// that may still use it (journal/replaced-controller.md).
+// that may still use it (journal/bugs/replaced-controller.md).
 class PredecessorGuard {
  public:
   void load_record(const wire::StoredLeaseGroups& record, const RegistryOptions& options);

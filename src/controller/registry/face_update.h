@@ -1,4 +1,5 @@
-// A write to a creator's face through the HTTP API. docs/registry.md describes its redirects and retries.
+// A write to a creator's face through the HTTP API. docs/design/registry.md describes its redirects and
+// retries.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

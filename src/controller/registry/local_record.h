@@ -9,8 +9,8 @@
 
 namespace privacy_relay::registry {
 
-// What a controller keeps on its own disk, so that it outlasts a loss of the store (docs/backup.md). No
-// method waits for the disk.
+// What a controller keeps on its own disk, so that it outlasts a loss of the store (docs/guides/backup.md).
+// No method waits for the disk.
 class LocalRecord {
  public:
   // What earlier processes have recorded.

@@ -1,4 +1,4 @@
-// The controller side of the face registry (P4). docs/registry.md describes the protocol.
+// The controller side of the face registry (P4). docs/design/registry.md describes the protocol.
 #pragma once
 
 #include <functional>

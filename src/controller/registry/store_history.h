@@ -1,4 +1,4 @@
-// Which positions of the change log a store contains (docs/registry.md, "Histories").
+// Which positions of the change log a store contains (docs/design/registry.md, "Histories").
 #pragma once
 
 #include <map>

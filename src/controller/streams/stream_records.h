@@ -12,8 +12,8 @@
 
 namespace privacy_relay::controller {
 
-// Reads and changes the creators' stream records in the registry (docs/stream-record.md). The requests for
-// one creator that arrive while another is in flight share one read and one compare-and-swap.
+// Reads and changes the creators' stream records in the registry (docs/design/stream-record.md). The requests
+// for one creator that arrive while another is in flight share one read and one compare-and-swap.
 class StreamRecords {
  public:
   // Receives null if the registry has not answered in time. A change may then still be committed.

@@ -19,7 +19,7 @@ constexpr double kPictureIngressBytesPerSecond = 250e6;
 constexpr double kPictureFramesPerSecond = 750;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
-// Every key and its range, for both reading and writing. docs/configuration.md describes them.
+// Every key and its range, for both reading and writing. docs/reference/configuration.md describes them.
 void visit_config(auto& root, auto& config) {
   root.visit_path("key_directory", config.key_directory);
   root.visit_path("state_directory", config.state_directory);

@@ -7,7 +7,7 @@
 namespace privacy_relay::directory {
 
 // The controller processes whose index a process with another disk has taken over. One may still run behind a
-// partition, but its successor does not know its leases (journal/replaced-controller.md).
+// partition, but its successor does not know its leases (journal/bugs/replaced-controller.md).
 class ReplacedProcesses {
  public:
   // `file` must outlive this object.

@@ -1,5 +1,5 @@
 // The recoveries that a replica's log has passed through. They tell an outdated replica, which a join may
-// erase, from one with entries that a recovery left out (docs/store.md).
+// erase, from one with entries that a recovery left out (docs/design/store.md).
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Runs one etcd member so that an empty or old disk cannot lose an acknowledged write (docs/store.md).
+// Runs one etcd member so that an empty or old disk cannot lose an acknowledged write (docs/design/store.md).
 //
 // A member never votes with data that it found on disk at startup. It either *joins* as a new member
 // through a quorum of the others, or, once all members are stopped and its log is the most recent,

@@ -1,1 +1,1 @@
-"""Code that the regression cases share. docs/development.md describes the suite."""
+"""Code that the regression cases share. docs/guides/development.md describes the suite."""

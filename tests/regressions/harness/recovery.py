@@ -1,4 +1,4 @@
-"""The procedures of docs/backup.md and docs/runbook.md, on a LocalCluster."""
+"""The procedures of docs/guides/backup.md and docs/guides/runbook.md, on a LocalCluster."""
 
 import shutil
 import tempfile

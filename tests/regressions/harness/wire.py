@@ -1,4 +1,4 @@
-"""A blocking client of docs/protocol.md. It encodes fields by number, so it can send invalid values."""
+"""A blocking client of protocol.md. It encodes fields by number, so it can send invalid values."""
 
 import random
 import socket

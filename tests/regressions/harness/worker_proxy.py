@@ -1,4 +1,4 @@
-"""A proxy that rewrites the Result messages of one real worker (docs/protocol-worker.md)."""
+"""A proxy that rewrites the Result messages of one real worker (docs/reference/protocol-worker.md)."""
 
 import asyncio
 import contextlib

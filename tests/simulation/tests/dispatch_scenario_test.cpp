@@ -41,7 +41,8 @@ TEST_F(DispatchScenarioTest, WitnessLeaksNothingWhenEveryWorkerStartsToSkipFaces
     load_scenario("witness_correlated.toml");
     scenario.stream_groups.at(0).count = stream_count;
     // After the quarantine of every worker, a quiet relay needs 0.5 s more to collect the results that end
-    // the episode. tests/regressions/quiet_relay_recovers_late.py requires 2 s of each of its runs too.
+    // the episode. tests/regressions/placement/quiet_relay_recovers_late.py requires 2 s of each of its runs
+    // too.
     const bool is_quiet = stream_count == 4;
     const int seed_count = is_quiet ? 12 : 3;
     scenario.duration = scenario.stream_groups.at(0).stop = 14s;

@@ -46,7 +46,7 @@ TEST_F(LostRelayTest, ControllerWithAnEmptyRosterDoesNotOverruleTheOthers) {
   EXPECT_FALSE(network.run_until([&] { return relay.has_lease(); }, 400s));
 }
 
-// An expected failure, as is tests/regressions/restart_repeats_wait_for_lost_relays.py.
+// An expected failure, as is tests/regressions/leases/restart_repeats_wait_for_lost_relays.py.
 TEST_F(LostRelayTest, RestartsNeitherShortenNorRepeatTheWaitOfWrites) {
   std::ranges::for_each(relays, &SubscribingRelay::kill);
   for (int count = 0; count < 3; ++count) {

@@ -7,8 +7,8 @@
 
 namespace privacy_relay::controller {
 
-// A controller's part of docs/backend-api.md and docs/events.md. Construct it before the controller, whose
-// destructor refuses the waiting requests. All arguments must outlive the loop's last run.
+// A controller's part of docs/reference/backend-api.md and docs/reference/events.md. Construct it before the
+// controller, whose destructor refuses the waiting requests. All arguments must outlive the loop's last run.
 class BackendApi {
  public:
   BackendApi(EventLoop& loop, HttpServer& server, const Authorizer& authorizer, const Config& config);
