@@ -37,3 +37,6 @@ target_link_libraries(inference_test PRIVATE streamed_network)
 add_subdirectory(simulation)
 
 add_subdirectory(fuzz)
+
+add_executable(shared-publisher promises/shared_publisher.cpp)
+target_link_libraries(shared-publisher PRIVATE client net)

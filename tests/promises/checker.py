@@ -11,6 +11,7 @@ from pathlib import Path
 
 import admission_checks
 import audit_checks
+import backend_checks
 import failure_checks
 import override_checks
 import quarantine_checks
@@ -56,8 +57,9 @@ def is_expected_exit(disruption, client, event):
     if (disruption, client) == ("kill_publisher", "publisher"):
         return True
     causes = {"kill_publisher": ["UNKNOWN_STREAM", "STREAM_REPLACED", "no relay served stream"],
-              "replace": ["STREAM_REPLACED"], "pause_subscriber": ["SLOW_SUBSCRIBER"]}.get(disruption, [])
-    return event["code"] == 1 and any(cause in event["log"] for cause in causes)
+              "replace": ["STREAM_REPLACED"], "pause_subscriber": ["SLOW_SUBSCRIBER"],
+              "terminate": ["STREAM_TERMINATED" if client == "publisher" else "UNKNOWN_STREAM"]}
+    return event["code"] == 1 and any(cause in event["log"] for cause in causes.get(disruption, []))
 
 
 class Checker:
@@ -97,8 +99,9 @@ class Checker:
         self.check_unaffected_frames()
         self.check_processes()
         self.check_liveness()
-        for module in (admission_checks, audit_checks, failure_checks, override_checks, quarantine_checks,
-                       recovery_checks, shared_registry_checks, visibility_checks, write_checks):
+        for module in (admission_checks, audit_checks, backend_checks, failure_checks, override_checks,
+                       quarantine_checks, recovery_checks, shared_registry_checks, visibility_checks,
+                       write_checks):
             module.run_checks(self)
 
     def report_violation(self, check, time, message):
@@ -168,6 +171,7 @@ class Checker:
 
     def check_frame_count(self, stream):
         self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
+        self.counts["streams on shared connections"] += stream.admission.get("is_shared", False)
         is_cut_short = stream.disruption == "kill_publisher" or stream.has_wrong_subscription
         for client, event in stream.exits.items():
             if is_expected_exit(stream.disruption, client, event):

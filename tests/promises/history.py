@@ -108,6 +108,7 @@ class History:
         self.shared_writes = defaultdict(dict)  # By creator and write index, in the order of their start.
         self.faults = defaultdict(list)
         self.surges = []
+        self.verified_periods = defaultdict(dict)  # From the audit log, by creator and stream ID.
         self.events = defaultdict(list)
         self.pending_faults = {}  # By role and schedule.
         self.memberships = []  # One for each relay or worker, and a new one if its name is reused.
@@ -137,8 +138,11 @@ class History:
                 stream.placements.append((event["time"], set(event["relays"]) - {None}))
                 stream.primaries.append((event["time"], event["relays"][0]))
         for event in self.events.pop("audit", ()):
+            records = [AuditRecord(*fields) for fields in event["records"]]
+            if "creator" in event and (times := [record.time for record in records if not record.reason]):
+                self.verified_periods[event["creator"]][event["stream_id"]] = (min(times), max(times))
             if stream := streams.get(event["stream_id"]):
-                for record in (AuditRecord(*fields) for fields in event["records"]):
+                for record in records:
                     stream.audit_records.setdefault(record.sequence, []).append(record)
 
     def add_event(self, event):

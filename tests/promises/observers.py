@@ -77,7 +77,7 @@ def record_audit_log(run, creator):
              record["delay_us"] / 1e6, record.get("input_hash", "")[:HASH_DIGIT_COUNT],
              record.get("is_hedged", False)])
     for stream_id, stream_records in records.items():
-        run.write_event("audit", stream_id=stream_id, records=stream_records)
+        run.write_event("audit", creator=creator, stream_id=stream_id, records=stream_records)
 
 
 def list_files_with_faces(directories):

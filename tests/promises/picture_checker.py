@@ -44,11 +44,17 @@ class PictureChecker(Checker):
                 states.append(None)
                 continue
             self.counts["processed frames"] += 1
-            permitted = {write and write["person"]
-                         for write in self.list_permitted_writes(stream.creator, input_time, output.time)}
-            states.append((permitted, {record.relay for record in stream.audit_records.get(sequence, ())}))
+            writes = self.list_permitted_writes(stream.creator, input_time, output.time)
+            permitted = {write and write["person"] for write in writes}
+            # A guest is shown only together with the creator of the same version.
+            pairs = [{write["person"], write["guest"]} for write in writes if write and "guest" in write]
+            is_guest_permitted = any(set(output.visible) <= pair for pair in pairs)
+            states.append((permitted, pairs,
+                           {record.relay for record in stream.audit_records.get(sequence, ())}))
             if output.hash != sequence:
                 self.report_violation("P2 order", output.time, f"{name} has the timestamp of {output.hash}")
+            elif is_guest_permitted:
+                self.counts["frames that show a guest"] += not set(output.visible) <= permitted
             elif len(output.visible) > 1 or not set(output.visible) <= set(PEOPLE):
                 self.report_violation("P1", output.time, f"{name} shows {output.visible}")
             elif not set(output.visible) <= permitted:

@@ -15,6 +15,7 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
+import backend_workload
 import cpu_shortage
 import faults
 import full_disks
@@ -28,6 +29,7 @@ import picture_content
 import recovery_tests
 import resets
 import scaling
+import shared_publisher
 import standby_tests
 import unequal_workers
 from picture_registry_workload import run_photograph_writer
@@ -88,6 +90,9 @@ class Run:
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
+        self.has_backend = options.has_backend
+        self.shared_publisher_address = (shared_publisher.start_server(cluster)
+                                         if options.has_shared_connections else None)
         self.has_pictures = options.verifier == "regions"
         self.content = (picture_content if self.has_pictures else
                         SyntheticContent(options.is_extended, options.transform == "opaque"))
@@ -152,6 +157,11 @@ def start_synthetic_clients(run, create_generator, creators):
                                  exclusive_creators[index::8]) for index in range(8)]
     threads += [run.start_thread(run_shared_writer, create_generator(f"shared writer {index}"))
                 for index in range(3 * run.is_extended)]
+    if run.has_backend:
+        threads += [run.start_thread(function, create_generator(function.__name__), creators)
+                    for function in (backend_workload.run_stream_lister, backend_workload.run_audit_reader)]
+        threads += [run.start_thread(backend_workload.run_follower, create_generator(f"follower {creator}"),
+                                     creator) for creator in (*disrupted_creators, creators[0])]
     return threads, [run.start_thread(run_surges, create_generator("surges"), surge_creators)], all_creators
 
 
@@ -263,13 +273,14 @@ def get_node_counts(options):
     return {"relay": 3, "worker": 4} if options.verifier == "regions" else {"relay": 4, "worker": 12}
 
 
-def create_cluster(options, node_cores):
+def create_cluster(options, node_cores, event_settings):
     """With `--infrastructure`, start_hosts() adds the relays and workers, and each relay has its own disk."""
     settings = f"""
         verifier = "{options.verifier}"
         {format_worker_settings(options)}
         relay.thread_count = {options.relay_thread_count}
-        relay.audit_directory = '{"" if options.infrastructure else options.audit_directory}'"""
+        relay.audit_directory = '{"" if options.infrastructure else options.audit_directory}'
+        {event_settings}"""
     counts = {f"{role}s": 0 if options.infrastructure else count
               for role, count in get_node_counts(options).items()}
     return PinnedCluster(options.directory / "cluster", node_cores, **counts, settings=settings,
@@ -306,7 +317,8 @@ def record_run(arguments):
     os.sched_setaffinity(0, cores[-options.client_core_count:])
     node_cores = cores[:len(cores) - options.client_core_count]
     options.shortage_core = node_cores.pop() if options.has_cpu_shortage else None
-    cluster = create_cluster(options, node_cores)
+    receiver = backend_workload.WebhookReceiver(options.directory) if options.has_backend else None
+    cluster = create_cluster(options, node_cores, receiver.settings if receiver else "")
     writer = RecordWriter(options.directory / "record.jsonl")
     try:
         cluster.start()
@@ -316,12 +328,15 @@ def record_run(arguments):
         writer.write_event("start", seed=options.seed, worker_count=len(cluster.workers),
                            relay_count=len(cluster.relays), is_extended=options.is_extended,
                            verifier=options.verifier, admission_utilization=read_admission_utilization(),
+                           has_backend=options.has_backend,
                            dispatches_per_frame=get_dispatches_per_frame(options),
                            usable_fraction=get_usable_fraction(get_service_ms(options.stream_count)))
         with host_stalls.record_stalls(writer, [core for core in cores if core != options.shortage_core],
                                        None if options.infrastructure else options.directory):
-            record_clients_and_faults(Run(cluster, cluster_hosts, monitor, writer, options), options.seed,
-                                      options.duration, options.stream_count)
+            run = Run(cluster, cluster_hosts, monitor, writer, options)
+            if receiver:
+                run.start_thread(backend_workload.run_webhook_receiver, receiver)
+            record_clients_and_faults(run, options.seed, options.duration, options.stream_count)
     finally:
         writer.close()
         cluster.stop()
@@ -339,6 +354,10 @@ def parse_arguments(arguments):
     parser.add_argument("--client-core-count", type=int, default=0,
                         help="cores that no node uses; also starts host_monitor.py")
     parser.add_argument("--extended", dest="is_extended", action="store_true", help="see README.md")
+    parser.add_argument("--backend", dest="has_backend", action="store_true",
+                        help="receives events, lists and ends streams, and queries the audit log")
+    parser.add_argument("--shared-connections", dest="has_shared_connections", action="store_true",
+                        help="half of the publishers are in one process, and share their connections")
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
     parser.add_argument("--verifier", choices=("checker", "witness", "regions"), default="checker",

@@ -10,15 +10,14 @@ from record_format import SHARED_CREATORS, WRITE_TIMEOUT_SECONDS, create_referen
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
 
 
-def send_face_request(run, generator, method, creator, query="", body=None):
+def send_controller_request(run, generator, method, path, token, body=None):
     """Repeat the request unchanged on random controllers until it has a definite response."""
-    token = run.cluster.issue_token("face", creator)
     deadline = get_time() + WRITE_TIMEOUT_SECONDS
     attempts = []  # The controller, start time and end time of each failed one.
     while (start_time := get_time()) < deadline:
         controller = generator.choice(run.cluster.controllers)
         with contextlib.suppress(*REQUEST_ERRORS):
-            response = controller.send_request(method, f"/v1/faces/{creator}{query}", body, token=token,
+            response = controller.send_request(method, path, body, token=token,
                                                timeout=generator.choice([0.3, 6]))
             if response.status != 503:
                 return {"status": response.status, "body": response.json(), "is_retried": bool(attempts),
@@ -26,6 +25,11 @@ def send_face_request(run, generator, method, creator, query="", body=None):
         time.sleep(0.05)
         attempts.append((controller.name, round(start_time, 3), round(get_time(), 3)))
     return {"status": None, "body": {}, "is_retried": True, "attempts": attempts}
+
+
+def send_face_request(run, generator, method, creator, query="", body=None):
+    return send_controller_request(run, generator, method, f"/v1/faces/{creator}{query}",
+                                   run.cluster.issue_token("face", creator), body)
 
 
 def read_face(run, generator, creator, is_final=False):

@@ -9,8 +9,10 @@ import threading
 import time
 from collections import Counter
 
+from backend_workload import terminate_stream
 from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, PROBE_CREATOR, create_black_frame, get_dimensions,
                            get_time)
+from shared_publisher import SharedPublisher
 
 import privacy_relay  # record_format extends sys.path.
 
@@ -18,6 +20,8 @@ import privacy_relay  # record_format extends sys.path.
 EXIT_TIMEOUT_SECONDS = 150
 # In an extended run, one stream in this many uses the Python client instead of the command line.
 PYTHON_STREAM_PERIOD = 5
+# With --shared-connections, one of the other streams in this many uses them.
+SHARED_STREAM_PERIOD = 2
 # Longer than a relay keeps the stream of an absent publisher.
 ABANDONED_SECONDS = 15
 RETRY_PATTERN = re.compile(r"^retrying after |^cannot reach relay .*; retrying$")
@@ -54,8 +58,10 @@ def replace_stream(run, creator):
                             "--fps", DECLARED_FRAME_RATE, check=False, timeout=2 * EXIT_TIMEOUT_SECONDS)
 
 
-def disrupt_stream(run, creator, disruption, duration, publisher, subscriber):
-    if disruption == "kill_publisher":
+def disrupt_stream(run, stream, stream_id, creator, disruption, duration, publisher, subscriber):
+    if disruption == "terminate":
+        terminate_stream(run, stream, creator, stream_id)
+    elif disruption == "kill_publisher":
         publisher.kill()
         # The subscriber would wait over a minute for the publisher to resume, so a new stream ends that.
         time.sleep(ABANDONED_SECONDS * run.time_scale)
@@ -77,12 +83,24 @@ def is_stream_finished(run, is_duration_over, is_brief):
     return run.is_finished.is_set() or (is_duration_over and not is_continued)
 
 
+def start_publisher(run, stream, creator, disruption):
+    """A disruption needs a process of its own."""
+    if run.shared_publisher_address and not disruption and stream % SHARED_STREAM_PERIOD == 0:
+        return SharedPublisher(run.shared_publisher_address, creator,
+                               run.cluster.issue_token("publish", creator), get_byte_rate(run, stream))
+    return run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
+                                     run.content.DECLARED_FRAME_RATE, stdin=subprocess.PIPE,
+                                     stderr=subprocess.PIPE)
+
+
+def get_byte_rate(run, stream):
+    return DECLARED_FRAME_RATE * len(create_black_frame(*get_dimensions(stream, 0, run.is_extended)))
+
+
 def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     """An `input` event precedes the frame's ingestion, and an `output` event follows its emission."""
     run.write_event("request", stream=stream, creator=creator, is_surge=is_surge, disruption=disruption)
-    publisher = run.cluster.start_command("publish", "--creator", creator, "--input", "-", "--fps",
-                                          run.content.DECLARED_FRAME_RATE, stdin=subprocess.PIPE,
-                                          stderr=subprocess.PIPE)
+    publisher = start_publisher(run, stream, creator, disruption)
     frame_rate = run.content.FRAME_RATE
     is_brief = is_surge or disruption or creator == PROBE_CREATOR
 
@@ -94,7 +112,8 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
     send_frame(0)  # `publish` requests admission after it has read one frame.
     line = read_result_line(publisher)
     is_admitted = line.startswith("publishing stream")
-    run.write_event("admission", stream=stream, is_admitted=is_admitted, log=line)
+    run.write_event("admission", stream=stream, is_admitted=is_admitted, log=line,
+                    is_shared=isinstance(publisher, SharedPublisher))
     if not is_admitted:
         publisher.stdin.close()
         record_exit(run, stream, "publisher", publisher)
@@ -115,8 +134,8 @@ def record_stream(run, stream, creator, duration, is_surge, disruption=None):
                 run.write_event("subscription", stream=stream, log=subscribed_line[0])
                 line_reader = None
             if disruption and not disruption_thread and not line_reader and sequence > frame_rate:
-                disruption_thread = run.start_thread(disrupt_stream, creator, disruption, duration / 2,
-                                                     publisher, subscriber)
+                disruption_thread = run.start_thread(disrupt_stream, stream, line.split()[-1], creator,
+                                                     disruption, duration / 2, publisher, subscriber)
             # A stream that ends before its subscription is accepted could not be checked.
             if not line_reader and is_stream_finished(run, sequence > duration * frame_rate, is_brief):
                 break
@@ -150,9 +169,9 @@ async def record_python_outputs(run, stream, cluster, creator, is_subscribed):
 
 async def record_python_clients(run, stream, creator, duration, is_surge):
     cluster = privacy_relay.Cluster.from_config(run.cluster.config_path)
-    byte_rate = DECLARED_FRAME_RATE * len(create_black_frame(*get_dimensions(stream, 0, run.is_extended)))
     publisher = privacy_relay.Publisher(cluster, creator, run.cluster.issue_token("publish", creator),
-                                        frames_per_second=DECLARED_FRAME_RATE, bytes_per_second=byte_rate)
+                                        frames_per_second=DECLARED_FRAME_RATE,
+                                        bytes_per_second=get_byte_rate(run, stream))
     run.write_event("request", stream=stream, creator=creator, is_surge=is_surge)
     is_subscribed, reader = asyncio.Event(), None
     try:
@@ -196,9 +215,10 @@ def run_creator(run, generator, creator):
 
 
 def run_disrupted_creator(run, generator, creator):
+    disruptions = DISRUPTIONS + ("terminate", "terminate") * run.has_backend
     while not run.is_finished.wait(generator.uniform(0.2, 1.5)):
         run.call_in_process(record_stream, next(run.stream_indexes), creator, generator.uniform(1.2, 8),
-                            False, generator.choice(DISRUPTIONS))
+                            False, generator.choice(disruptions))
 
 
 def run_surges(run, generator, creators):

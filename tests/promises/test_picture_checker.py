@@ -57,3 +57,16 @@ def test_flipped_bit_must_interrupt_traffic_only_after_a_wrong_canary(fault, wro
               *map(create_wrong_canary_event, wrong_canary_times)]
     violations = PictureChecker(sorted(events, key=lambda event: event["time"])).violations
     assert {check for check in violations if check.startswith("P3")} == expected_checks
+
+
+@pytest.mark.parametrize("revocation_time, expected_checks", [(4.05, set()), (3.5, {"P1"})])
+def test_guest_may_be_shown_until_the_revocation(revocation_time, expected_checks):
+    events = [*create_stream_start(),
+              create_event("write_start", 2.5, creator=1, person="collins", guest="hopper"),
+              create_event("write_end", 3, creator=1, status=200, body={}),
+              create_event("write_start", 3.4, creator=1, person="collins"),
+              create_event("write_end", revocation_time, creator=1, status=200, body={})]
+    for time, picture in ((4, create_output(0, ["collins", "hopper"])), (5, create_output(1, ["collins"]))):
+        events += [create_event("input", time, stream=1),
+                   create_event("output", time + 0.1, stream=1, **describe_output(picture))]
+    assert set(PictureChecker(events).violations) - {"creator visible"} == expected_checks
