@@ -36,7 +36,7 @@ class Controller::Implementation {
         registry_(runtime, store, registry_options_, metrics),
         overrides_(runtime, store, registry_, [this] { health_.apply_overrides(); }),
         health_(runtime, overrides_, metrics),
-        capacity_(config.admission.reserve),
+        capacities_(config.admission.reserve),
         records_(runtime, registry_, create_record_observer()),
         stream_ends_(
             runtime, records_, [this] { return leader_ != nullptr; }, metrics),
@@ -44,10 +44,11 @@ class Controller::Implementation {
                         store,
                         registry_options_,
                         health_,
-                        capacity_,
+                        capacities_,
                         records_,
                         [this] { return election_.is_sole_leader(); },
-                        options.ticket_key},
+                        options.ticket_key,
+                        config.worker_pools},
         election_(runtime, store, options.index, config.controllers.size(), create_election_callbacks()),
         forwarder_(runtime, get_peer_addresses(config.get_controller_addresses(), options.index),
                    [this, addresses = config.get_controller_addresses()] {
@@ -105,8 +106,8 @@ class Controller::Implementation {
       status.ready_relay_count += relay.can_take_streams() ? 1 : 0;
     }
     status.are_relays_silent = health_.is_isolated();
-    status.capacity = capacity_.get_total();
-    status.admission_limit = capacity_.get_admission_limit();
+    status.capacity = capacities_.compute_sum(&PoolCapacity::get_total);
+    status.admission_limit = capacities_.compute_sum(&PoolCapacity::get_admission_limit);
     if (leader_) {
       leader_->fill_status(status);
     }
@@ -152,7 +153,7 @@ class Controller::Implementation {
             .has_stream_records = [this] { return leader_->has_stream_records(); },
             .get_settled_revision = [this] { return registry_.get_settled_revision(); },
             .get_admitted_frames_per_second =
-                [this] { return leader_->get_pool().get_installed_frames_per_second(); }};
+                [this] { return leader_->get_pools().get_installed_frames_per_second(); }};
   }
 
   void add_connection(std::unique_ptr<Connection> connection) {
@@ -165,7 +166,7 @@ class Controller::Implementation {
   }
 
   void run_housekeeping() {
-    capacity_.update(runtime_.now(), health_.get_membership());
+    capacities_.update(runtime_.now(), health_.get_membership());
     if (leader_ && !election_.is_sole_leader()) {
       leader_->announce_to_all();
     }
@@ -183,7 +184,7 @@ class Controller::Implementation {
   registry::Registry registry_;
   Overrides overrides_;
   HealthMonitor health_;
-  PoolCapacity capacity_;
+  PoolCapacities capacities_;
   std::unique_ptr<Leader> leader_;
   StreamRecords records_;
   HistoryEraser history_eraser_{runtime_, registry_, records_};
@@ -234,7 +235,9 @@ std::vector<WorkerSummary> Controller::list_workers() const {
   std::vector<WorkerSummary> workers = implementation_->health_.list_workers();
   for (WorkerSummary& worker : workers) {
     if (worker.state == wire::WORKER_HEALTHY) {
-      worker.capacity = worker.hello.slot_count() * implementation_->capacity_.get_slot_capacity();
+      worker.capacity =
+          worker.hello.slot_count() *
+          implementation_->capacities_.get_capacity(worker.hello.worker_pool()).get_slot_capacity();
     }
   }
   return workers;

@@ -76,6 +76,7 @@ Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::fun
                        .get_token = context.create_token_provider(Action::kPublish),
                        .admission_timeout = kAdmissionTimeout,
                        .end_timeout = kEndTimeout,
+                       .zone = context.config.gateway.zone,
                        .format = FrameFormat::kPicture,
                        .is_hedging = true,
                        .shared_connections = &context.relay_connections},

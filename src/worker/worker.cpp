@@ -31,6 +31,7 @@ Message create_hello(const WorkerOptions& options, std::uint64_t incarnation) {
   hello.set_name(options.name);
   hello.set_address(options.advertised_address.empty() ? options.listen_address : options.advertised_address);
   hello.set_failure_domain(options.failure_domain);
+  hello.set_worker_pool(options.worker_pool);
   hello.set_incarnation(incarnation);
   hello.set_transform_version(to_integer(options.processor->get_version()));
   hello.set_slot_count(options.config.slot_count);

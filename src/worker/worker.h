@@ -20,6 +20,7 @@ struct WorkerOptions {
   std::string listen_address;
   std::string advertised_address;  // Empty means listen_address.
   std::string failure_domain;
+  std::string worker_pool;
   std::vector<std::string> controller_addresses;
   WorkerConfig config;
   double slowdown = 1;  // Scales the synthetic times of `config`.

@@ -29,7 +29,9 @@ Config load_video_config(const std::filesystem::path& path) {
 }
 
 void run_gateway(const GatewayNodeFlags& flags) {
-  const Config config = load_video_config(flags.config_path);
+  Config config = load_video_config(flags.config_path);
+  std::ignore = config.get_worker_pool(flags.zone);  // Throws if the zone is missing or unknown.
+  config.gateway.zone = flags.zone;
   // A codec process may die while a picture is written to it.
   std::signal(SIGPIPE, SIG_IGN);
   Node node({.role = Role::kGateway,

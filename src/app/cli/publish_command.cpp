@@ -218,7 +218,7 @@ void add_publish_command(CLI::App& app) {
       .add_flag("--creator-only", flags->is_creator_only,
                 "Mask the video with the policy creator_only, whatever the cluster permits")
       ->excludes(synthetic);
-  command.add_option("--zone", flags->zone, "Prefer a relay of this zone");
+  command.add_option("--zone", flags->zone, "Prefer a relay of this zone, and stay in its worker pool");
   command.add_option("--frames", flags->max_frame_count, "End the stream after this many frames")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX).description(""));
   command

@@ -14,7 +14,6 @@
 #include "foundation/base/lock_file.h"
 #include "foundation/net/loop_core.h"
 #include "foundation/security/tokens.h"
-#include "protocol/zone.h"
 #include "relay/audit/recorder.h"
 #include "relay/stream/relay.h"
 
@@ -37,8 +36,9 @@ std::string offset_port(const std::string& address, std::uint32_t offset) {
 }
 
 struct RelayFlags : PoolNodeFlags {
-  std::string zone;
-  std::uint64_t disk_id = 0;  // Of state_directory. No flag sets it.
+  // No flag sets these two.
+  std::string worker_pool;
+  std::uint64_t disk_id = 0;  // Of state_directory.
 };
 
 // One Relay on its own thread. Buffers must not change threads, so the thread also creates and destroys it.
@@ -61,6 +61,7 @@ class RelayThread {
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
     options.endpoint.set_zone(flags.zone);
+    options.endpoint.set_worker_pool(flags.worker_pool);
     options.endpoint.set_disk_id(flags.disk_id);
     options.state_directory = config.state_directory;
     options.file_name = fmt::format("{}.{}", flags.name, loop_index);
@@ -136,6 +137,7 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
 
 void run_relay(RelayFlags flags) {
   const Config config = load_config(flags.config_path);
+  flags.worker_pool = config.get_worker_pool(flags.zone);
   Node node({.role = Role::kRelay,
              .name = flags.name,
              .key_directory = config.key_directory,
@@ -187,10 +189,6 @@ void add_relay_command(CLI::App& app) {
   auto flags = std::make_shared<RelayFlags>();
   CLI::App* command = app.add_subcommand("relay", "Run a relay between publishers, workers and subscribers");
   add_node_flags(*command, *flags);
-  command->add_option("--zone", flags->zone, "The zone whose publishers this relay preferably serves")
-      ->check([](const std::string& zone) {
-        return zone.size() <= kMaxZoneBytes ? "" : fmt::format("it may have at most {} bytes", kMaxZoneBytes);
-      });
   command->callback([flags] { run_relay(*flags); });
 }
 

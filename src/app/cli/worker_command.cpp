@@ -46,6 +46,12 @@ void add_debug_routes(Node& node, worker::Worker& worker) {
 
 void run_worker(const WorkerFlags& flags) {
   Config config = load_config(flags.node.config_path);
+  const std::string worker_pool = config.get_worker_pool(flags.node.zone);
+  if (worker_pool.empty() && !flags.node.zone.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "--zone requires an entry of [[worker_pools]] in {0}, such as name = {1:?} and zones = [{1:?}]",
+        flags.node.config_path.string(), flags.node.zone));
+  }
   const std::string& name = flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name;
   std::shared_ptr<const worker::FrameProcessor> processor;
   if (config.verifier == VerifierKind::kRegions) {
@@ -86,6 +92,7 @@ void run_worker(const WorkerFlags& flags) {
                                        .listen_address = flags.node.listen_address,
                                        .advertised_address = flags.node.get_advertised_address(),
                                        .failure_domain = flags.node.failure_domain,
+                                       .worker_pool = worker_pool,
                                        .controller_addresses = config.get_controller_addresses(),
                                        .config = config.worker,
                                        .slowdown = flags.slowdown,

@@ -8,6 +8,7 @@
 
 #include "app/node/listen_address.h"
 #include "foundation/base/address.h"
+#include "protocol/zone.h"
 
 namespace privacy_relay {
 namespace {
@@ -47,6 +48,10 @@ void add_named_node_flags(CLI::App& command, auto& flags) {
   add_address_flag(command, "--http-listen", flags.http_listen_address,
                    "Address for metrics and health checks")
       ->required();
+  command.add_option("--zone", flags.zone, "This node's location; [[worker_pools]] keeps raw frames in it")
+      ->check([](const std::string& zone) {
+        return zone.size() <= kMaxZoneBytes ? "" : fmt::format("it may have at most {} bytes", kMaxZoneBytes);
+      });
   add_fault_injection_flag(command, flags.is_fault_injection_enabled);
 }
 

@@ -19,6 +19,7 @@ struct PoolNodeFlags {
   std::string advertise_address;
   std::string http_listen_address;
   std::string failure_domain;
+  std::string zone;
   bool is_fault_injection_enabled = false;
 
   // --advertise, or else --listen. Throws std::invalid_argument for a wildcard address such as 0.0.0.0.
@@ -30,6 +31,7 @@ struct GatewayNodeFlags {
   std::filesystem::path config_path;
   std::string name;
   std::string http_listen_address;
+  std::string zone;
   bool is_fault_injection_enabled = false;
 };
 

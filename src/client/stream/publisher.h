@@ -19,7 +19,8 @@ struct PublisherOptions {
   Duration admission_timeout = 10s;
   // How long finish() waits in total for the confirmation, which needs a controller and the store.
   Duration end_timeout = 70s;
-  std::string zone;  // Admission prefers a primary relay in this zone. Empty for none.
+  // Admission prefers a primary relay in this zone, and uses only its worker pool. Empty for none.
+  std::string zone;
   FrameFormat format = FrameFormat::kSynthetic;  // Admission refuses any other than the cluster's.
   // Whether late frames also go to the standby relay (docs/design/hedging.md). The default is true except for
   // kPicture: the standby lacks the regions of the earlier pictures, so it would obscure the whole picture.

@@ -119,7 +119,7 @@ bool AdmissionQueue::serve_first_entry(Queue& queue, LeaderState state, TimePoin
   const bool is_lookup = &queue == &queues_[kLookupQueue];
   const bool is_admission = &queue == &queues_[kAdmissionQueue];
   const bool is_paced =
-      request.accepts_pending() && context_.leader && context_.leader->get_pool().has_pacing_backlog();
+      request.accepts_pending() && context_.leader && context_.leader->get_pools().has_pacing_backlog();
   const bool is_busy = !is_lookup && state == LeaderState::kReady &&
                        (running_serials_.size() >= kMaxRunningCount ||
                         (is_admission && (is_paced || !queues_[kResumeQueue].empty())));

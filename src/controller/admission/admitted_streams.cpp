@@ -24,7 +24,7 @@ void AdmittedStreams::erase(AdmittedStream& stream) {
   }
   streams_.erase(stream.get_id());
   if (streams_.empty()) {
-    total_load_ = {};
+    total_loads_.clear();
   }
 }
 
@@ -42,12 +42,14 @@ void AdmittedStreams::update_pool_loads(CreatorStreams streams) {
   const StreamLoad load = streams.current->get_load();
   set_pool_load(*streams.current, load);
   if (streams.successor != nullptr) {
-    set_pool_load(*streams.successor, {streams.get_frames_per_second() - load.frames_per_second});
+    const std::string& pool = streams.successor->get_worker_pool();
+    set_pool_load(*streams.successor, {streams.get_frames_per_second(pool) -
+                                       CreatorStreams{streams.current}.get_frames_per_second(pool)});
   }
 }
 
 void AdmittedStreams::set_pool_load(AdmittedStream& stream, const StreamLoad& load) {
-  total_load_ += load + -stream.pool_load;
+  total_loads_[stream.get_worker_pool()] += load + -stream.pool_load;
   stream.pool_load = load;
 }
 

@@ -47,6 +47,7 @@ struct AdmittedStream {
 
   [[nodiscard]] StreamId get_id() const { return StreamId{assignment.placement().stream_id()}; }
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }
+  [[nodiscard]] const std::string& get_worker_pool() const { return assignment.worker_pool(); }
   [[nodiscard]] std::uint64_t get_generation() const { return assignment.placement().generation(); }
   [[nodiscard]] StreamLoad get_load() const {
     return {assignment.frames_per_second(), assignment.bytes_per_second(), 1};
@@ -74,9 +75,13 @@ struct CreatorStreams {
   AdmittedStream* successor = nullptr;  // It has the higher ID.
 
   // Only one of the two carries frames, so the pool counts the higher rate.
-  [[nodiscard]] double get_frames_per_second() const {
-    return std::max(current != nullptr ? current->assignment.frames_per_second() : 0,
-                    successor != nullptr ? successor->assignment.frames_per_second() : 0);
+  [[nodiscard]] double get_frames_per_second(const std::string& worker_pool) const {
+    const auto get_rate = [&](const AdmittedStream* stream) {
+      return stream != nullptr && stream->get_worker_pool() == worker_pool
+                 ? stream->assignment.frames_per_second()
+                 : 0;
+    };
+    return std::max(get_rate(current), get_rate(successor));
   }
   template <typename Predicate>
   [[nodiscard]] AdmittedStream* find_stream(const Predicate& predicate) const {
@@ -101,7 +106,10 @@ class AdmittedStreams {
   [[nodiscard]] const std::map<StreamId, AdmittedStream>& get_streams() const { return streams_; }
   [[nodiscard]] std::map<StreamId, AdmittedStream>& get_mutable_streams() { return streams_; }
 
-  [[nodiscard]] const StreamLoad& get_total_load() const { return total_load_; }
+  [[nodiscard]] StreamLoad get_total_load(const std::string& worker_pool) const {
+    const auto entry = total_loads_.find(worker_pool);
+    return entry == total_loads_.end() ? StreamLoad{} : entry->second;
+  }
 
  private:
   void update_pool_loads(CreatorStreams streams);
@@ -109,7 +117,7 @@ class AdmittedStreams {
 
   std::map<StreamId, AdmittedStream> streams_;
   absl::btree_map<CreatorId, CreatorStreams> streams_by_creator_;
-  StreamLoad total_load_;
+  absl::btree_map<std::string, StreamLoad> total_loads_;  // By worker pool.
 };
 
 }  // namespace privacy_relay::controller

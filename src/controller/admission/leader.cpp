@@ -38,8 +38,8 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       movement_(
           runtime_, table_, allocations_, installer_, [this](const RelayMember& node) { announce_to(node); },
           metrics),
-      pool_({runtime_, health_, context.capacity, table_, allocations_, reconciler_},
-            term.previous_frames_per_second, dispatches_per_frame),
+      pools_({runtime_, health_, context.capacities, table_, allocations_, reconciler_}, context.worker_pools,
+             term.previous_frames_per_second, dispatches_per_frame),
       grant_quotas_(kGrantsPerCreatorPerSecond, 1, kGrantBurst),
       tick_timer_(runtime_, kTickPeriod, [this] { on_tick(); }),
       slow_tick_timer_(runtime_, kSlowTickPeriod, [this] { on_slow_tick(); }) {
@@ -65,7 +65,7 @@ Leader::~Leader() {
 void Leader::register_relay(const RelayMember& node) {
   reconciler_.handle_connection(node);
   movement_.add_relay(node);
-  pool_.add_relay(node);
+  pools_.add_relay(node);
 }
 
 void Leader::add_relay(const RelayMember& node) {
@@ -89,21 +89,21 @@ void Leader::handle_status(const RelayMember& node, const wire::StreamStatus& st
 }
 
 void Leader::on_tick() {
-  pool_.measure_capacity();
+  pools_.measure_capacity();
   if (!is_rebuilt_) {
     announce_election();
     if (!has_all_inventories()) {
       return;
     }
     is_rebuilt_ = true;
-    pool_.finish_rebuild();
+    pools_.finish_rebuild();
     movement_.finish_rebuild();
     lifetimes_.finish_rebuild();
     spdlog::info("rebuilt {} streams from the relays' inventories", table_.get_streams().size());
   }
   check_import();
   reconciler_.repair_streams();
-  while (const std::optional<StreamId> id = pool_.take_due_stream()) {
+  while (const std::optional<StreamId> id = pools_.take_due_stream()) {
     if (AdmittedStream* stream = table_.find_stream(*id)) {
       stream->is_deferred = false;
       installer_.send_assignments(*stream);
@@ -112,8 +112,8 @@ void Leader::on_tick() {
   installer_.expire_waiters(runtime_.now());
   // In a small cluster one new stream changes the percentiles much, and computing them costs little.
   const bool has_new_percentiles =
-      table_.get_streams().size() < LoadPercentiles::kCount && pool_.update_percentiles();
-  if (pool_.update_median_share() || has_new_percentiles) {
+      table_.get_streams().size() < LoadPercentiles::kCount && pools_.update_percentiles();
+  if (pools_.update_median_share() || has_new_percentiles) {
     announce_to_all();
   }
 }
@@ -134,11 +134,11 @@ void Leader::on_slow_tick() {
   allocations_.erase_unused_allocations();
   reconciler_.check_standbys();
   movement_.expire_unusable_lists();
-  if (is_rebuilt_ && pool_.is_capacity_known()) {
+  if (is_rebuilt_ && pools_.is_capacity_known()) {
     reconciler_.expire_orphans();
   }
   if (is_rebuilt_) {
-    std::ignore = pool_.update_percentiles();
+    std::ignore = pools_.update_percentiles();
     announce_to_all();
   }
 }
@@ -171,7 +171,7 @@ bool Leader::has_all_inventories() {
 void Leader::announce_to(const RelayMember& node) {
   wire::LeaderAnnouncement announcement;
   announcement.set_term(term_.number);
-  pool_.fill_announcement(announcement);
+  pools_.get_pool(node.get_worker_pool()).fill_announcement(announcement);
   movement_.fill_announcement(node, announcement);
   node.peer->send_proto(MessageType::kLeaderAnnouncement, announcement);
 }

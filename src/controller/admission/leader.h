@@ -5,8 +5,8 @@
 
 #include "controller/admission/placement_errors.h"
 #include "controller/admission/placement_reconciler.h"
-#include "controller/admission/pool_admission.h"
 #include "controller/admission/stream_movement.h"
+#include "controller/admission/worker_pools.h"
 #include "controller/election.h"
 #include "controller/frontend/client_request.h"
 #include "controller/membership/health_monitor.h"
@@ -26,10 +26,11 @@ class Leader {
     store::Store& store;
     const registry::RegistryOptions& registry_options;
     HealthMonitor& health;
-    PoolCapacity& capacity;
+    PoolCapacities& capacities;
     StreamRecords& records;
     std::function<bool()> is_sole_leader;  // See Election.
     std::string ticket_key;
+    std::vector<WorkerPoolConfig> worker_pools;
   };
 
   Leader(const Context& context, const Election::Term& term, double dispatches_per_frame,
@@ -83,7 +84,7 @@ class Leader {
   // Returns the last placement of a stream while its relays may still have its last frames, or null.
   [[nodiscard]] const wire::Placement* find_released_placement(CreatorId creator, StreamId id);
 
-  [[nodiscard]] const PoolAdmission& get_pool() const { return pool_; }
+  [[nodiscard]] const WorkerPools& get_pools() const { return pools_; }
   void fill_status(ControllerStatus& status) const;
   void fill_status(RelaySummary& status);
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
@@ -98,8 +99,11 @@ class Leader {
   void check_import();
   [[nodiscard]] std::optional<wire::Error> find_readmission_refusal(const wire::TicketContent& ticket,
                                                                     Credential credential,
-                                                                    const wire::StreamRecord& record);
-  [[nodiscard]] StreamRoom estimate_room() const;
+                                                                    const wire::StreamRecord& record,
+                                                                    PoolAdmission& pool);
+  [[nodiscard]] std::optional<wire::Error> find_pool_refusal(const wire::AdmitRequest& request,
+                                                             PoolAdmission& pool);
+  [[nodiscard]] StreamRoom estimate_room(const PoolAdmission& pool) const;
   void announce_to(const RelayMember& node);
   void create_stream(wire::Assignment assignment, RelayPair pair, bool is_deferred, const Reply& reply);
   void reply_when_installed(AdmittedStream& stream, const Reply& reply);
@@ -123,7 +127,7 @@ class Leader {
   StreamLifetimes lifetimes_;
   PlacementReconciler reconciler_;
   StreamMovement movement_;
-  PoolAdmission pool_;
+  WorkerPools pools_;
   RequestQuotas grant_quotas_;  // By creator.
   PeriodicTimer tick_timer_;
   PeriodicTimer slow_tick_timer_;

@@ -8,8 +8,11 @@
 namespace privacy_relay::controller {
 namespace {
 
-wire::Error make_no_relay_error() {
-  return make_retry_error(wire::UNAVAILABLE, "no relay is ready");
+wire::Error make_no_relay_error(const PoolAdmission& pool) {
+  return make_retry_error(wire::UNAVAILABLE,
+                          pool.get_name().empty()
+                              ? "no relay is ready"
+                              : fmt::format("no relay of the worker pool {} is ready", pool.get_name()));
 }
 
 // A relay that has a limit and idle time is raising that limit.
@@ -34,7 +37,8 @@ bool has_opened_successor(const CreatorStreams& streams) {
 
 // `request` is an AdmitRequest or a TicketContent.
 template <typename Request>
-wire::Assignment create_assignment(std::uint64_t stream_id, const Request& request) {
+wire::Assignment create_assignment(std::uint64_t stream_id, const Request& request,
+                                   const PoolAdmission& pool) {
   wire::Assignment assignment;
   assignment.mutable_placement()->set_stream_id(stream_id);
   assignment.mutable_placement()->set_creator_id(request.creator_id());
@@ -42,7 +46,14 @@ wire::Assignment create_assignment(std::uint64_t stream_id, const Request& reque
   assignment.set_bytes_per_second(request.bytes_per_second());
   assignment.set_request_id(request.request_id());
   assignment.set_zone(request.zone());
+  assignment.set_worker_pool(pool.get_name());
   return assignment;
+}
+
+template <typename Request>
+PoolAdmission& select_pool(WorkerPools& pools, const Request& request) {
+  return pools.select_pool(CreatorId{request.creator_id()}, request.zone(),
+                           {request.frames_per_second(), request.bytes_per_second(), 1});
 }
 
 // True if `stream` is a second, unopened grant of the request that `ticket` answers.
@@ -53,7 +64,14 @@ bool is_duplicate_grant(const AdmittedStream& stream, const wire::TicketContent&
 }  // namespace
 
 std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request) {
-  return is_rebuilt_ ? pool_.find_refusal(request) : make_rebuilding_error();
+  return find_pool_refusal(request, select_pool(pools_, request));
+}
+
+std::optional<wire::Error> Leader::find_pool_refusal(const wire::AdmitRequest& request, PoolAdmission& pool) {
+  if (std::optional<wire::Error> error = pools_.find_zone_error(request.zone())) {
+    return error;
+  }
+  return is_rebuilt_ ? pool.find_refusal(request) : make_rebuilding_error();
 }
 
 void Leader::record_unusable_relays(const wire::TicketContent& ticket, const wire::ResumeRequest& request) {
@@ -71,7 +89,8 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
     reply_when_installed(*granted, reply);
     return;
   }
-  if (const std::optional<wire::Error> error = find_pool_refusal(request)) {
+  PoolAdmission& pool = select_pool(pools_, request);
+  if (const std::optional<wire::Error> error = find_pool_refusal(request, pool)) {
     send_refusal(reply, *error);
     return;
   }
@@ -91,16 +110,17 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
   if (previous != nullptr) {
     RelayAllocations::account_stream(previous->get_id(), previous->relays, -previous->get_load());
   }
-  const RelayPair pair = allocations_.select_pair(load, request.zone());
+  const RelayPair pair = allocations_.select_pair(load, pool.get_name(), request.zone());
   const bool has_capacity = pair.primary != nullptr && RelayAllocations::has_capacity(pair, load);
   bool is_within_previous_load = false;
   if (previous != nullptr) {
     RelayAllocations::account_stream(previous->get_id(), previous->relays, previous->get_load());
-    is_within_previous_load = load.frames_per_second <= previous->get_load().frames_per_second &&
+    is_within_previous_load = previous->get_worker_pool() == pool.get_name() &&
+                              load.frames_per_second <= previous->get_load().frames_per_second &&
                               load.bytes_per_second <= previous->get_load().bytes_per_second;
   }
   if (pair.primary == nullptr) {
-    send_refusal(reply, make_no_relay_error());
+    send_refusal(reply, make_no_relay_error(pool));
   } else if (!pair.primary->can_load_faces()) {
     send_refusal(reply, make_retry_error(wire::UNAVAILABLE,
                                          "no relay reaches a majority of the controllers, to load the face"));
@@ -123,9 +143,9 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
                           record.request_id() == request.request_id() && !has_stream(creator, open_id) &&
                           lifetimes_.may_resume(creator, open_id);
     const StreamId id = is_retry ? open_id : StreamId{++last_stream_id_};
-    wire::Assignment assignment = create_assignment(to_integer(id), request);
+    wire::Assignment assignment = create_assignment(to_integer(id), request, pool);
     assignment.set_may_be_opened(is_retry);
-    const bool is_deferred = previous == nullptr && pool_.defer_stream(id, load.frames_per_second);
+    const bool is_deferred = previous == nullptr && pool.defer_stream(id, load.frames_per_second);
     create_stream(std::move(assignment), pair, is_deferred, reply);
   }
 }
@@ -143,7 +163,8 @@ void Leader::resume_stream(StreamId id, const Reply& reply) {
 
 std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketContent& ticket,
                                                             Credential credential,
-                                                            const wire::StreamRecord& record) {
+                                                            const wire::StreamRecord& record,
+                                                            PoolAdmission& pool) {
   const StreamId id{ticket.stream_id()};
   const CreatorId creator{ticket.creator_id()};
   if (!is_rebuilt_) {
@@ -160,7 +181,7 @@ std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketCo
     return make_unrecorded_opening_error();
   }
   if (get_open_stream(record) == id) {
-    if (!pool_.has_room_to_resume(creator, ticket.frames_per_second())) {
+    if (!pool.has_room_to_resume(creator, ticket.frames_per_second())) {
       return make_retry_error(wire::UNAVAILABLE, "the worker pool has no room to resume the stream");
     }
     return std::nullopt;
@@ -175,7 +196,7 @@ std::optional<wire::Error> Leader::find_readmission_refusal(const wire::TicketCo
   wire::AdmitRequest request;
   request.set_creator_id(ticket.creator_id());
   request.set_frames_per_second(ticket.frames_per_second());
-  const std::optional<wire::Error> error = pool_.find_refusal(request);
+  const std::optional<wire::Error> error = pool.find_refusal(request);
   return error ? std::optional(make_retry_error(wire::UNAVAILABLE, error->description())) : std::nullopt;
 }
 
@@ -187,14 +208,15 @@ void Leader::readmit_stream(const wire::TicketContent& ticket, Credential creden
     resume_stream(id, reply);
     return;
   }
-  if (const std::optional<wire::Error> error = find_readmission_refusal(ticket, credential, record)) {
+  PoolAdmission& pool = select_pool(pools_, ticket);
+  if (const std::optional<wire::Error> error = find_readmission_refusal(ticket, credential, record, pool)) {
     send_refusal(reply, *error);
     return;
   }
   const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
-  const RelayPair pair = allocations_.select_pair(load, ticket.zone());
+  const RelayPair pair = allocations_.select_pair(load, pool.get_name(), ticket.zone());
   if (pair.primary == nullptr) {
-    send_refusal(reply, make_no_relay_error());
+    send_refusal(reply, make_no_relay_error(pool));
     return;
   }
   if (!reconciler_.has_room_to_resume(*pair.primary, load)) {
@@ -206,8 +228,8 @@ void Leader::readmit_stream(const wire::TicketContent& ticket, Credential creden
           [&](const AdmittedStream& stream) { return is_duplicate_grant(stream, ticket); })) {
     lifetimes_.release_stream(*duplicate);
   }
-  pool_.record_resume(load.frames_per_second);
-  wire::Assignment assignment = create_assignment(ticket.stream_id(), ticket);
+  pools_.record_resume(load.frames_per_second);
+  wire::Assignment assignment = create_assignment(ticket.stream_id(), ticket, pool);
   assignment.set_may_be_opened(get_open_stream(record) == id);
   create_stream(std::move(assignment), pair, false, reply);
 }

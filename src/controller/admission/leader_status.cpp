@@ -9,14 +9,15 @@ constexpr StreamLoad kTypicalLoad{30, 375'000, 1};
 
 }  // namespace
 
-StreamRoom Leader::estimate_room() const {
-  const StreamLoad& total = table_.get_total_load().stream_count > 0 ? table_.get_total_load() : kTypicalLoad;
+StreamRoom Leader::estimate_room(const PoolAdmission& pool) const {
+  const StreamLoad admitted = table_.get_total_load(pool.get_name());
+  const StreamLoad& total = admitted.stream_count > 0 ? admitted : kTypicalLoad;
   const auto count = static_cast<double>(total.stream_count);
   const StreamLoad mean{total.frames_per_second / count, total.bytes_per_second / count, 1};
-  const StreamRoom pool_room{std::max(pool_.get_frame_limit() - pool_.get_admitted_frames_per_second(), 0.0) /
-                                 mean.frames_per_second,
-                             "workers"};
-  const StreamRoom relay_room = allocations_.estimate_room(mean);
+  const StreamRoom pool_room{
+      std::max(pool.get_frame_limit() - pool.get_admitted_frames_per_second(), 0.0) / mean.frames_per_second,
+      "workers"};
+  const StreamRoom relay_room = allocations_.estimate_room(mean, pool.get_name());
   return relay_room.stream_count <= pool_room.stream_count ? relay_room : pool_room;
 }
 
@@ -26,10 +27,20 @@ void Leader::fill_status(ControllerStatus& status) const {
   for (const auto& [address, relay] : health_.get_membership().relays) {
     status.shed_stream_count += relay.is_live ? relay.load.shed_stream_count() : 0;
   }
-  status.admitted_load = pool_.get_admitted_frames_per_second() * pool_.get_mean_quorum_size();
-  StreamRoom room{0, "election"};
-  if (is_rebuilt_) {
-    room = health_.has_contact() ? estimate_room() : StreamRoom{0, "relay_count"};
+  StreamRoom room{0, is_rebuilt_ ? "relay_count" : "election"};
+  // The binding limit is that of the pool with the least room, among those that have a relay.
+  double min_stream_count = INFINITY;
+  for (const auto& [name, pool] : pools_.get_all()) {
+    status.admitted_load += pool.get_admitted_frames_per_second() * pool.get_mean_quorum_size();
+    if (is_rebuilt_ && health_.has_contact()) {
+      const StreamRoom pool_room = estimate_room(pool);
+      room.stream_count += pool_room.stream_count;
+      if (pool_room.stream_count < min_stream_count &&
+          pool_room.binding_limit != std::string_view("relay_count")) {
+        min_stream_count = pool_room.stream_count;
+        room.binding_limit = pool_room.binding_limit;
+      }
+    }
   }
   status.room_stream_count = static_cast<std::size_t>(room.stream_count);
   status.binding_limit = room.binding_limit;

@@ -35,26 +35,35 @@ OutlierDetector::OutlierDetector(RelayAllocations& allocations,
           metrics.add_counter("relay_ejections_total", "Times that the leader ejected a gray relay.")) {}
 
 void OutlierDetector::run_round(TimePoint now, Duration period) {
-  std::vector<RelayAllocation*> relays;
+  std::map<std::string, std::vector<RelayAllocation*>> relays_by_pool;
   for (auto& [address, relay] : allocations_.get_all()) {
     if (relay.node != nullptr && relay.node->is_live &&
         relay.node->load.canary_delay().p95_microseconds() > 0) {
-      relays.push_back(&relay);
+      relays_by_pool[relay.endpoint.worker_pool()].push_back(&relay);
     } else if (relay.node != nullptr && relay.node->is_live && relay.node->load.has_pool()) {
       record_judgment(relay, period, false, false);  // It is a new process that has no measurement.
     }
   }
-  if (relays.empty()) {
-    return;
+  for (auto& [name, relays] : relays_by_pool) {
+    judge_peers(relays, pools_[name], now, period);
   }
+}
+
+Duration OutlierDetector::get_peer_delay(const std::string& worker_pool) const {
+  const auto pool = pools_.find(worker_pool);
+  return pool == pools_.end() ? Duration{} : pool->second.peer_delay;
+}
+
+void OutlierDetector::judge_peers(std::vector<RelayAllocation*>& relays, PoolState& pool, TimePoint now,
+                                  Duration period) {
   for (RelayAllocation* relay : relays) {
     relay->ejection.record_workers(now, get_delay(relay).has_usable_worker());
   }
   if (std::ranges::none_of(relays, [](auto* relay) { return get_delay(relay).has_usable_worker(); })) {
     // The relays reconnect at different times, so a difference between them needs the usual confirmation.
-    reconnection_end_time_ = now + GrayTimer::kConfirmation;
+    pool.reconnection_end_time = now + GrayTimer::kConfirmation;
   }
-  const bool is_reconnecting = now < reconnection_end_time_;
+  const bool is_reconnecting = now < pool.reconnection_end_time;
   // If the workers themselves have failed, no relay has a later result, however late it notices the failure.
   const TimePoint last_result_time = is_reconnecting ? TimePoint::min() : find_last_result_time(relays);
   const auto is_cut_off = [&](const RelayAllocation* relay) {
@@ -65,17 +74,17 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
   const auto median = relays.begin() + (peers_end - relays.begin() - 1) / 2;
   std::ranges::nth_element(relays.begin(), median, peers_end, {},
                            [](auto* relay) { return get_higher_delay(get_delay(relay)); });
-  peer_delay_ = get_higher_delay(get_delay(*median));
+  pool.peer_delay = get_higher_delay(get_delay(*median));
 
   absl::btree_set<std::string_view> healthy_zones{""};
   for (const RelayAllocation* relay : relays) {
-    if (relay->is_available() && !is_gray(get_delay(relay), peer_delay_)) {
+    if (relay->is_available() && !is_gray(get_delay(relay), pool.peer_delay)) {
       healthy_zones.insert(relay->endpoint.zone());
     }
   }
   for (RelayAllocation* relay : relays) {
     // Otherwise the zone's new streams would go to other zones.
-    const bool is_slow = is_gray(get_delay(relay), peer_delay_) &&
+    const bool is_slow = is_gray(get_delay(relay), pool.peer_delay) &&
                          (healthy_zones.contains(relay->endpoint.zone()) || is_always_late(get_delay(relay)));
     record_judgment(*relay, period, is_slow && (!is_reconnecting || relay->ejection.is_ejected()),
                     is_cut_off(relay));
@@ -85,7 +94,9 @@ void OutlierDetector::run_round(TimePoint now, Duration period) {
 void OutlierDetector::record_judgment(RelayAllocation& relay, Duration period, bool is_gray,
                                       bool is_cut_off) {
   const bool was_ejected = relay.ejection.is_ejected();
-  relay.ejection.record_judgment(period, is_gray, is_cut_off, is_recurring(get_delay(&relay), peer_delay_));
+  relay.ejection.record_judgment(
+      period, is_gray, is_cut_off,
+      is_recurring(get_delay(&relay), get_peer_delay(relay.endpoint.worker_pool())));
   if (relay.ejection.is_ejected() == was_ejected) {
     return;
   }
@@ -109,7 +120,7 @@ std::string OutlierDetector::describe_ejection(const RelayAllocation& relay) con
   const wire::CanaryDelay& delay = relay.node->load.canary_delay();
   return fmt::format(
       "5% of its canaries take at least {} ms, against {} ms on other relays, because {}",
-      get_lower_delay(delay) / 1ms, peer_delay_ / 1ms,
+      get_lower_delay(delay) / 1ms, get_peer_delay(relay.endpoint.worker_pool()) / 1ms,
       delay.is_spent_in_relay() ? "it stalls or lacks CPU time" : "its path to the workers is slow");
 }
 

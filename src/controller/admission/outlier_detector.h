@@ -17,18 +17,24 @@ class OutlierDetector {
 
   // Call it every `period`.
   void run_round(TimePoint now, Duration period);
-  // The median of get_higher_delay() over the relays, or 0 if none has reported.
-  [[nodiscard]] Duration get_peer_delay() const { return peer_delay_; }
+  // The median of get_higher_delay() over the pool's relays, or 0 if none has reported.
+  [[nodiscard]] Duration get_peer_delay(const std::string& worker_pool) const;
   // Why the relay is ejected. Empty if it is not.
   [[nodiscard]] std::string describe_ejection(const RelayAllocation& relay) const;
 
  private:
+  // Only relays that share their workers are comparable.
+  struct PoolState {
+    Duration peer_delay{};
+    TimePoint reconnection_end_time = TimePoint::min();
+  };
+
+  void judge_peers(std::vector<RelayAllocation*>& relays, PoolState& pool, TimePoint now, Duration period);
   void record_judgment(RelayAllocation& relay, Duration period, bool is_gray, bool is_cut_off);
 
   RelayAllocations& allocations_;
   std::function<void(const RelayMember&)> on_change_;
-  Duration peer_delay_{};
-  TimePoint reconnection_end_time_ = TimePoint::min();
+  std::map<std::string, PoolState> pools_;  // By name.
   prometheus::Counter& ejection_counter_;
 };
 

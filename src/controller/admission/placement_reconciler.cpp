@@ -242,18 +242,20 @@ void PlacementReconciler::expire_orphans() {
       orphan_counter_.Increment();
       // The wait for the lease counts toward the reservation.
       const OrphanedLoad initial_load{.expiry = entry->second + kOrphanReservationDuration};
-      orphaned_loads_.try_emplace(stream->relays.primary->endpoint.address(), initial_load)
-          .first->second.frames_per_second += stream->assignment.frames_per_second();
+      OrphanedLoad& load =
+          orphaned_loads_.try_emplace(stream->relays.primary->endpoint.address(), initial_load).first->second;
+      load.frames_per_second += stream->assignment.frames_per_second();
+      load.worker_pool = stream->get_worker_pool();
       lifetimes_.release_stream(*stream);
     }
     entry = orphaned_since_.erase(entry);
   }
 }
 
-double PlacementReconciler::get_orphaned_frames_per_second() const {
+double PlacementReconciler::get_orphaned_frames_per_second(const std::string& worker_pool) const {
   double total = 0;
   for (const auto& [address, load] : orphaned_loads_) {
-    total += load.frames_per_second;
+    total += load.worker_pool == worker_pool ? load.frames_per_second : 0;
   }
   return total;
 }
@@ -300,7 +302,8 @@ void PlacementReconciler::resume_stream(AdmittedStream& stream) {
     repair_stream(stream);
   } else if (is_live(stream.relays.primary)) {
     repair_stream(stream);  // The primary may be draining, and serves until a standby has the face.
-  } else if (RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
+  } else if (RelayPair pair = allocations_.select_pair(stream.get_load(), stream.get_worker_pool(),
+                                                       stream.assignment.zone());
              pair.primary != nullptr && has_room_to_resume(*pair.primary, stream.get_load())) {
     // The new primary may not get the face, so a relay that has it and may recover stays until a candidate
     // does.
@@ -454,7 +457,8 @@ void PlacementReconciler::repair_stream(AdmittedStream& stream) {
     // A failed primary stays in the placement: only the publisher can move a stream, and it may be moving to
     // the standby now.
     repair_standby(stream);
-  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.assignment.zone());
+  } else if (const RelayPair pair = allocations_.select_pair(stream.get_load(), stream.get_worker_pool(),
+                                                             stream.assignment.zone());
              pair.primary != nullptr && can_start_stream(*pair.primary)) {
     installer_.place_stream(stream, pair);
   }
@@ -479,8 +483,9 @@ void PlacementReconciler::repair_standby(AdmittedStream& stream) {
   if (is_face_overdue(stream, standby)) {
     unusable_indexes.push_back(standby->index);
   }
-  RelayAllocation* best = allocations_.select_standby(*stream.relays.primary, stream.get_load(),
-                                                      stream.get_viewer_load(), unusable_indexes);
+  RelayAllocation* best =
+      allocations_.select_standby(*stream.relays.primary, stream.get_load(), stream.get_worker_pool(),
+                                  stream.get_viewer_load(), unusable_indexes);
   if (!can_replace(standby, best) ||
       get_standby_quality(stream, best) <= get_standby_quality(stream, standby)) {
     return;

@@ -36,12 +36,13 @@ class PlacementReconciler {
   // The total rate of the streams that earlier leaders admitted, as far as they have become known.
   [[nodiscard]] double get_adopted_frames_per_second() const { return adopted_frames_per_second_; }
   // The total rate of the expired orphans that a relay which is cut off from this leader may serve again.
-  [[nodiscard]] double get_orphaned_frames_per_second() const;
+  [[nodiscard]] double get_orphaned_frames_per_second(const std::string& worker_pool) const;
 
  private:
   struct OrphanedLoad {
     double frames_per_second = 0;
     TimePoint expiry;
+    std::string worker_pool;
   };
 
   void handle_stream_status(RelayAllocation& relay, AdmittedStream& stream, const wire::StreamStatus& status);

@@ -15,11 +15,12 @@ constexpr Duration kReservationDuration = 5s;
 
 }  // namespace
 
-PoolAdmission::PoolAdmission(const Context& context, double previous_frames_per_second,
+PoolAdmission::PoolAdmission(const Context& context, std::string name, double previous_frames_per_second,
                              double dispatches_per_frame)
-    : runtime_(context.runtime),
+    : name_(std::move(name)),
+      runtime_(context.runtime),
       health_(context.health),
-      capacity_(context.capacity),
+      capacity_(context.capacities.get_capacity(name_)),
       table_(context.table),
       allocations_(context.allocations),
       reconciler_(context.reconciler),
@@ -33,8 +34,9 @@ void PoolAdmission::add_relay(const RelayMember& node) {
 
 bool PoolAdmission::update_percentiles() {
   const LoadPercentiles previous = std::exchange(
-      percentiles_, LoadPercentiles::compute(table_.get_streams(), [](const AdmittedStream& stream) {
-        return stream.epoch > 0 ? stream.assignment.frames_per_second() : 0;
+      percentiles_, LoadPercentiles::compute(table_.get_streams(), [this](const AdmittedStream& stream) {
+        return stream.epoch > 0 && stream.get_worker_pool() == name_ ? stream.assignment.frames_per_second()
+                                                                     : 0;
       }));
   return percentiles_ != previous;
 }
@@ -43,14 +45,15 @@ bool PoolAdmission::update_median_share() {
   std::vector<double> shares;
   double shed_rate = 0;
   for (const auto& [address, relay] : allocations_.get_all()) {
-    if (relay.node != nullptr && relay.node->is_live && relay.node->load.pool_share() > 0) {
+    if (relay.node != nullptr && relay.node->is_live && relay.node->load.pool_share() > 0 &&
+        relay.node->get_worker_pool() == name_) {
       shares.push_back(relay.node->load.pool_share());
       shed_rate += (1 - shares.back()) * relay.primary_load.frames_per_second;
     }
   }
   std::ranges::sort(shares);
   const double share = shares.empty() ? 0 : shares[shares.size() / 2];
-  mean_share_ = 1 - shed_rate / std::max(table_.get_total_load().frames_per_second, 1.0);
+  mean_share_ = 1 - shed_rate / std::max(table_.get_total_load(name_).frames_per_second, 1.0);
   // Relays follow only a recent median.
   if (std::exchange(median_share_, share) == share &&
       (share == 0 || runtime_.now() < share_time_ + kFrameDeadline)) {
@@ -70,8 +73,8 @@ void PoolAdmission::fill_announcement(wire::LeaderAnnouncement& announcement) co
 bool PoolAdmission::has_room_to_resume(CreatorId creator, double frames_per_second) const {
   // The stream's capacity has been freed, and its old ID would make the relays shed other streams for it.
   return get_unreported_frames_per_second() >= frames_per_second ||
-         table_.get_total_load().frames_per_second + frames_per_second -
-                 table_.get_creator_streams(creator).get_frames_per_second() <=
+         table_.get_total_load(name_).frames_per_second + frames_per_second -
+                 table_.get_creator_streams(creator).get_frames_per_second(name_) <=
              capacity_.get_usable_total() / get_mean_quorum_size();
 }
 
@@ -87,14 +90,15 @@ bool PoolAdmission::are_own_canaries_late() {
   constexpr double kWitnessDispatchCount = 2;
   return dispatches_per_frame_ == kWitnessDispatchCount && is_capacity_known() &&
          capacity_.get_serial_canary_seconds() > to_seconds(kFrameDeadline) &&
-         std::ranges::any_of(allocations_.get_all(), [](const auto& entry) {
-           return entry.second.is_available() && entry.second.node->load.pool().needs_own_canaries();
+         std::ranges::any_of(allocations_.get_all(), [this](const auto& entry) {
+           return entry.second.is_available() && entry.second.node->get_worker_pool() == name_ &&
+                  entry.second.node->load.pool().needs_own_canaries();
          });
 }
 
 double PoolAdmission::get_admitted_frames_per_second() const {
-  return table_.get_total_load().frames_per_second + get_unreported_frames_per_second() +
-         reconciler_.get_orphaned_frames_per_second();
+  return table_.get_total_load(name_).frames_per_second + get_unreported_frames_per_second() +
+         reconciler_.get_orphaned_frames_per_second(name_);
 }
 
 double PoolAdmission::get_unreported_frames_per_second() const {
@@ -110,7 +114,7 @@ bool PoolAdmission::is_capacity_known() const {
 
 std::optional<wire::Error> PoolAdmission::find_refusal(const wire::AdmitRequest& request) {
   const CreatorStreams streams = table_.get_creator_streams(CreatorId{request.creator_id()});
-  const double added = request.frames_per_second() - streams.get_frames_per_second();
+  const double added = request.frames_per_second() - streams.get_frames_per_second(name_);
   const double limit = get_frame_limit();
   if (added > 0 && are_own_canaries_late()) {
     return make_retry_error(
@@ -138,9 +142,9 @@ std::optional<wire::Error> PoolAdmission::find_refusal(const wire::AdmitRequest&
   return make_retry_error(
       wire::NO_CAPACITY,
       fmt::format(
-          "the worker pool is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
+          "the worker pool{} is full: {:.0f} frames/s are admitted, the stream needs {:g} more, and the "
           "healthy workers allow {:.0f}{}",
-          get_admitted_frames_per_second(), added, limit,
+          name_.empty() ? "" : " " + name_, get_admitted_frames_per_second(), added, limit,
           capacity_.get_unpaired_fraction() > 1 - PoolCapacity::kMaxUtilization
               ? ", because too few of them are in a second failure domain"
               : ""));

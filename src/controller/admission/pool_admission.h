@@ -10,21 +10,23 @@
 
 namespace privacy_relay::controller {
 
-// Decides for one term how much load the worker pool admits, and when admitted streams start.
+// Decides for one term how much load one worker pool admits, and when admitted streams start.
 class PoolAdmission {
  public:
   struct Context {
     const Runtime& runtime;
     HealthMonitor& health;
-    PoolCapacity& capacity;
+    PoolCapacities& capacities;
     AdmittedStreams& table;
     RelayAllocations& allocations;
     const PlacementReconciler& reconciler;
   };
 
-  // `previous_frames_per_second` is what the previous leader had admitted.
-  PoolAdmission(const Context& context, double previous_frames_per_second, double dispatches_per_frame);
+  // `previous_frames_per_second` is what the previous leader had admitted, in all pools.
+  PoolAdmission(const Context& context, std::string name, double previous_frames_per_second,
+                double dispatches_per_frame);
 
+  [[nodiscard]] const std::string& get_name() const { return name_; }
   void add_relay(const RelayMember& node);
   void measure_capacity() { capacity_.update(runtime_.now(), health_.get_membership()); }
   // Call it once the table holds the relays' inventories.
@@ -50,11 +52,13 @@ class PoolAdmission {
   [[nodiscard]] bool is_capacity_known() const;
   // Includes the capacity reserved for streams that no relay has reported yet.
   [[nodiscard]] double get_admitted_frames_per_second() const;
-  // The part of it that relays may know of, which the next leader must reserve.
+  // The part of it that relays have reported or been sent.
   [[nodiscard]] double get_installed_frames_per_second() const {
-    return get_admitted_frames_per_second() - pacer_.get_deferred_frames_per_second();
+    return get_admitted_frames_per_second() - get_unreported_frames_per_second() -
+           pacer_.get_deferred_frames_per_second();
   }
-  // The load of the previous leader that no inventory has listed yet.
+  // The load of the previous leader that no inventory has listed yet. Its pool is unknown, so each reserves
+  // it.
   [[nodiscard]] double get_unreported_frames_per_second() const;
   [[nodiscard]] double get_mean_quorum_size() const {
     return std::max(dispatches_per_frame_, capacity_.get_quorum_size());
@@ -69,6 +73,7 @@ class PoolAdmission {
   // True if every frame would be black, because its own canary would end after the deadline.
   [[nodiscard]] bool are_own_canaries_late();
 
+  std::string name_;
   const Runtime& runtime_;
   HealthMonitor& health_;
   PoolCapacity& capacity_;

@@ -23,10 +23,6 @@ double select_median(std::vector<const wire::PoolReport*>& reports, Projection g
   return std::invoke(get_value, *median);
 }
 
-bool has_report(const RelayMember& relay) {
-  return relay.is_live && !relay.load.is_ejected() && relay.load.pool().interval_seconds() > 0;
-}
-
 // Requires a result.
 double get_slot_seconds(const wire::PoolReport& report) {
   return (report.occupied_seconds() > 0 ? report.occupied_seconds() : report.service_seconds()) /
@@ -34,6 +30,11 @@ double get_slot_seconds(const wire::PoolReport& report) {
 }
 
 }  // namespace
+
+bool PoolCapacity::has_report(const RelayMember& relay) const {
+  return relay.get_worker_pool() == pool_name_ && relay.is_live && !relay.load.is_ejected() &&
+         relay.load.pool().interval_seconds() > 0;
+}
 
 void PoolCapacity::update(TimePoint now, const Membership& membership) {
   // Each update visits every relay, and relays report less often than this.
@@ -147,6 +148,25 @@ double PoolCapacity::get_confidence() const {
 
 double PoolCapacity::get_face_loads_per_second() const {
   return face_load_seconds_ > 0 ? slot_count_ / face_load_seconds_ : std::numeric_limits<double>::infinity();
+}
+
+void PoolCapacities::update(TimePoint now, const Membership& membership) {
+  if (!membership.relays.empty()) {
+    connected_pool_names_.clear();
+  }
+  for (const auto& [address, relay] : membership.relays) {
+    if (connected_pool_names_.insert(relay.get_worker_pool()).second) {
+      get_capacity(relay.get_worker_pool()).update(now, membership);
+    }
+  }
+}
+
+double PoolCapacities::compute_sum(double (PoolCapacity::*get_value)() const) const {
+  double sum = 0;
+  for (const std::string& name : connected_pool_names_) {
+    sum += std::invoke(get_value, capacities_.at(name));
+  }
+  return sum;
 }
 
 }  // namespace privacy_relay::controller

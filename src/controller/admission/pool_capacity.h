@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/membership/membership.h"
 
 namespace privacy_relay::controller {
@@ -15,9 +17,10 @@ class PoolCapacity {
   static constexpr Duration kDiscoveryDuration = 2s;
 
   // `reserve` is the share of the workers whose loss the admitted streams must survive.
-  explicit PoolCapacity(double reserve) : reserve_(reserve) {}
+  explicit PoolCapacity(double reserve, std::string pool_name = {})
+      : reserve_(reserve), pool_name_(std::move(pool_name)) {}
 
-  // Reads the newest PoolReport of each relay.
+  // Reads the newest PoolReport of each relay of the pool.
   void update(TimePoint now, const Membership& membership);
 
   // Without the share that canaries take.
@@ -52,11 +55,13 @@ class PoolCapacity {
     double variance = 0;         // Of the round trip.
   };
 
+  [[nodiscard]] bool has_report(const RelayMember& relay) const;
   void update_size(TimePoint now, const Membership& membership);
   void update_means(double elapsed_seconds, const Membership& membership);
   [[nodiscard]] bool is_measured() const { return sample_count_ > 0; }
 
   double reserve_;
+  std::string pool_name_;
   TimePoint update_time_;
   // These five are medians over the ready relays, and keep their values while there is none.
   double worker_count_ = 0;
@@ -69,6 +74,25 @@ class PoolCapacity {
   double canaries_per_second_ = 0;
   double sample_count_ = 0;  // The results behind means_. Each loses weight with age.
   Means means_;
+};
+
+// The PoolCapacity of each worker pool. Without [[worker_pools]] there is one, whose name is empty.
+class PoolCapacities {
+ public:
+  explicit PoolCapacities(double reserve) : reserve_(reserve) {}
+
+  void update(TimePoint now, const Membership& membership);
+  // Creates the entry on first use. References stay valid.
+  [[nodiscard]] PoolCapacity& get_capacity(const std::string& pool_name) {
+    return capacities_.try_emplace(pool_name, reserve_, pool_name).first->second;
+  }
+  // Returns the sum of a getter over the pools that had a relay at the last update().
+  [[nodiscard]] double compute_sum(double (PoolCapacity::*get_value)() const) const;
+
+ private:
+  double reserve_;
+  std::map<std::string, PoolCapacity> capacities_;
+  std::set<std::string> connected_pool_names_;
 };
 
 }  // namespace privacy_relay::controller

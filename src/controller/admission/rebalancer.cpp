@@ -208,8 +208,9 @@ void Rebalancer::finish_moves() {
 }
 
 bool Rebalancer::can_serve(const RelayAllocation& target, const AdmittedStream& stream) const {
-  if (!target.is_available() || target.node->load.is_readiness_unstable() || target.lacks_workers() ||
-      !stream.can_use_relay(target) || (&target != stream.relays.standby && !target.can_load_faces())) {
+  if (!target.is_available() || target.endpoint.worker_pool() != stream.get_worker_pool() ||
+      target.node->load.is_readiness_unstable() || target.lacks_workers() || !stream.can_use_relay(target) ||
+      (&target != stream.relays.standby && !target.can_load_faces())) {
     return false;
   }
   ViewerLoad viewers = stream.get_viewer_load();

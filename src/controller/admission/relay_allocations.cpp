@@ -188,20 +188,21 @@ void RelayAllocations::erase_unused_allocations() {
   is_index_valid_ = false;
 }
 
-void RelayAllocations::index_relays() {
+RelayAllocations::PoolIndex& RelayAllocations::index_relays(const std::string& worker_pool) {
   if (!std::exchange(is_index_valid_, true)) {
-    relays_.clear();
-    relays_by_zone_.clear();
+    pool_indexes_.clear();
     for (auto& [address, relay] : allocations_) {
-      relays_.push_back(&relay);
-      relays_by_zone_[relay.endpoint.zone()].push_back(&relay);
+      PoolIndex& pool = pool_indexes_[relay.endpoint.worker_pool()];
+      pool.relays.push_back(&relay);
+      pool.relays_by_zone[relay.endpoint.zone()].push_back(&relay);
     }
-    sample_usage_ = 1;
   }
-  if (sample_usage_ >= 1) {
-    sample_usage_ = 0;
-    sample_ = draw_sample(relays_);
+  PoolIndex& pool = pool_indexes_[worker_pool];
+  if (pool.sample_usage >= 1) {
+    pool.sample_usage = 0;
+    pool.sample = draw_sample(pool.relays);
   }
+  return pool;
 }
 
 // Each member is the less loaded of two random relays, so that one that has just joined soon gets its share.
@@ -222,19 +223,19 @@ RelayAllocations::RelayList RelayAllocations::draw_sample(RelayList& relays) {
   return {relays.begin(), relays.begin() + kSampleSize};
 }
 
-void RelayAllocations::charge_sample(const RelayAllocation* selected, const StreamLoad& load) {
+void RelayAllocations::PoolIndex::charge_sample(const RelayAllocation* selected, const StreamLoad& load) {
   // Each placement selects twice.
-  sample_usage_ +=
-      selected == nullptr
-          ? 1
-          : std::max(1 / kMaxSampleSelectionCount,
-                     selected->get_utilization(load) / (2 * kSampleSize * kMaxSampleUtilization));
+  sample_usage += selected == nullptr
+                      ? 1
+                      : std::max(1 / kMaxSampleSelectionCount,
+                                 selected->get_utilization(load) / (2 * kSampleSize * kMaxSampleUtilization));
 }
 
-RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& zone) {
-  index_relays();
-  const auto zone_entry = zone.empty() ? relays_by_zone_.end() : relays_by_zone_.find(zone);
-  const bool has_zone = zone_entry != relays_by_zone_.end();
+RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::string& worker_pool,
+                                        const std::string& zone) {
+  PoolIndex& pool = index_relays(worker_pool);
+  const auto zone_entry = zone.empty() ? pool.relays_by_zone.end() : pool.relays_by_zone.find(zone);
+  const bool has_zone = zone_entry != pool.relays_by_zone.end();
   const auto get_rank = [&](const RelayAllocation& relay) {
     return std::optional(Rank{
         {!relay.can_load_faces(), !has_primary_capacity(relay, load) || relay.count_connection_room() == 0,
@@ -243,18 +244,19 @@ RelayPair RelayAllocations::select_pair(const StreamLoad& load, const std::strin
         relay.get_utilization(relay.primary_load + load),
         relay.endpoint.address()});
   };
-  Selection primary = select_best(has_zone ? draw_sample(zone_entry->second) : sample_, get_rank);
-  charge_sample(primary.is_suitable() ? primary.relay : nullptr, load);
+  Selection primary = select_best(has_zone ? draw_sample(zone_entry->second) : pool.sample, get_rank);
+  pool.charge_sample(primary.is_suitable() ? primary.relay : nullptr, load);
   if (!primary.is_suitable()) {
-    primary = select_best(relays_, get_rank);
+    primary = select_best(pool.relays, get_rank);
   }
-  return {primary.relay, primary.relay == nullptr ? nullptr : select_standby(*primary.relay, load)};
+  return {primary.relay,
+          primary.relay == nullptr ? nullptr : select_standby(*primary.relay, load, worker_pool)};
 }
 
 RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary, const StreamLoad& load,
-                                                  const ViewerLoad& viewers,
+                                                  const std::string& worker_pool, const ViewerLoad& viewers,
                                                   const std::vector<std::uint32_t>& unusable_indexes) {
-  index_relays();
+  PoolIndex& pool = index_relays(worker_pool);
   const auto get_rank = [&](const RelayAllocation& relay) -> std::optional<Rank> {
     if (relay.node_index == primary.node_index) {
       return std::nullopt;
@@ -268,9 +270,9 @@ RelayAllocation* RelayAllocations::select_standby(const RelayAllocation& primary
                 relay.get_utilization(relay.primary_load + relay.standby_load),
                 relay.endpoint.address()};
   };
-  const Selection standby = select_best(sample_, get_rank);
-  charge_sample(standby.is_suitable() ? standby.relay : nullptr, load);
-  return standby.is_suitable() ? standby.relay : select_best(relays_, get_rank).relay;
+  const Selection standby = select_best(pool.sample, get_rank);
+  pool.charge_sample(standby.is_suitable() ? standby.relay : nullptr, load);
+  return standby.is_suitable() ? standby.relay : select_best(pool.relays, get_rank).relay;
 }
 
 bool RelayAllocations::has_capacity(RelayPair pair, const StreamLoad& load) {
@@ -291,13 +293,13 @@ std::optional<std::string> RelayAllocations::find_connection_shortage(RelayPair 
   return std::nullopt;
 }
 
-StreamRoom RelayAllocations::estimate_room(const StreamLoad& load) const {
+StreamRoom RelayAllocations::estimate_room(const StreamLoad& load, const std::string& worker_pool) const {
   StreamRoom room{0, "relay_count"};
   absl::btree_set<std::uint32_t> domains;
   absl::btree_set<std::uint32_t> nodes;
   std::int64_t connection_room = 0;
   for (const auto& [address, relay] : allocations_) {
-    if (!relay.is_available() || !relay.can_load_faces()) {
+    if (!relay.is_available() || !relay.can_load_faces() || relay.endpoint.worker_pool() != worker_pool) {
       continue;
     }
     double utilization = relay.get_utilization(relay.primary_load);

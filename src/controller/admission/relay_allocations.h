@@ -119,9 +119,12 @@ class RelayAllocations {
 
   // Selects the least loaded available relays of a random sample, or of all if none there is suitable, with a
   // primary in `zone` if one has capacity. The standby is null only if no other process is available, and the
-  // primary only if none is. The pair may lack capacity; see has_capacity().
-  [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& zone);
+  // primary only if none is. The pair may lack capacity; see has_capacity(). Only relays of `worker_pool` are
+  // considered.
+  [[nodiscard]] RelayPair select_pair(const StreamLoad& load, const std::string& worker_pool,
+                                      const std::string& zone);
   [[nodiscard]] RelayAllocation* select_standby(const RelayAllocation& primary, const StreamLoad& load,
+                                                const std::string& worker_pool,
                                                 const ViewerLoad& viewers = {},
                                                 const std::vector<std::uint32_t>& unusable_indexes = {});
 
@@ -130,18 +133,27 @@ class RelayAllocations {
   // Returns an error that names the limit if a relay of `pair` has no connections left for a new stream.
   [[nodiscard]] static std::optional<std::string> find_connection_shortage(RelayPair pair);
   // Estimates how many further streams of `load` has_capacity() would accept.
-  [[nodiscard]] StreamRoom estimate_room(const StreamLoad& load) const;
+  [[nodiscard]] StreamRoom estimate_room(const StreamLoad& load, const std::string& worker_pool) const;
 
   [[nodiscard]] std::map<std::string, RelayAllocation>& get_all() { return allocations_; }
 
  private:
   using RelayList = std::vector<RelayAllocation*>;
 
+  // The relays of one worker pool.
+  struct PoolIndex {
+    RelayList relays;
+    absl::btree_map<std::string, RelayList> relays_by_zone;
+    RelayList sample;
+    double sample_usage = 1;  // The sample is replaced at 1.
+
+    // `selected` is null if no relay of the sample was suitable.
+    void charge_sample(const RelayAllocation* selected, const StreamLoad& load);
+  };
+
   void set_endpoint(RelayAllocation& allocation, const wire::RelayEndpoint& endpoint);
-  void index_relays();
+  [[nodiscard]] PoolIndex& index_relays(const std::string& worker_pool);
   [[nodiscard]] RelayList draw_sample(RelayList& relays);
-  // `selected` is null if no relay of the sample was suitable.
-  void charge_sample(const RelayAllocation* selected, const StreamLoad& load);
 
   std::map<std::string, RelayAllocation> allocations_;  // By address.
   std::map<std::string, std::uint32_t> name_indexes_;
@@ -149,10 +161,7 @@ class RelayAllocations {
 
   // Derived from allocations_ by index_relays().
   bool is_index_valid_ = false;
-  RelayList relays_;
-  absl::btree_map<std::string, RelayList> relays_by_zone_;
-  RelayList sample_;
-  double sample_usage_ = 0;  // The sample is replaced at 1.
+  std::map<std::string, PoolIndex> pool_indexes_;
   std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): no peer gains by predicting it.
 };
 

@@ -35,7 +35,8 @@ void StreamMovement::handle_load(const RelayMember& node) {
 }
 
 void StreamMovement::fill_announcement(const RelayMember& node, wire::LeaderAnnouncement& announcement) {
-  announcement.set_peer_delay_microseconds(to_wire_microseconds(outliers_.get_peer_delay()));
+  announcement.set_peer_delay_microseconds(
+      to_wire_microseconds(outliers_.get_peer_delay(node.get_worker_pool())));
   announcement.set_is_ejected(allocations_.get_allocation(node.hello.endpoint()).ejection.is_ejected());
 }
 

@@ -274,6 +274,7 @@ void HealthMonitor::publish_worker(const WorkerMember& worker, bool is_removed) 
 void HealthMonitor::publish_relay(const RelayMember& relay, bool is_removed) {
   wire::DirectoryEntry entry;
   entry.set_relay_address(relay.get_address());
+  entry.set_relay_worker_pool(relay.get_worker_pool());
   entry.set_is_removed(is_removed);
   directory_.record_entry(entry);
 }

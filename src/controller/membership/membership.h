@@ -23,6 +23,7 @@ struct RelayMember {
   bool has_left = false;  // It has drained after SIGTERM.
 
   [[nodiscard]] const std::string& get_address() const { return hello.endpoint().address(); }
+  [[nodiscard]] const std::string& get_worker_pool() const { return hello.endpoint().worker_pool(); }
   [[nodiscard]] bool can_take_streams() const { return is_live && load.is_ready() && !is_drain_requested; }
 };
 

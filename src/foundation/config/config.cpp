@@ -36,6 +36,10 @@ void visit_config(auto& root, auto& config) {
     table.visit_address("peer_address", store.peer_address);
     table.visit_address("http_address", store.http_address);
   });
+  root.visit_tables("worker_pools", config.worker_pools, [](auto& table, auto& pool) {
+    table.visit_string("name", pool.name);
+    table.visit_strings("zones", pool.zones);
+  });
   root.visit_table("relay", [&relay = config.relay](auto& table) {
     table.visit_number("thread_count", relay.thread_count, 1, 256);
     table.visit_number("max_frames_per_second", relay.max_frames_per_second, 1, 1e7);
@@ -116,6 +120,26 @@ void reject_duplicate_addresses(const TableReader& root, const Config& config) {
   }
 }
 
+void validate_worker_pools(const TableReader& root, const Config& config) {
+  std::set<std::string> names = {""};
+  std::set<std::string> zones = {""};
+  for (std::size_t index = 0; index < config.worker_pools.size(); ++index) {
+    const WorkerPoolConfig& pool = config.worker_pools[index];
+    if (!names.insert(pool.name).second) {
+      root.fail(fmt::format("worker_pools[{}].name", index), "is required, and must be unique");
+    }
+    const std::string key = fmt::format("worker_pools[{}].zones", index);
+    if (pool.zones.empty()) {
+      root.fail(key, "is required");
+    }
+    for (const std::string& zone : pool.zones) {
+      if (!zones.insert(zone).second) {
+        root.fail(key, fmt::format("has the zone {:?}, which is empty or listed twice", zone));
+      }
+    }
+  }
+}
+
 void validate_deployment(const TableReader& root, const Config& config) {
   if (config.key_directory.empty()) {
     root.fail("key_directory", "is required");
@@ -127,6 +151,7 @@ void validate_deployment(const TableReader& root, const Config& config) {
     root.fail("stores", fmt::format("must have at most {} entries", kMaxMemberCount));
   }
   reject_duplicate_addresses(root, config);
+  validate_worker_pools(root, config);
 }
 
 Config read_settings(const toml::table& table, const std::filesystem::path& path) {
@@ -200,6 +225,20 @@ std::vector<std::string> Config::get_controller_http_addresses() const {
   std::vector<std::string> addresses(controllers.size());
   std::ranges::transform(controllers, addresses.begin(), &ControllerAddresses::http_address);
   return addresses;
+}
+
+std::string Config::get_worker_pool(const std::string& zone) const {
+  for (const WorkerPoolConfig& pool : worker_pools) {
+    if (std::ranges::count(pool.zones, zone) > 0) {
+      return pool.name;
+    }
+  }
+  if (!worker_pools.empty()) {
+    throw std::invalid_argument(
+        zone.empty() ? "--zone is required, because the configuration has [[worker_pools]]"
+                     : fmt::format("--zone is {:?}, but no entry of [[worker_pools]] lists it", zone));
+  }
+  return "";
 }
 
 Config parse_config(std::string_view text, const std::filesystem::path& path) {

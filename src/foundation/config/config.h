@@ -38,6 +38,12 @@ struct StoreAddresses {
   std::string http_address;    // Supervisor: metrics, health checks and recovery.
 };
 
+// [[worker_pools]]: zones that share their workers. Raw frames never leave them.
+struct WorkerPoolConfig {
+  std::string name;
+  std::vector<std::string> zones;
+};
+
 // [relay]
 struct RelayConfig {
   // Event loops. Loop i listens on the node's port + i.
@@ -115,6 +121,7 @@ struct GatewayConfig {
   std::vector<std::string> webrtc_hosts;
   // The first of kLoopbackPortCount ports between the gateway and its media servers.
   std::uint16_t loopback_port = 7190;
+  std::string zone;  // From --zone, not from the file.
 };
 
 // [events], for the controllers' webhooks.
@@ -137,6 +144,7 @@ struct Config {
   std::vector<std::string> transforms = {"stand-in"};
   std::vector<ControllerAddresses> controllers;
   std::vector<StoreAddresses> stores;
+  std::vector<WorkerPoolConfig> worker_pools;
   // Any relays, for `admin force-black` while no controller answers.
   std::vector<std::string> relay_addresses;
   // The enrollers' HTTP addresses, for clients and for the host names in their certificate.
@@ -151,6 +159,9 @@ struct Config {
 
   [[nodiscard]] std::vector<std::string> get_controller_addresses() const;
   [[nodiscard]] std::vector<std::string> get_controller_http_addresses() const;
+  // Returns the pool of a node with this --zone, which is empty without `worker_pools`. Throws
+  // std::invalid_argument if no pool lists `zone`.
+  [[nodiscard]] std::string get_worker_pool(const std::string& zone) const;
 };
 
 // Throws std::runtime_error that names the file, line and key of an unknown key or an invalid value.

@@ -118,7 +118,9 @@ class ConfigWriter {
       visit_keys(writer, entry);
       array.push_back(std::move(writer.table));
     }
-    table.insert(key, std::move(array));
+    if (!array.empty()) {
+      table.insert(key, std::move(array));
+    }
   }
 
   toml::table table;

@@ -17,16 +17,18 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
  public:
   PoolDispatcher(Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
                  const std::string& node_name, std::vector<std::unique_ptr<verify::Verifier>> verifiers,
-                 const Metrics& metrics)
+                 const Metrics& metrics, const std::string& worker_pool)
       : runtime_(runtime),
         placeholder_reference_(verifiers.at(0)->needs_reference()
                                    ? verifiers[0]->create_canary_reference(runtime.generate_random())
                                    : ""),
-        directory_(relay_links.get_own_address(), controller_links.size(),
-                   [this](std::uint64_t incarnation) {
-                     WorkerLink* link = pool_.find_link(incarnation);
-                     return link != nullptr ? link->get_health().get_state() : WorkerHealth::State::kNew;
-                   }),
+        directory_(
+            relay_links.get_own_address(), controller_links.size(),
+            [this](std::uint64_t incarnation) {
+              WorkerLink* link = pool_.find_link(incarnation);
+              return link != nullptr ? link->get_health().get_state() : WorkerHealth::State::kNew;
+            },
+            worker_pool),
         pool_(runtime, directory_, std::move(verifiers), *this, metrics),
         exchange_(runtime, controller_links, relay_links, node_name, directory_, pool_),
         prober_(runtime, pool_, exchange_, metrics),
@@ -154,9 +156,9 @@ class PoolDispatcher : public Dispatcher, WorkerLink::Delegate {
 std::unique_ptr<Dispatcher> create_dispatcher(Runtime& runtime, ControllerLinks& controller_links,
                                               RelayLinks& relay_links, const std::string& node_name,
                                               std::vector<std::unique_ptr<verify::Verifier>> verifiers,
-                                              const Metrics& metrics) {
+                                              const Metrics& metrics, const std::string& worker_pool) {
   return std::make_unique<PoolDispatcher>(runtime, controller_links, relay_links, node_name,
-                                          std::move(verifiers), metrics);
+                                          std::move(verifiers), metrics, worker_pool);
 }
 
 }  // namespace privacy_relay::dispatch

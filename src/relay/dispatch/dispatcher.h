@@ -68,6 +68,6 @@ class Dispatcher {
 [[nodiscard]] std::unique_ptr<Dispatcher> create_dispatcher(
     Runtime& runtime, ControllerLinks& controller_links, RelayLinks& relay_links,
     const std::string& node_name, std::vector<std::unique_ptr<verify::Verifier>> verifiers,
-    const Metrics& metrics);
+    const Metrics& metrics, const std::string& worker_pool = {});
 
 }  // namespace privacy_relay::dispatch

@@ -25,8 +25,9 @@ std::uint64_t compute_score(std::uint64_t worker_hash, std::uint64_t relay_hash)
 }  // namespace
 
 WorkerDirectory::WorkerDirectory(const std::string& own_address, std::size_t controller_count,
-                                 StateFunction get_worker_state)
+                                 StateFunction get_worker_state, std::string worker_pool)
     : own_hash_(hash_text(own_address)),
+      worker_pool_(std::move(worker_pool)),
       get_worker_state_(std::move(get_worker_state)),
       connection_times_(controller_count, TimePoint::max()) {}
 
@@ -71,6 +72,9 @@ void WorkerDirectory::apply_entries(std::size_t controller_index,
 // Returns true if the ranking may have changed.
 bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::DirectoryEntry& entry,
                                   TimePoint now) {
+  if (entry.has_worker() && entry.worker().worker_pool() != worker_pool_) {
+    return false;
+  }
   if (entry.has_worker() && entry.is_removed()) {
     const auto worker = workers_.find(entry.worker().incarnation());
     if (worker != workers_.end() && worker->second.listing_controllers.reset(controller_index).none()) {
@@ -92,12 +96,13 @@ bool WorkerDirectory::apply_entry(std::size_t controller_index, const wire::Dire
            has_other_slots;
   }
   const std::uint64_t address_hash = hash_text(entry.relay_address());
-  if (address_hash == own_hash_ || (entry.is_removed() && !relays_.contains(entry.relay_address()))) {
+  const bool is_removed = entry.is_removed() || entry.relay_worker_pool() != worker_pool_;
+  if (address_hash == own_hash_ || (is_removed && !relays_.contains(entry.relay_address()))) {
     return false;
   }
   const auto [relay, is_new] = relays_.try_emplace(entry.relay_address(), Relay{address_hash});
-  has_unlisted_relays_ |= relay->second.listing_controllers.set(controller_index, !entry.is_removed()).none();
-  return is_new || (!entry.is_removed() && std::exchange(relay->second.removal_time, std::nullopt));
+  has_unlisted_relays_ |= relay->second.listing_controllers.set(controller_index, !is_removed).none();
+  return is_new || (!is_removed && std::exchange(relay->second.removal_time, std::nullopt));
 }
 
 // Controllers that list less than half of the pool may be cut off from it, so this relay then removes only

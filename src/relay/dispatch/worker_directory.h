@@ -43,8 +43,9 @@ class WorkerDirectory {
   // Returns the state of a worker incarnation at this relay, and kNew for one outside its subset.
   using StateFunction = std::function<WorkerHealth::State(std::uint64_t)>;
 
+  // It ignores the workers and relays of other pools than `worker_pool`, so no frame can reach those workers.
   WorkerDirectory(const std::string& own_address, std::size_t controller_count,
-                  StateFunction get_worker_state);
+                  StateFunction get_worker_state, std::string worker_pool = {});
 
   void record_connection(std::size_t controller_index, TimePoint now);
   void record_disconnection(std::size_t controller_index);
@@ -87,6 +88,7 @@ class WorkerDirectory {
   void rank_workers();
 
   std::uint64_t own_hash_;
+  std::string worker_pool_;
   StateFunction get_worker_state_;
   std::vector<TimePoint> connection_times_;  // By controller index; TimePoint::max() while disconnected.
   std::map<std::uint64_t, Worker> workers_;  // By incarnation.

@@ -51,7 +51,7 @@ RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
   RelayBackend backend;
   backend.create_dispatcher = [&](ControllerLinks& links, RelayLinks& relay_links) {
     return dispatch::create_dispatcher(runtime, links, relay_links, options.endpoint.node_name(),
-                                       std::move(verifiers), metrics);
+                                       std::move(verifiers), metrics, options.endpoint.worker_pool());
   };
   backend.create_face_directory = [&](ControllerLinks& links, RelayLinks& relay_links) {
     return directory::create_face_directory(runtime, links, relay_links,

@@ -80,6 +80,24 @@ TEST(Config, NamesAnUnreadableFile) {
               ThrowsMessage<std::runtime_error>(HasSubstr("longer than 65536 bytes")));
 }
 
+TEST(Config, EachZoneBelongsToOneNamedWorkerPool) {
+  const auto parse_pools = [](const std::string& second_pool) {
+    return parse_config(
+        kMinimal + std::string("[[worker_pools]]\nname = 'a'\nzones = ['1', '2']\n[[worker_pools]]\n") +
+            second_pool,
+        kPath);
+  };
+  const Config config = parse_config(format_config(parse_pools("name = 'b'\nzones = ['3']")), kPath);
+  EXPECT_EQ(config.get_worker_pool("2"), "a");
+  EXPECT_EQ(config.get_worker_pool("3"), "b");
+  EXPECT_EQ(parse_config(kMinimal, kPath).get_worker_pool("3"), "");
+  for (const char* pool : {"zones = ['3']", "name = 'a'\nzones = ['3']", "name = 'b'",
+                           "name = 'b'\nzones = ['2']", "name = 'b'\nzones = ['']"}) {
+    EXPECT_THAT([&] { return parse_pools(pool); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("worker_pools[1]")));
+  }
+}
+
 TEST(Config, ExampleShowsEveryKeyWithItsDefault) {
   std::ifstream file(SOURCE_DIRECTORY "/packaging/privacy-relay.toml");
   const std::string example(std::istreambuf_iterator<char>(file), {});

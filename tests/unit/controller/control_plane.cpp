@@ -30,6 +30,7 @@ ControlPlane::ControlPlane(const ControlPlaneOptions& options)
       relays(options.relay_count) {
   spdlog::set_level(spdlog::level::err);
   config_.admission = options.admission;
+  config_.worker_pools = options.worker_pools;
   config_.verifier = options.verifier;
   for (std::size_t index = 0; index < kControllerCount; ++index) {
     const std::string name = fmt::format("controller-{}", index);
@@ -77,18 +78,24 @@ void ControlPlane::start_controller(std::size_t index) {
 
 void ControlPlane::start_relay(std::size_t index) {
   SimulatedRuntime& host = prepare_host(network, relays[index], fmt::format("relay-{}", index), Role::kRelay);
+  const std::string zone =
+      options_.relays_per_zone > 0 ? std::to_string(index / options_.relays_per_zone) : "";
+  const std::string pool = config_.get_worker_pool(zone);
   relays[index] = std::make_unique<ScriptedRelay>(
       host, get_addresses(), std::to_string(index % options_.domain_count), options_.relay_frames_per_second,
-      [this, index](wire::HealthReport& report) { fill_report(index, report); },
-      options_.relays_per_zone > 0 ? std::to_string(index / options_.relays_per_zone) : "");
-  relays[index]->fill_pool_report = [this](wire::PoolReport& report) { fill_pool_report(report); };
+      [this, index](wire::HealthReport& report) { fill_report(index, report); }, zone, pool);
+  relays[index]->fill_pool_report = [this, pool](wire::PoolReport& report) {
+    fill_pool_report(pool, report);
+  };
 }
 
-void ControlPlane::fill_pool_report(wire::PoolReport& report) const {
+void ControlPlane::fill_pool_report(const std::string& worker_pool, wire::PoolReport& report) const {
   // The interval is long so that the counts are integers. Only the rates matter.
   report.set_interval_seconds(25.0 * static_cast<double>(relays.size()));
-  for (const auto& worker : workers) {
-    if (!worker->runtime.is_running()) {
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    const auto& worker = workers[index];
+    if (!worker->runtime.is_running() ||
+        (!worker_pool.empty() && options_.pools_by_worker.at(index) != worker_pool)) {
       continue;
     }
     const double seconds = to_seconds(worker->service_time);

@@ -22,6 +22,8 @@ struct ControlPlaneOptions {
   VerifierKind verifier = VerifierKind::kChecker;
   std::uint64_t seed = 1;
   std::size_t relays_per_zone = 0;  // Zones are named "0", "1" and so on. 0 gives no relay a zone.
+  std::vector<WorkerPoolConfig> worker_pools;
+  std::vector<std::string> pools_by_worker;  // With `worker_pools`.
   AdmissionConfig admission;
   EventsConfig events;
   // If set, it is the webhooks' receiver, and returns whether it accepts them.
@@ -81,7 +83,7 @@ class ControlPlane {
 
  private:
   // One relay's share of the results of the running workers.
-  void fill_pool_report(wire::PoolReport& report) const;
+  void fill_pool_report(const std::string& worker_pool, wire::PoolReport& report) const;
   void fill_report(std::size_t relay_index, wire::HealthReport& report) const;
 
   ControlPlaneOptions options_;

@@ -18,12 +18,13 @@ Message create_worker_hello(const std::string& name, std::uint64_t incarnation) 
 }
 
 Message create_relay_hello(const std::string& name, const std::string& domain, const std::string& zone,
-                           double max_frames_per_second) {
+                           const std::string& worker_pool, double max_frames_per_second) {
   wire::RelayHello hello;
   hello.mutable_endpoint()->set_address(name + ":1");
   hello.mutable_endpoint()->set_node_name(name);
   hello.mutable_endpoint()->set_failure_domain(domain);
   hello.mutable_endpoint()->set_zone(zone);
+  hello.mutable_endpoint()->set_worker_pool(worker_pool);
   hello.set_max_frames_per_second(max_frames_per_second);
   hello.set_max_bytes_per_second(1e12);
   return {MessageType::kRelayHello, serialize_proto(hello)};
@@ -43,9 +44,11 @@ void ScriptedWorker::send_heartbeat() {
 
 ScriptedRelay::ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
                              const std::string& domain, double max_frames_per_second,
-                             ReportFunction fill_report, const std::string& zone)
+                             ReportFunction fill_report, const std::string& zone,
+                             const std::string& worker_pool)
     : runtime(host),
-      links_(host, controllers, create_relay_hello(host.get_name(), domain, zone, max_frames_per_second)),
+      links_(host, controllers,
+             create_relay_hello(host.get_name(), domain, zone, worker_pool, max_frames_per_second)),
       fill_report_(std::move(fill_report)),
       report_timer_(host, 100ms, [this] { send_report(); }) {
   links_.add_observer(*this);

@@ -45,7 +45,7 @@ class ScriptedRelay : private ControllerLinks::Observer {
 
   ScriptedRelay(SimulatedRuntime& host, const std::vector<std::string>& controllers,
                 const std::string& domain, double max_frames_per_second, ReportFunction fill_report,
-                const std::string& zone = "");
+                const std::string& zone = "", const std::string& worker_pool = "");
 
   // Reports that a publisher has opened the stream here, or has ended it with one frame.
   void set_stream_state(std::uint64_t stream_id, wire::StreamState state, std::uint32_t epoch);
