@@ -432,7 +432,8 @@ paths:
         '503': {$ref: '#/components/responses/Unavailable'}
     delete:
       operationId: revokeGuest
-      summary: Revoke a guest, whether or not there is one with this ID
+      summary: Revoke a guest
+      description: After the 404 for an unknown guest, no earlier request can add that guest either.
       security: [faceToken: [], backendToken: []]
       responses:
         '200': {$ref: '#/components/responses/FaceAcknowledged'}
@@ -440,6 +441,7 @@ paths:
         '400': {$ref: '#/components/responses/InvalidRequest'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '404': {$ref: '#/components/responses/NotFound'}
         '409': {$ref: '#/components/responses/VersionConflict'}
         '503': {$ref: '#/components/responses/Unavailable'}
   /v1/faces/import:
@@ -590,7 +592,7 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
     NotFound:
-      description: No such connected node or live stream
+      description: No such connected node, live stream or guest
       content:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
@@ -618,6 +620,7 @@ components:
       required: [error]
       properties:
         error: {type: string}
+        cause: {enum: [unknown_guest]}
     Status:
       type: object
       additionalProperties: false

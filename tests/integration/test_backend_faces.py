@@ -141,6 +141,8 @@ def test_concurrent_and_delayed_changes_of_guests_lose_nothing(start_cluster):
         return sorted(guest["guest_id"] for guest in guests)
 
     assert change_guest("a").json()["cause"] == "creator_not_registered"
+    assert change_guest("a", "DELETE").json()["cause"] == "unknown_guest"
+    assert send_backend_request(controller, "GET", GUESTS, creator=1).json()["version"] == "0"
     assert send_backend_request(controller, "PUT", FACE, create_reference(0.1), creator=1).status == 200
     assert change_guest("a", model_id=2).json()["cause"] == "model_mismatch"
     for guest, query in [("a%0Ab", {}), ("a" * 65, {}), ("a", {"expires_at": 1}), ("a", {"expires": 1})]:
@@ -158,12 +160,14 @@ def test_concurrent_and_delayed_changes_of_guests_lose_nothing(start_cluster):
 
     # Neither the retry of an applied addition nor a delayed one undoes a revocation.
     version = change_guest("g", request_id="first").json()["version"]
-    assert change_guest("g", "DELETE").status == 200
+    for _ in range(2):
+        assert change_guest("g", "DELETE", request_id="second").status == 200
+        assert change_guest("G", "DELETE", request_id="third").status == 404
     assert change_guest("g", request_id="first").json()["version"] == version
     assert change_guest("g", expected_version=version).status == 409
     target = controller.send_request("PUT", "/v1/faces/1/guests/h", create_reference(0.5),
                                      token=cluster.issue_token("backend")).headers["Location"]
-    assert change_guest("h", "DELETE").status == 200
+    assert change_guest("h", "DELETE").status == 404
     assert controller.send_request("PUT", target, create_reference(0.5),
                                    token=cluster.issue_token("backend")).status == 307
     assert list_guests() == list("cdf")
@@ -171,6 +175,8 @@ def test_concurrent_and_delayed_changes_of_guests_lose_nothing(start_cluster):
     expiry = int(time.time()) + 3600
     assert change_guest("c", expires_at=expiry).status == 200
     cluster.run_command("backup", "--output", cluster.directory / "backup")
+    mistyped = cluster.run_command("guest", "revoke", "--creator", 1, "--guest", "dd", check=False)
+    assert mistyped.returncode == 1 and "no guest with the ID dd" in mistyped.stderr
     cluster.run_command("guest", "revoke", "--creator", 1, "--guest", "d")
     version = change_guest("i").json()["version"]
     wait_for_record(cluster, int(version))

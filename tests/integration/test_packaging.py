@@ -124,7 +124,7 @@ def test_video_pilot_of_the_manual_shows_only_the_creator(root, tmp_path):
     prefix = shutil.copytree(root, tmp_path / "root")
     for directory in "usr/local/bin", "var/lib/privacy-relay", "tmp":
         (prefix / directory).mkdir(parents=True)
-    manual = (prefix / "usr/share/doc/privacy-relay/deployment.md").read_text()
+    manual = (prefix / "usr/share/doc/privacy-relay/guides/deployment.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", manual[manual.index("## One host"):manual.index("## Several")],
                         re.DOTALL)
     commands = "".join(block for block in blocks if YUNET_DIRECTORY or "sface" not in block)

@@ -77,7 +77,7 @@ class FaceRegistry:
         return await self._send_photographs(self._format_guest_path(guest_id), parameters, photographs)
 
     async def revoke_guest(self, guest_id: str) -> int:
-        """No frame that is ingested from now on shows the guest."""
+        """No frame that is ingested from now on shows the guest. An unknown ID raises ApiError with 404."""
         body = await self._session.send_request("DELETE", self._format_guest_path(guest_id),
                                                 _create_parameters(None))
         return int(body["version"])

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "foundation/http/api_request.h"
 #include "foundation/security/tokens.h"
 
 namespace privacy_relay::registry {
@@ -26,6 +25,10 @@ HttpResponse make_redirect_response(const FaceUpdate& update, FaceVersion versio
 void submit_write(Registry& registry, FaceUpdate update, const HttpReply& reply) {
   FaceWrite write = std::exchange(update.write, {.creator = update.write.creator});
   registry.write_face(std::move(write), [update = std::move(update), reply](const FaceResult& result) {
+    if (result.status == FaceStatus::kOk && update.no_effect_error) {
+      reply(update.no_effect_error->make_response());
+      return;
+    }
     const bool is_redirected =
         update.redirects_on_conflict && result.status == FaceStatus::kConflict && !result.may_have_applied;
     reply(is_redirected ? make_redirect_response(update, result.version)
@@ -33,11 +36,21 @@ void submit_write(Registry& registry, FaceUpdate update, const HttpReply& reply)
   });
 }
 
+// The fingerprint then tells a retry that its first attempt changed nothing.
+FaceWrite mark_no_effect(FaceWrite write) {
+  write.operation += " without effect";
+  return write;
+}
+
 void continue_update(Registry& registry, FaceUpdate update, const FaceResult& current,
                      const HttpReply& reply) {
   FaceWrite& write = update.write;
+  const bool had_no_effect =
+      update.no_effect_error && find_retried_version(mark_no_effect(write), current.recent_writes);
   const std::optional<FaceVersion> retried_version =
-      update.has_expected_version ? std::nullopt : find_retried_version(write, current.recent_writes);
+      update.has_expected_version
+          ? std::nullopt
+          : find_retried_version(had_no_effect ? mark_no_effect(write) : write, current.recent_writes);
   write.expected_version = retried_version.value_or(write.expected_version);
   // This request may have waited in a paused controller while its client gave up and wrote again, so it must
   // not replace the version that is current now. Only a client that still waits follows a redirect.
@@ -54,6 +67,11 @@ void continue_update(Registry& registry, FaceUpdate update, const FaceResult& cu
   if (update.derive_reference) {
     const bool is_earlier = !is_redirected && write.expected_version < current.version;
     write.reference = is_earlier ? current.reference : update.derive_reference(current.reference);
+    if (update.no_effect_error && (is_earlier ? had_no_effect : write.reference == current.reference)) {
+      write = mark_no_effect(write);
+    } else {
+      update.no_effect_error.reset();
+    }
   }
   if (is_redirected) {
     reply(make_redirect_response(update, current.version));

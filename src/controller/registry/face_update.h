@@ -5,7 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "controller/registry/registry.h"
-#include "foundation/http/http_server.h"
+#include "foundation/http/api_request.h"
 
 namespace privacy_relay::registry {
 
@@ -17,6 +17,8 @@ struct FaceUpdate {
   // If set, it computes write.reference from the reference that the write replaces, and write.operation must
   // describe the request. It may throw RequestError.
   std::function<std::string(const std::string& current)> derive_reference;
+  // If set, it is the answer, also to a retry, once a derived reference that changes nothing is acknowledged.
+  std::optional<RequestError> no_effect_error;
   bool redirects_on_conflict = false;  // Otherwise a conflict gets 409.
 };
 

@@ -52,7 +52,12 @@ std::string add_guest(const std::string& current, const FaceReference& guest, st
 
 std::string remove_guest(const std::string& current, const std::string& guest_id,
                          std::chrono::sys_seconds now) {
-  if (!decode_reference(current)) {
+  // No delayed addition can succeed without a face, and a version would make an import skip the creator.
+  if (current.empty()) {
+    throw RequestError(404, "the creator has no registered face, and so no guest", "unknown_guest");
+  }
+  const std::vector<RegisteredPerson> persons = decode_reference(current).value_or(FaceReference()).persons;
+  if (std::ranges::count(persons, guest_id, &RegisteredPerson::guest_id) == 0) {
     return current;
   }
   FaceReference reference = decode_unexpired(current, now);

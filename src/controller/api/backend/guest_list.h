@@ -13,6 +13,7 @@ inline constexpr std::size_t kMaxGuestIdBytes = 64;
 // `guest` has one person, with a guest_id. It replaces a guest with that ID.
 [[nodiscard]] std::string add_guest(const std::string& current, const FaceReference& guest,
                                     std::chrono::sys_seconds now);
+// Returns `current` itself if it has no such guest, expired or not.
 [[nodiscard]] std::string remove_guest(const std::string& current, const std::string& guest_id,
                                        std::chrono::sys_seconds now);
 // Returns `replacement` with the guests of `current`, unless it has guests itself or is of another model.

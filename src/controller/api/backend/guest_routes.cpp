@@ -76,8 +76,10 @@ struct GuestRoutes {
   void handle_revocation(const HttpRequest& request, const HttpReply& reply) const {
     registry::FaceUpdate update = parse_update(request);
     check_query_parameters(request, {"expected_version", "request_id", "redirect_on_conflict"});
-    update.derive_reference = [id = request.path_parameters.at("guest"),
-                               &clock = runtime](const std::string& current) {
+    const std::string& id = request.path_parameters.at("guest");
+    update.no_effect_error.emplace(404, fmt::format("the creator has no guest with the ID {}", id),
+                                   "unknown_guest");
+    update.derive_reference = [id, &clock = runtime](const std::string& current) {
       return remove_guest(current, id, to_wall_seconds(clock.get_wall_time()));
     };
     registry::execute_update(registry, std::move(update), reply);
