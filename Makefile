@@ -9,6 +9,7 @@ PREFIX ?= /usr/local
 # Debian has neither the face recognition model nor MediaMTX. Without micromamba, the tests that need them are
 # skipped, and `make demo-video` fails.
 VIDEO_DIRECTORY := $(if $(shell command -v micromamba),build/video)
+KUBERNETES_DIRECTORY := $(VIDEO_DIRECTORY:video=kubernetes)
 # The upgrade tests run earlier releases, which are built from the Git history. Without it they are skipped.
 RELEASE_COMMITS := $(foreach commit,c7dc7ce 02fe6bb,$(if $(shell git cat-file -t $(commit) 2>/dev/null),$(commit)))
 
@@ -20,7 +21,8 @@ build:
 	cmake --preset release
 	cmake --build build/release --parallel $(CORE_COUNT) --target privacy-relay
 
-build-tests: build $(VIDEO_DIRECTORY) $(RELEASE_COMMITS:%=build/releases/%/build/release/bin/privacy-relay)
+build-tests: build $(VIDEO_DIRECTORY) $(KUBERNETES_DIRECTORY) \
+  $(RELEASE_COMMITS:%=build/releases/%/build/release/bin/privacy-relay)
 	scripts/install-packages demo demo-video test
 	cmake --build build/release --parallel $(CORE_COUNT)
 
@@ -51,6 +53,11 @@ build/video:
 	micromamba create --yes --quiet --no-deps --prefix $(CURDIR)/$@ --channel conda-forge \
 	  face_recognition_models=0.3.0 mediamtx=1.17
 	rm $@/face_recognition_models/models/shape_predictor_68_face_landmarks.dat
+
+# The test of the Helm chart installs it into a real API server.
+build/kubernetes:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge \
+	  kubernetes-helm=4 kubernetes-client=1.34 kubernetes-server=1.34
 
 bench-peers: build
 	scripts/install-packages bench

@@ -3,12 +3,14 @@
 install(TARGETS privacy-relay DESTINATION bin COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/privacy-relay COMPONENT runtime)
 install(FILES CHANGELOG.md DESTINATION share/doc/privacy-relay COMPONENT runtime)
-install(DIRECTORY packaging/prometheus DESTINATION share/privacy-relay COMPONENT runtime)
+install(DIRECTORY packaging/grafana packaging/prometheus DESTINATION share/privacy-relay COMPONENT runtime)
 install(DIRECTORY examples/mediamtx DESTINATION share/privacy-relay COMPONENT video)
 install(DIRECTORY clients/python/privacy_relay DESTINATION lib/python3/dist-packages COMPONENT runtime
         PATTERN __pycache__ EXCLUDE)
 
 install(DIRECTORY packaging/systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
+install(PROGRAMS packaging/add-worker DESTINATION /usr/sbin RENAME privacy-relay-add-worker COMPONENT system
+        EXCLUDE_FROM_ALL)
 install(DIRECTORY packaging/sysctl.d DESTINATION /usr/lib COMPONENT system EXCLUDE_FROM_ALL)
 install(FILES packaging/privacy-relay.toml packaging/enroller-0.env packaging/gateway-0.env packaging/relay-0.env packaging/worker-0.env
         DESTINATION /etc/privacy-relay COMPONENT system EXCLUDE_FROM_ALL)
@@ -29,7 +31,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME privacy-relay)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "The relay, worker, controller and store nodes, and the command-line client.")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "adduser, python3:any")
+set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "adduser, curl, iproute2, openssl, python3:any")
 # Only store members need etcd, which may also be another build of 3.4 in PATH.
 set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS "etcd-server (<< 3.5)")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS python3-protobuf)

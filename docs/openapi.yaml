@@ -26,6 +26,24 @@ paths:
               schema: {$ref: '#/components/schemas/Status'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+  /v1/scrape-targets:
+    get:
+      operationId: listScrapeTargets
+      summary: List the HTTP addresses of this cell's nodes, as Prometheus's HTTP service discovery expects
+      security: []
+      responses:
+        '200':
+          description: The configured nodes, and the relays and workers that are connected to this controller
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [targets, labels]
+                  properties:
+                    targets: {type: array, items: {type: string}}
+                    labels: {type: object, required: [role], properties: {role: {type: string}}}
   /v1/overview:
     get:
       operationId: getOverview

@@ -1,5 +1,13 @@
 # For one cluster, scraped as the job "privacy-relay". docs/guides/runbook.md has a section for each alert.
 groups:
+  - name: privacy-relay-scaling
+    rules:
+      # The share of the admission limit that streams take. New streams are refused at 1.
+      - record: privacy_relay:pool_load:ratio
+        expr: |
+          max by (namespace) (privacy_relay_admitted_load)
+            / (max by (namespace) (privacy_relay_admitted_load + privacy_relay_remaining_capacity) > 0)
+
   - name: privacy-relay-frames
     rules:
       # Frames that a publisher or an administrator turned black do not count.
@@ -39,6 +47,16 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      # Service discovery drops a relay or worker that has disconnected, so NodeDown does not cover it.
+      - alert: NodeMissing
+        expr: max(privacy_relay_missing_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} relays or workers have left without a drain"}
+      - alert: EventsDropped
+        expr: increase(privacy_relay_events_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} drops events, because their receiver is too slow"}
       - alert: NoAdmissionLeader
         expr: absent(privacy_relay_is_leader == 1)
         for: 30s

@@ -261,6 +261,7 @@ std::vector<RelaySummary> Controller::list_relays() const {
     statuses.push_back({relay.hello.endpoint(), relay.load,
                         relay.can_take_streams() && implementation_->health_.has_contact(),
                         relay.is_drain_requested});
+    statuses.back().http_address = relay.hello.http_address();
     if (implementation_->leader_) {
       implementation_->leader_->fill_status(statuses.back());
     }

@@ -56,6 +56,7 @@ struct RelaySummary {
   std::size_t primary_stream_count = 0;
   std::size_t standby_stream_count = 0;
   std::string ejection_reason;  // Only on the leader, while the relay is ejected.
+  std::string http_address;
 };
 
 // Gets the role and the name of a relay or worker that has drained after SIGTERM and disconnected.

@@ -29,6 +29,7 @@ constexpr Duration kMaxDrainTime = kDrainGracePeriod + 2 * kFrameDeadline;
 Message create_hello(const WorkerOptions& options, std::uint64_t incarnation) {
   wire::WorkerHello hello;
   hello.set_name(options.name);
+  hello.set_http_address(options.http_address);
   hello.set_address(options.advertised_address.empty() ? options.listen_address : options.advertised_address);
   hello.set_failure_domain(options.failure_domain);
   hello.set_worker_pool(options.worker_pool);

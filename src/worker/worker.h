@@ -17,6 +17,7 @@ namespace privacy_relay::worker {
 
 struct WorkerOptions {
   std::string name;
+  std::string http_address;
   std::string listen_address;
   std::string advertised_address;  // Empty means listen_address.
   std::string failure_domain;

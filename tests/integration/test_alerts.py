@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 
+from api_support import validate_response
 from cluster import SOURCE_DIRECTORY, start_child, wait_until
 from store_members import kill_members, replace_disk
 
@@ -20,10 +21,10 @@ class Prometheus:
 
     def __init__(self, cluster, directory):
         configuration = (PACKAGED_DIRECTORY / "prometheus.yml").read_text()
+        for index, controller in enumerate(cluster.controllers):
+            configuration = configuration.replace(f"127.0.0.1:711{index}/", f"{controller.http_address}/")
         (directory / "prometheus.yml").write_text(configuration.replace("15s", "1s"))
         (directory / "alerts.yml").write_text(re.sub(r"for: \w+", "for: 1s", RULES).replace("[1m]", "[4s]"))
-        (directory / "targets.json").write_text(
-            json.dumps([{"targets": [node.http_address for node in cluster.nodes]}]))
         shutil.copy(cluster.key_directory / "ca.crt", directory)
         log_path = directory / "prometheus.log"
         with log_path.open("w") as log:
@@ -48,10 +49,19 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
     cluster.start_command("publish", "--creator", 1, "--synthetic")
     prometheus = Prometheus(cluster, tmp_path)
     wait_until(lambda: len(prometheus.run_query("up == 1")) == len(cluster.nodes), 40)
-    for metric in set(re.findall(r"privacy_relay_\w+", RULES)):
+    for metric in set(re.findall(r"privacy_relay_\w+", RULES)) - {"privacy_relay_events_dropped_total"}:
         wait_until(lambda: prometheus.run_query(metric), description=metric)
     wait_until(lambda: prometheus.run_query("rate(privacy_relay_verified_frames_total[4s]) > 0"))
     wait_until(lambda: not prometheus.get_firing_alerts(), description="no alert on a healthy cluster")
+    path = "/v1/scrape-targets"
+    validate_response("GET", path, cluster.controllers[0].send_request("GET", path))
+    wait_until(lambda: prometheus.run_query("0 < privacy_relay:pool_load:ratio < 1"))
+    for panel in json.loads((SOURCE_DIRECTORY / "packaging/grafana/dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            expression = target["expr"].replace("$__rate_interval", "1m")
+            # This cluster has neither gateways nor webhooks. test_kubernetes.py has gateways.
+            wait_until(lambda: prometheus.run_query(expression) or re.search("gateway|events", expression),
+                       description=expression)
 
     for worker in cluster.workers:
         worker.set_fault("echo")
@@ -59,6 +69,8 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
     for worker in cluster.workers:
         worker.set_fault("none")
     wait_until(lambda: not prometheus.get_firing_alerts(), 60, "alerts resolve")
+    cluster.workers[0].kill()
+    prometheus.wait_for_alerts("NodeMissing")
 
     cluster.run_command("face", "register", "--creator", 2, "-", input="f" * 16)
     kill_members(cluster.stores)
@@ -79,6 +91,7 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
 
 @pytest.mark.parametrize("alert, series, healthy_values, faulty_values", [
     ("RelaySelfTestFailed", ["canary_self_test_failures_total"], ["2x40"], ["2+1x40"]),
+    ("EventsDropped", ["events_dropped_total"], ["2x40"], ["2+1x40"]),
     ("RelayEjected", ["relay_ejected"], ["0x40"], ["1x40"]),
     ("RegistryWaits", ["registry_waits"], ["0x40"], ["1x40"]),
     ("StreamsShed", ["shed_streams"], ["0x40"], ["3x40"]),

@@ -57,6 +57,7 @@ class RelayThread {
                                 .verifier = config.verifier,
                                 .masking_policy = config.video.policy,
                                 .config = config.relay};
+    options.http_address = flags.get_advertised_http_address();
     options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);
@@ -122,15 +123,11 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
   if (config.relay.audit_max_bytes == 0) {
     return nullptr;
   }
-  HostPort http_address = parse_address(flags.http_listen_address);
-  if (http_address.host == "0.0.0.0" || http_address.host == "::") {
-    http_address.host = parse_address(flags.get_advertised_address()).host;
-  }
   audit::RelayAddress relay;
   relay.set_name(flags.name);
   relay.set_disk_id(flags.disk_id);
   relay.set_failure_domain(flags.failure_domain);
-  relay.set_http_address(format_address(http_address));
+  relay.set_http_address(flags.get_advertised_http_address());
   return std::make_unique<audit::Recorder>(node.create_loop(), node.get_loop(), node.get_http_server(),
                                            config, std::move(relay), node.get_metrics());
 }

@@ -89,6 +89,7 @@ void run_worker(const WorkerFlags& flags) {
                           [&node](std::function<void()> task) { node.get_loop().post(std::move(task)); });
   worker.emplace(node.get_loop(),
                  worker::WorkerOptions{.name = flags.node.name,
+                                       .http_address = flags.node.get_advertised_http_address(),
                                        .listen_address = flags.node.listen_address,
                                        .advertised_address = flags.node.get_advertised_address(),
                                        .failure_domain = flags.node.failure_domain,

@@ -15,6 +15,10 @@ namespace {
 
 constexpr std::size_t kMaxNameBytes = 128;
 
+bool is_wildcard_host(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
 std::string find_address_error(const std::string& address) {
   try {
     return parse_address(address).port == 0 ? "the port must not be 0" : "";
@@ -72,12 +76,19 @@ std::string find_name_error(const std::string& name) {
 
 std::string PoolNodeFlags::get_advertised_address() const {
   const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
-  const std::string host = parse_address(address).host;
-  if (host == "0.0.0.0" || host == "::") {
+  if (is_wildcard_host(parse_address(address).host)) {
     throw std::invalid_argument(
         fmt::format("other nodes cannot connect to {}; pass --advertise HOST:PORT", address));
   }
   return address;
+}
+
+std::string PoolNodeFlags::get_advertised_http_address() const {
+  HostPort address = parse_address(http_listen_address);
+  if (is_wildcard_host(address.host)) {
+    address.host = parse_address(get_advertised_address()).host;
+  }
+  return format_address(address);
 }
 
 std::string IndexedNodeFlags::get_bind_address(const std::string& configured_address) const {

@@ -24,6 +24,8 @@ struct PoolNodeFlags {
 
   // --advertise, or else --listen. Throws std::invalid_argument for a wildcard address such as 0.0.0.0.
   [[nodiscard]] std::string get_advertised_address() const;
+  // --http-listen, with the advertised host instead of a wildcard.
+  [[nodiscard]] std::string get_advertised_http_address() const;
 };
 
 // A gateway, which no other node connects to.

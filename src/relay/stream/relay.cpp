@@ -31,6 +31,7 @@ constexpr Duration kRecoveryDuration = 1s;
 Message create_hello(Runtime& runtime, const RelayOptions& options) {
   wire::RelayHello hello;
   *hello.mutable_endpoint() = options.endpoint;
+  hello.set_http_address(options.http_address);
   hello.set_incarnation(runtime.generate_random());
   hello.set_dispatches_per_frame(verify::get_dispatches_per_frame(options.verifier, options.masking_policy));
   hello.set_max_frames_per_second(options.config.max_frames_per_second);

@@ -21,6 +21,7 @@ namespace privacy_relay::relay {
 struct RelayOptions {
   wire::RelayEndpoint endpoint;  // What clients and controllers see.
   std::string listen_address;
+  std::string http_address;
   std::vector<std::string> controller_addresses;
   VerifierKind verifier = VerifierKind::kChecker;
   MaskingPolicy masking_policy = MaskingPolicy::kCreatorOnly;

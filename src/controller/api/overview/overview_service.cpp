@@ -4,6 +4,7 @@
 
 #include "controller/api/admin_routes.h"
 #include "controller/api/overview/overview_json.h"
+#include "controller/api/overview/scrape_targets.h"
 #include "controller/registry/registry.h"
 
 namespace privacy_relay::controller::overview {
@@ -24,10 +25,13 @@ OverviewService::OverviewService(EventLoop& loop, HttpServer& server, Controller
       controller_monitor_(loop, config, controller_index, authority),
       store_monitor_(loop, store, config.stores, fmt::format("probe/{}", controller_index), metrics),
       roster_(store),
+      missing_node_gauge_(metrics.add_gauge(
+          "missing_nodes", "Relays and workers that have left without a drain, on the leader.")),
       sample_timer_(loop, kSamplePeriod, [this] { sample_nodes(); }) {
   controller_.set_departure_observer([this](const std::string& role, const std::string& name) {
     roster_.record_departure({role, name}, loop_.now());
   });
+  add_scrape_target_route(server, controller, config);
   add_leader_route("GET", "/v1/overview", [this](const HttpRequest& request, const HttpReply& reply) {
     const auto search = request.query_parameters.find("search");
     reply(
@@ -71,6 +75,8 @@ void OverviewService::sample_nodes() {
   }
   const std::vector<RelaySummary> relays = controller_.list_relays();
   frame_rate_meter_.add_sample(relays, loop_.now());
+  missing_node_gauge_.Set(
+      controller_.get_status().is_leader ? static_cast<double>(roster_.list_missing_nodes().size()) : 0);
   const std::uint64_t version = controller_.get_membership_version();
   if (std::exchange(membership_version_, version) == version) {
     roster_.advance_time(controller_.get_status().is_leader, loop_.now());

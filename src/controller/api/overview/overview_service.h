@@ -31,6 +31,7 @@ class OverviewService {
   ControllerMonitor controller_monitor_;
   store::StoreMonitor store_monitor_;
   NodeRoster roster_;
+  prometheus::Gauge& missing_node_gauge_;
   std::uint64_t membership_version_ = 0;  // Of the nodes that roster_ has.
   FrameRateMeter frame_rate_meter_;
   PeriodicTimer sample_timer_;
