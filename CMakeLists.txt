@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(privacy-relay VERSION 0.3.0 LANGUAGES C CXX)
+project(privacy-relay VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -50,8 +50,11 @@ add_module(cluster app/cluster http config process)
 add_module(bench "app/bench;app/bench/run" client cluster api_client PkgConfig::isal)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/app/cli/*.cpp)
-add_executable(privacy-relay ${cli_sources})
-target_compile_definitions(privacy-relay PRIVATE PRIVACY_RELAY_VERSION="${PROJECT_VERSION}")
+add_custom_target(version_source
+  COMMAND ${CMAKE_COMMAND} -DVERSION=${PROJECT_VERSION} -DOUTPUT_PATH=${CMAKE_BINARY_DIR}/version.cpp
+          -P cmake/write_version.cmake
+  BYPRODUCTS version.cpp WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} VERBATIM)
+add_executable(privacy-relay ${cli_sources} ${CMAKE_BINARY_DIR}/version.cpp)
 target_link_libraries(privacy-relay PRIVATE all_modules CLI11::CLI11 absl::time)
 
 include(cmake/video.cmake)

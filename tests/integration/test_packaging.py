@@ -36,6 +36,15 @@ def test_packages_follow_debian_policy(root):
     assert "Niels Lohmann" in (root / "usr/share/doc/privacy-relay/copyright").read_text()
 
 
+def test_version_names_the_release_and_its_commit(root):
+    output = subprocess.check_output([root / "usr/bin/privacy-relay", "--version"], text=True)
+    release, commit = re.fullmatch(r"(\S+) \(commit (\w+)(?:-modified)?\)\n", output).groups()
+    assert list(root.parent.glob(f"privacy-relay_{release}_*.deb"))
+    assert f'version = "{release}"' in (SOURCE_DIRECTORY / "clients/python/pyproject.toml").read_text()
+    if (SOURCE_DIRECTORY / ".git").exists():
+        subprocess.run(["git", "-C", SOURCE_DIRECTORY, "cat-file", "-e", f"{commit}^{{commit}}"], check=True)
+
+
 def test_neighbor_limits_fit_every_node_of_the_target(root):
     cluster = tomllib.loads((SOURCE_DIRECTORY / "scenarios/full_scale.toml").read_text())["cluster"]
     text = (root / "usr/lib/sysctl.d/50-privacy-relay.conf").read_text()

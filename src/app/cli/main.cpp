@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "app/cli/command.h"
+#include "app/cli/version.h"
 #include "app/cli/option_checks.h"
 #include "foundation/process/core_dumps.h"
 #include "foundation/security/record_buffer_cache.h"
@@ -69,7 +70,7 @@ int main(int argument_count, char** arguments) {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("privacy-relay"));
     CLI::App app("Relays live video through face-blurring workers and emits only verified or black frames.",
                  "privacy-relay");
-    app.set_version_flag("--version", PRIVACY_RELAY_VERSION);
+    app.set_version_flag("--version", privacy_relay::get_version_text());
     app.require_subcommand(1);
     app.failure_message(describe_usage_error);
     privacy_relay::CommandRegistration::add_all_commands(app);
