@@ -9,8 +9,8 @@
 #include <system_error>
 
 #include "app/cli/command.h"
-#include "app/cli/version.h"
 #include "app/cli/option_checks.h"
+#include "app/cli/version.h"
 #include "foundation/process/core_dumps.h"
 #include "foundation/security/record_buffer_cache.h"
 
