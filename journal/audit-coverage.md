@@ -78,3 +78,25 @@ the seeds of its random faults.
 
 An independent model test found that a downtime starts too early if the controllers restart with a lower `max_outage_ms` than that of their last grants.
 That is fixed: the file keeps the largest value for each relay (`audit_trusts_lowered_max_outage.py`).
+
+## The rules in full, and the cost of the log
+
+To find missing records, `audit` also reads 5 s before and after the period. A relay records when a publisher opens a stream
+on it, leaves or ends it, and every 2 s in between. `audit` does not confirm a period if:
+
+- sequence numbers are missing, or the stream moved from or to a relay of which no record was found;
+- on any relay, the stream's records start without an opening or stop without a closing, as after a crash. That affects the
+  periods within 5 s of the last record, because the relay may have emitted frames that its successor recorded as black;
+- any relay may have emitted frames without a trace: neither its log nor its copy is known to be complete for the period, because of a
+  crash, a partition, a full or replaced disk, a disabled log or its size limit. A stream's own records cannot exclude that: a relay that was cut off
+  can emit a replaced stream, or the delayed frames of a publisher that has moved. The verdict says whether they span the period;
+- two relays with different `state_directory`s may have held a lease under one name, as for 190 s after a takeover without a graceful stop. A relay of 02fe6bb or
+  earlier counts as such a second one until it is upgraded in place.
+
+The last rule needs a majority of the controllers, which keep each relay's last 32 downtimes in `audit-relays-INDEX` in their
+`state_directory`. A downtime starts at a graceful stop, or once a silent relay's [leases](../docs/design/leases.md) have certainly ended: about 190 s after its crash (235 s if
+its connections stayed open) or after a later restart of the controllers. A controller without that file counts only from the end of its earlier process's leases. Records of c7dc7ce
+and earlier are printed, but confirm no period, because they cannot show that none is missing.
+
+The log added 3.4, 3.5 and 4.7 µs of CPU time to a frame of 46 µs, in three pairs of runs with two relays at 6,000 frames/s each
+on a busy virtual machine. About 2.2 µs of that is outside the event loop.

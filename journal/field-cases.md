@@ -84,3 +84,35 @@ workers to 1 MiB. An independent check injected a leak for each opened stream:
 | 2,200 in a relay | Passes | Fails |
 | 4,400 in a relay | Fails | Fails |
 | 2,000 in a controller | Fails | Fails |
+
+## The tests
+
+Failures that users of other live-video and inference servers have reported. Each has a test on a real cluster, in
+`tests/integration`. `wire_client.py` sends what the product's clients never send, and `worker_proxy.py` rewrites the
+results of real workers.
+
+| Case | File | Test |
+| --- | --- | --- |
+| One of two viewers stops reading | `test_field_resources.py` | `test_viewer_that_stops_reading_is_disconnected_and_delays_no_other` |
+| A publisher reconnects at full capacity while its old socket is half open | `test_field_publishers.py` | `test_reconnect_at_full_capacity_is_accepted_and_the_old_epoch_is_refused` |
+| The app restarts and publishes identical payloads from sequence 0 | `test_field_workers.py` | `test_restarted_publisher_replaces_its_stream_and_gets_no_old_result` |
+| Frames 1 to 100, then 95 to 110 | `test_field_publishers.py` | `test_repeated_sequence_numbers_are_emitted_once_and_counted` |
+| The phone rotates with frames in flight, and one times out | `test_field_workers.py` | `test_outputs_keep_their_dimensions_across_a_rotation_and_a_timeout` |
+| A 3 s stall, then 90 frames at once | `test_field_publishers.py` | `test_burst_after_a_stall_is_ordered_and_affects_no_other_stream` |
+| Every worker fails from the first frame, while `/healthz` is fine | `test_field_workers.py` | `test_only_black_is_emitted_until_failed_workers_recover` |
+| A worker returns a correct prefix and stale remaining bytes | `test_field_workers.py` | `test_result_with_a_stale_suffix_is_retried_or_black` |
+| Strangers' tiles in egress, logs, API responses or files, also after SIGKILL in mid-write | `test_field_shutdown.py` | `test_no_stranger_is_in_egress_logs_responses_or_files_after_sigkill` |
+| 100,000 streams open and close | `test_field_resources.py` | `test_memory_descriptors_and_metric_series_level_off_while_streams_open_and_close` |
+| SIGTERM to a relay or worker under load | `test_field_shutdown.py` | `test_sigterm_fails_readiness_moves_work_and_blanks_nothing` |
+| Certificates are replaced under load, then an invalid one is supplied | `test_certificates.py` | `test_certificates_are_replaced_under_load_and_invalid_ones_are_refused` |
+| 10,000 invalid frames, with the log pipe blocked | `test_field_resources.py` | `test_invalid_frames_are_counted_and_delay_nothing_while_the_log_is_blocked` |
+
+The test that opens and closes streams uses 1,500 by default. For the full count:
+
+```sh
+PRIVACY_RELAY_STREAM_COUNT=100000 /usr/bin/python3 -m pytest -s tests/integration/test_field_resources.py -k level_off
+```
+
+Each stream has a new creator, so a controller's [record cache](../docs/design/registry.md) grows until it reaches 64 MiB, at about
+200,000 creators. The test allows for that growth. `PRIVACY_RELAY_CREATOR_COUNT=10000` reuses creators, which keeps the
+cache constant.
