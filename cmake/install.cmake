@@ -2,7 +2,7 @@
 # absolute paths, so only the runtime package contains it.
 install(TARGETS privacy-relay DESTINATION bin COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/privacy-relay COMPONENT runtime)
-install(FILES CHANGELOG.md DESTINATION share/doc/privacy-relay COMPONENT runtime)
+install(FILES CHANGELOG.md UPGRADING.md DESTINATION share/doc/privacy-relay COMPONENT runtime)
 install(DIRECTORY packaging/grafana packaging/prometheus DESTINATION share/privacy-relay COMPONENT runtime)
 install(DIRECTORY examples/mediamtx DESTINATION share/privacy-relay COMPONENT video)
 install(DIRECTORY clients/python/privacy_relay DESTINATION lib/python3/dist-packages COMPONENT runtime
