@@ -5,7 +5,21 @@ shares neither: it records what real clients send and receive under random fault
 
 ## The 30-minute runs
 
-[guarantees.md](../docs/design/guarantees.md#independent-check) has the results. These causes come from the order of the faults and from the logs. None was reproduced on its own.
+These runs are of commit d843b75. Each was made once with `--extended --infrastructure`, on its own 8 cores of one virtual machine with 1 to 2% of steal
+time, and judged without `--allow-stalls`. **None had a wrong frame, a lost write or a visible frame after `force-black`, but only one passed every check.**
+
+| Run | Seed | Minutes | Faults | Output frames | Face writes | p99 delay, ms | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `checker` | 1237530730 | 30 | 1,222 | 1,066,254 | 23,721 | 63 | Four black ratios, with 417 of 212,515 frames under tolerated faults. `visible again`: one stream had no lease for 40 s, when the controllers failed just after a partition. |
+| `witness`, opaque transform | 2062147067 | 30 | 1,183 | 986,651 | 22,607 | 64 | `drain-relay`: a drained relay handled 286 frames during a partition. `standby`: 5 streams, whose standby was being killed. |
+| Pictures | 3509940548 | 30 | 654 | 10,894 | | 81 | None |
+| `checker`, only `partitions resets scaling disks` | 3843210877 | 10 | 337 | 354,539 | 5,629 | 46 | Two of a lease group's three members were killed during an outage of the controllers. `force-black time`: 183 s. `write delay`: 8 s. `P2 order`: a stream on those two ended with an error, 66 frames short. |
+| `checker` | 3843210877 | 10 | 354 | 446,980 | 7,262 | 58 | `write delay`: 13 s, after the same faults. Two black ratios, with 316 of 86,292 frames. `admission error`: 4 requests. `visible again`: 22 streams had no lease for 10 s, after every relay was paused. |
+
+Of the simulator's seeds 20001 to 22000, 12 failed on that commit, none by breaking P1 to P5. In five, frames were black while relays were replaced. In six, the pool was full or the cluster
+not ready after the faults. In one more, a shed stream returned late.
+
+These causes come from the order of the faults and from the logs. None was reproduced on its own.
 
 | Run | Finding | Cause |
 | --- | --- | --- |
