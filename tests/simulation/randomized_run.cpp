@@ -524,9 +524,27 @@ void RandomizedRun::wait_until_settled() {
 
 void RandomizedRun::check_visibility(const std::string& situation) {
   const TimePoint deadline = network_.now() + kMaxRecoveryTime;
-  network_.run_until(deadline + kLivenessWindow);
+  // A stream that replaces another must wait until no relay can show that one, which takes a lease from the
+  // end of the faults or of a mandatory wait. With the default lease, its deadline is the same.
+  std::map<const SimulatedCreator*, TimePoint> successor_deadlines;
+  TimePoint lease_start_time = network_.now();
+  TimePoint last_deadline = deadline;
+  for (; network_.now() < deadline + kLivenessWindow; network_.run_for(kPollInterval)) {
+    if (count_mandatory_waits(cluster_).fence_count > kControllerMinorityCount) {
+      lease_start_time = network_.now();
+    }
+    for (SimulatedCreator& candidate : steady_creators_) {
+      if (network_.now() <= lease_start_time + cluster_.get_config().registry.lease &&
+          cluster_.awaits_record(candidate.get_environment().creator)) {
+        last_deadline = std::max(deadline, network_.now() + kMaxRecoveryTime - RegistryConfig().lease);
+        successor_deadlines[&candidate] = last_deadline;
+      }
+    }
+  }
+  network_.run_until(last_deadline + kLivenessWindow);
   const auto creator = std::ranges::find_if(steady_creators_, [&](SimulatedCreator& candidate) {
-    return candidate.is_impaired_since(deadline) && !must_wait_for_predecessor(candidate);
+    return candidate.is_impaired_since(successor_deadlines.emplace(&candidate, deadline).first->second) &&
+           !must_wait_for_predecessor(candidate);
   });
   if (creator == steady_creators_.end()) {
     return;
