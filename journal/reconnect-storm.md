@@ -71,7 +71,8 @@ The Python subscriber's first version computed `wait_ms` before its handshake. A
 
 The closing write used to say `is_unopened`, and a second write took that back. Now the first says `is_opening_unknown`, and the second sets `is_unopened` once both relays have confirmed the release without an opening, and the leader is still the only one.
 Withdrawing the relays' permit before the first write would save the second, but a paused leader's write could commit after its successor had shown the stream. Without the second write, the stream is reported as skipped: a false alarm instead of a silent miss.
-The Spin model has no notion of unopened grants, so only unit tests and the simulator check this.
+`tests/model/unopened_grant.pml` checks these rules, in 2,474 states, and each of its 8 weakened variants fails. It needs the rule that a restart of either relay counts as a possible
+opening. I suspected that the code had it only for the primary, but a test passed unchanged: the leader replaces a standby that disconnects, which counts too.
 
 ### Records of deleted creators
 

@@ -24,3 +24,10 @@ done
 for mutant in RESTORE_KEEPS_STREAMS RESTORE_KEEPS_TERM; do
   check_model fail "${restore[@]}" "-DMUTANT_$mutant"
 done
+
+model=unopened_grant.pml
+check_model pass
+for mutant in GRANT_IS_NEVER_MARKED CLOSURE_MARKS MARK_BEFORE_CLOSURE ONE_CONFIRMATION CONFIRMATION_OMITS_OPENING \
+  RELEASED_STREAM_OPENS RESTART_IS_IGNORED SUCCESSOR_IS_IGNORED; do
+  check_model fail "-DMUTANT_$mutant"
+done
