@@ -26,7 +26,6 @@ MAX_HIDDEN_SHARE = 0.1  # Of the pixels in a face's ellipse.
 MIN_VISIBLE_SHARE, FEATURE_SCALE = 0.8, 0.6  # Of the central ellipse, which holds eyes, nose and mouth.
 HEAD_SCALE = 1.8
 THUMBNAIL_SIDE = 120
-TRANSITION_FRAME_COUNTS = (1, 1, 1, 1, 1, 3, 5, 10, 30)  # 1 is a cut.
 LFW_SIDE, LFW_FACE_SIZE = 250, (90, 116)
 
 
@@ -203,34 +202,9 @@ def measure_crossing(arguments: argparse.Namespace) -> None:
     hidden.print_report("hidden creators, while apart", arguments.directory / "crossing.hidden.png")
 
 
-def measure_transitions(arguments: argparse.Namespace) -> None:
-    """The creator's face is cut or dissolved to a stranger's, whose features have the same positions."""
-    random = numpy.random.default_rng(1)
-    frame_counts: collections.Counter[int] = collections.Counter()
-    shown_counts: collections.Counter[int] = collections.Counter()
-    for photograph, own_paths in list_lfw_creators(arguments):
-        people = [person for person in arguments.inputs if person != photograph.parent]
-        shares, frames = [], []
-        for length in TRANSITION_FRAME_COUNTS:
-            own, other = (numpy.full((HEIGHT, WIDTH, 3), 120, numpy.uint8) for _ in range(2))
-            scale = random.uniform(0.6, 2.4)
-            draw_lfw_face(own, own_paths[random.integers(len(own_paths))], WIDTH / 2, scale, False)
-            draw_lfw_face(other, min(random.choice(people).glob("*.jpg")), WIDTH / 2, scale, False)
-            for share in numpy.clip(numpy.arange(-random.integers(5, 15), length + 4) / length, 0, 1):
-                shares.append(share)
-                frames.append(cv2.addWeighted(own, 1 - share, other, share, 0))
-        write_frames(arguments.directory / "transitions.mp4", frames)
-        records = replay_clip(arguments.policy, arguments.directory / "transitions.mp4", photograph)
-        for share, record in zip(shares, records, strict=True):
-            frame_counts[round(100 * share) // 10] += 1
-            shown_counts[round(100 * share) // 10] += bool(record["shown"])
-    for tenths, count in sorted(frame_counts.items()):
-        print(f"from {10 * tenths}% of the stranger: shown in {shown_counts[tenths]} of {count} frames")
-
-
 def main() -> None:
     measurements = {"strangers": measure_strangers, "creator": measure_creator, "pairs": measure_pairs,
-                    "crossing": measure_crossing, "transitions": measure_transitions}
+                    "crossing": measure_crossing}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("inputs", nargs="+", type=Path,

@@ -27,7 +27,7 @@ Buffer read_photograph(const std::string& path) {
 // Returns what a worker receives and returns if `picture` fills `area` of its scene.
 std::pair<Buffer, Regions> search_scene(Detector& detector, const Buffer& picture, const Box& area) {
   const PictureSize size = limit_picture_size({1280, 720}, kDetectionHeight);
-  const DecoyPattern pattern = select_decoy_pattern(1, SequenceNumber{});
+  const DecoyPattern pattern = select_decoy_pattern(detector.get_model(), 1, SequenceNumber{});
   Buffer payload = create_payload(size, pattern, SearchMode::kUpright, [&](const MutablePictureView& scene) {
     fill_picture(scene, kGray);
     scale_picture(view_picture(picture.view()), scene.crop(area));

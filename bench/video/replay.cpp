@@ -2,9 +2,12 @@
 // that the output does not depend on the host's load. It prints a line of JSON for each frame. Usage:
 //   video_replay DETECTOR MODEL_DIRECTORY POLICY INPUT picture|stripes OUTPUT [PHOTOGRAPH...]
 // With `stripes`, the masks are applied to vertical stripes, which show exactly what they let through.
+// If PRIVACY_RELAY_REPLAY_FAULTY_WORKER is set, workers omit every stranger, so only the gateway can find
+// one.
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "content/detect/compressed_payload.h"
 #include "content/picture/drawing.h"
 #include "content/verify/region_verifier.h"
 #include "foundation/base/system_clock.h"
@@ -63,20 +66,17 @@ class Replay {
   void process_picture(bool has_stripes, const Buffer& picture) {
     const PictureHeader header = parse_picture_header(picture.view()).value();
     const SequenceNumber sequence{frame_count_++};
+    std::vector<gateway::FaceHint> hints;
     for (; !hints_.empty() && hints_.front().first <= header.timestamp; hints_.pop_front()) {
-      hint_ = hints_.front().second;
+      hints.push_back(hints_.front().second);
     }
     line_ = Json::object();
     const Buffer thumbnail = Buffer::copy_from(to_bytes(measure_stage(
-        "gateway", [&] { return builder_.build_thumbnail(picture.view(), config_.policy, hint_); })));
+        "gateway", [&] { return builder_.build_thumbnail(picture.view(), config_.policy, hints); })));
     describe_thumbnail(thumbnail);
     const std::optional<BoundMask> mask = request_mask(sequence, thumbnail);
     if (mask) {
       hints_.emplace_back(header.timestamp + kMaskDelay, gateway::create_face_hint(*mask, header.size));
-      std::vector<Box> outlines;
-      std::ranges::transform(mask->regions.mask.shown_faces, std::back_inserter(outlines),
-                             &ShownFace::outline);
-      line_["shown"] = to_json(outlines);
       line_["strangers"] = to_json(mask->regions.mask.strangers);
     }
     // The encoder's process compares the frame's deadline with the real clock.
@@ -90,6 +90,10 @@ class Replay {
       throw std::runtime_error(encoder_->describe_failure("encoder"));
     }
     line_["is_black"] = frame.is_black();
+    std::vector<Box> outlines;
+    std::ranges::transform(frame.get_mask().value_or(Mask()).shown_faces, std::back_inserter(outlines),
+                           &ShownFace::outline);
+    line_["shown"] = to_json(outlines);
     std::cout << line_ << '\n';
   }
 
@@ -119,6 +123,19 @@ class Replay {
     }
   }
 
+  // Keeps only the decoys and the faces that confirm the gateway's candidates.
+  static Buffer omit_strangers(const Buffer& output, const Buffer& compressed_payload,
+                               const Buffer& thumbnail) {
+    Regions regions = decode_regions(output.view(), 0).value();
+    const Buffer payload = decompress_payload(compressed_payload.view()).value();
+    const std::vector<FaceDescription> candidates = decode_thumbnail(thumbnail).value().header.candidates;
+    std::erase_if(regions.faces, [&](const Box& face) {
+      return !candidates.empty() && !is_in_decoy_band(face, payload.view()) &&
+             std::ranges::none_of(candidates, std::bind_front(is_same_face, face), &FaceDescription::face);
+    });
+    return Buffer::copy_from(to_bytes(encode_regions(regions)));
+  }
+
   // Correct workers return equal results, so one serves as that of both failure domains.
   std::optional<BoundMask> request_mask(SequenceNumber sequence, const Buffer& thumbnail) {
     verify::Verification verification = verifier_.prepare_frame(kStream, sequence, thumbnail, face_, 1);
@@ -126,9 +143,12 @@ class Replay {
     const std::optional<std::size_t> byte_count = measure_stage("worker", [&] {
       return processor_->process_frame(nullptr, verification.payload.view(), output.mutable_view());
     });
+    output = output.slice(0, byte_count.value());
+    if (is_worker_faulty_) {
+      output = omit_strangers(output, verification.payload, thumbnail);
+    }
     for (const std::uint64_t worker : {1, 2}) {
-      std::ignore = verifier_.verify_result(
-          verification, {verification.binding, output.slice(0, byte_count.value()), {worker, worker}});
+      std::ignore = verifier_.verify_result(verification, {verification.binding, output, {worker, worker}});
     }
     verification.record_own_canary(1);
     const std::optional<verify::VerifiedFrame> frame = verifier_.release_frame(verification, {}, false);
@@ -136,6 +156,7 @@ class Replay {
   }
 
   VideoConfig config_;
+  bool is_worker_faulty_ = std::getenv("PRIVACY_RELAY_REPLAY_FAULTY_WORKER") != nullptr;
   FaceEmbedder embedder_;
   gateway::ThumbnailBuilder builder_;
   verify::RegionVerifier verifier_;
@@ -145,7 +166,6 @@ class Replay {
   std::vector<Embedding> enrolled_;
   FacePointer face_;
   std::deque<std::pair<std::chrono::microseconds, gateway::FaceHint>> hints_;
-  gateway::FaceHint hint_;
   std::uint64_t frame_count_ = 0;
   Json line_;
 };

@@ -165,7 +165,7 @@ void Broadcast::handle_answer(const OutputFrame& frame) {
           gate_.value().resolve_frame(frame.sequence, mask, now)) {
     context_.mask_delay.Observe(to_seconds(resolution->delay));
     if (input_) {
-      input_->set_face_hint(create_face_hint(mask.value(), resolution->size));
+      input_->add_face_hint(create_face_hint(mask.value(), resolution->size));
     }
   }
   advance_output();

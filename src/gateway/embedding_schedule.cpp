@@ -1,47 +1,82 @@
 #include "gateway/embedding_schedule.h"
 
-#include "foundation/base/types.h"
-
 namespace privacy_relay::gateway {
 namespace {
 
-// A face that was shown gets an embedding in every picture for this long, so that it returns at once.
-constexpr auto kShownFaceRetention = 1s;
-// Between the embeddings of other faces, while one is shown and while none is.
+using Timestamp = EmbeddingSchedule::Timestamp;
+
+// A similar face is examined in every picture for this long, so that it returns at once. That includes a
+// twin, because two faces that match one person hide each other.
+constexpr auto kSimilarFaceRetention = 1s;
+// Between the examinations of one other face, and of any two.
 constexpr auto kSurveyPeriod = 250ms;
-constexpr auto kSearchPeriod = 60ms;
-// Two faces that match one person hide each other, so both need an embedding in every picture.
-constexpr float kSimilarDistanceRatio = 1.15F;
+constexpr auto kMinSurveyInterval = 80ms;
+
+bool is_recent(std::optional<Timestamp> time, Timestamp now, Timestamp max_age) {
+  return time && now - *time < max_age;
+}
+
+bool is_similar(Timestamp now, const FaceTrack& track) {
+  return is_recent(track.similar_time, now, kSimilarFaceRetention);
+}
 
 }  // namespace
 
-void EmbeddingSchedule::start_picture(Timestamp timestamp, std::span<const Box> shown_faces) {
-  timestamp_ = timestamp;
-  std::erase_if(shown_faces_,
-                [&](const Entry& entry) { return timestamp - entry.timestamp > kShownFaceRetention; });
-  for (const Box& face : shown_faces) {
-    shown_faces_.push_back({timestamp, face});
+FaceHint create_face_hint(const BoundMask& mask, PictureSize size) {
+  FaceHint hint{size, select_candidate_faces(mask.regions.similar_faces), mask.model_id};
+  hint.similar_count = hint.faces.size();
+  for (const Box& face : select_candidate_faces(mask.regions.mask.strangers)) {
+    if (hint.faces.size() < kMaxShownCount &&
+        std::ranges::none_of(hint.faces, std::bind_front(is_same_face, face))) {
+      hint.faces.push_back(face);
+    }
   }
-  if (!survey_time_ || has_similar_faces_ ||
-      timestamp - *survey_time_ >= (shown_faces_.empty() ? kSearchPeriod : kSurveyPeriod)) {
-    survey_time_ = timestamp;
+  return hint;
+}
+
+void EmbeddingSchedule::apply_hint(const FaceHint& hint, Timestamp now) {
+  std::vector<FaceTrack> previous = std::exchange(tracks_, {});
+  for (const Box& face : hint.faces) {
+    const auto get_overlap = [&](const FaceTrack& track) { return compute_overlap(face, track.face); };
+    const auto nearest = std::ranges::max_element(previous, {}, get_overlap);
+    FaceTrack& track = tracks_.emplace_back();
+    if (nearest != previous.end() && get_overlap(*nearest) > 0) {
+      track = std::move(*nearest);
+      previous.erase(nearest);
+    }
+    // A tracker has seen a later picture than the hint.
+    track.face = track.tracker ? track.face : face;
+    track.similar_time = tracks_.size() <= hint.similar_count ? now : track.similar_time;
+  }
+  // A face that the detector has lost is still searched for, and so is whoever passes in front of it.
+  for (FaceTrack& track : previous) {
+    if (tracks_.size() < kMaxShownCount && is_similar(now, track)) {
+      tracks_.push_back(std::move(track));
+    }
   }
 }
 
-bool EmbeddingSchedule::needs_embedding(const Box& face) const {
-  return survey_time_ == timestamp_ || std::ranges::any_of(shown_faces_, [&](const Entry& entry) {
-           return intersect_boxes(entry.face, face).get_area() > 0;
-         });
-}
-
-void EmbeddingSchedule::finish_picture(const FaceModel& model, std::span<const FaceDescription> candidates) {
-  has_similar_faces_ = false;
-  for (std::size_t index = 1; index < candidates.size(); ++index) {
-    has_similar_faces_ |= std::ranges::any_of(candidates.first(index), [&](const FaceDescription& other) {
-      return model.compute_distance(candidates[index].embedding, {&other.embedding, 1}) <
-             kSimilarDistanceRatio * model.match_distance;
-    });
+std::vector<FaceTrack*> EmbeddingSchedule::select_tracks(Timestamp now) {
+  std::vector<FaceTrack*> selected;
+  FaceTrack* oldest = nullptr;
+  for (FaceTrack& track : tracks_) {
+    if (is_similar(now, track)) {
+      selected.push_back(&track);
+      continue;
+    }
+    track.tracker.reset();
+    track.recent_embeddings.clear();
+    oldest = oldest == nullptr || track.selection_time < oldest->selection_time ? &track : oldest;
   }
+  if (oldest != nullptr && !is_recent(oldest->selection_time, now, kSurveyPeriod) &&
+      !is_recent(survey_time_, now, kMinSurveyInterval)) {
+    survey_time_ = now;
+    selected.push_back(oldest);
+  }
+  for (FaceTrack* track : selected) {
+    track->selection_time = now;
+  }
+  return selected;
 }
 
 }  // namespace privacy_relay::gateway

@@ -7,8 +7,10 @@
 namespace privacy_relay::gateway {
 namespace {
 
-// In a dissolve, a lower one shows more of the stranger than recognition alone would.
-constexpr float kMinCorrelation = 0.99F;
+constexpr float kMinCorrelation = 0.98F;
+// In luma steps. A tenth of a dissolve changes the local means by more, also where the details still
+// correlate.
+constexpr float kMaxMeanChange = 1;
 constexpr int kMeanRadius = 2;
 // In luma steps. Below it a patch is mostly noise.
 constexpr float kMinDeviation = 2;
@@ -39,14 +41,16 @@ FaceTracker::Patch FaceTracker::extract_patch(const PictureView& picture, const 
         sum = std::accumulate(&samples[row * kPaddedSide + x], &samples[row * kPaddedSide + x] + kWindowSide,
                               sum);
       }
-      patch[y * kPatchSide + x] =
-          static_cast<float>(samples[(y + kMeanRadius) * kPaddedSide + x + kMeanRadius]) -
-          static_cast<float>(sum) / (kWindowSide * kWindowSide);
+      const float mean = static_cast<float>(sum) / (kWindowSide * kWindowSide);
+      patch.local_means[y * kPatchSide + x] = mean;
+      patch.details[y * kPatchSide + x] =
+          static_cast<float>(samples[(y + kMeanRadius) * kPaddedSide + x + kMeanRadius]) - mean;
     }
   }
-  const float norm = std::sqrt(std::inner_product(patch.begin(), patch.end(), patch.begin(), 0.0F));
+  auto& details = patch.details;
+  const float norm = std::sqrt(std::inner_product(details.begin(), details.end(), details.begin(), 0.0F));
   const float factor = norm >= kMinDeviation * kPatchSide ? 1 / norm : 0;
-  std::ranges::transform(patch, patch.begin(), [factor](float value) { return value * factor; });
+  std::ranges::transform(details, details.begin(), [factor](float value) { return value * factor; });
   return patch;
 }
 
@@ -56,7 +60,8 @@ bool FaceTracker::follow_face(const PictureView& picture) {
   }
   const auto correlate = [&](const Box& face) {
     const Patch patch = extract_patch(picture, face);
-    return std::inner_product(patch.begin(), patch.end(), recognized_patch_.begin(), 0.0F);
+    return std::inner_product(patch.details.begin(), patch.details.end(), recognized_patch_.details.begin(),
+                              0.0F);
   };
   Box best = description_.face;
   float best_correlation = correlate(best);
@@ -75,7 +80,11 @@ bool FaceTracker::follow_face(const PictureView& picture) {
       }
     }
   }
-  if (best_correlation < kMinCorrelation) {
+  const auto means = extract_patch(picture, best).local_means;
+  const float change_sum =
+      std::inner_product(means.begin(), means.end(), recognized_patch_.local_means.begin(), 0.0F, std::plus(),
+                         [](float mean, float recognized_mean) { return std::abs(mean - recognized_mean); });
+  if (best_correlation < kMinCorrelation || change_sum > kMaxMeanChange * means.size()) {
     reuse_count_ = kMaxReuseCount;
     return false;
   }

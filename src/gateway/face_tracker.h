@@ -9,7 +9,7 @@ namespace privacy_relay::gateway {
 
 // Follows the pixels of a face whose embedding is known, so that a few more frames can use that embedding.
 // It compares each frame with the one that was recognized, never with a later one, so no gradual change can
-// pass the identity on. journal/gateway-cost.md has the measurements.
+// pass the identity on. journal/dissolves.md has the measurements.
 class FaceTracker {
  public:
   static constexpr int kMaxReuseCount = 9;
@@ -24,9 +24,12 @@ class FaceTracker {
 
  private:
   static constexpr int kPatchSide = 24;
-  // The luma of a face without its local mean, which leaves eyes, nose and mouth. Its norm is 1, or 0 if the
-  // face has no detail or is not wholly in the picture.
-  using Patch = std::array<float, std::size_t{kPatchSide} * kPatchSide>;
+  struct Patch {
+    // The luma of a face without its local means, which leaves eyes, nose and mouth. Its norm is 1, or 0 if
+    // the face has no detail or is not wholly in the picture.
+    std::array<float, std::size_t{kPatchSide} * kPatchSide> details;
+    std::array<float, std::size_t{kPatchSide} * kPatchSide> local_means;
+  };
 
   [[nodiscard]] static Patch extract_patch(const PictureView& picture, const Box& face);
 

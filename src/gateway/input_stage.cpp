@@ -87,14 +87,14 @@ InputStage::InputStage(const Config& config, InputOptions options, EmbedderPool&
         }
       }) {}
 
-void InputStage::set_face_hint(FaceHint hint) {
+void InputStage::add_face_hint(FaceHint hint) {
   const std::lock_guard lock(mutex_);
-  hint_ = std::move(hint);
+  hints_.push_back(std::move(hint));
 }
 
-FaceHint InputStage::get_face_hint() {
+std::vector<FaceHint> InputStage::take_face_hints() {
   const std::lock_guard lock(mutex_);
-  return hint_;
+  return std::exchange(hints_, {});
 }
 
 void InputStage::read_frames(EmbedderPool& embedders) {
@@ -124,7 +124,7 @@ void InputStage::read_frames(EmbedderPool& embedders) {
       const ByteView bytes = picture->view();
       const auto timestamp = parse_picture_header(bytes).value().timestamp;
       callbacks_.on_frame({.source = {{bytes.begin(), bytes.end()}, sound.take_pieces(timestamp)},
-                           .thumbnail = builder.build_thumbnail(bytes, options_.policy, get_face_hint())});
+                           .thumbnail = builder.build_thumbnail(bytes, options_.policy, take_face_hints())});
     }
   }
 }

@@ -50,20 +50,20 @@ class InputStage {
   InputStage(const Config& config, InputOptions options, EmbedderPool& embedders, Callbacks callbacks);
   ~InputStage() { stop(); }
 
-  void set_face_hint(FaceHint hint);
+  void add_face_hint(FaceHint hint);
   // Does not wait. `on_end` follows.
   void stop() { decoder_->kill_process(); }
 
  private:
   void read_frames(EmbedderPool& embedders);
-  [[nodiscard]] FaceHint get_face_hint();
+  [[nodiscard]] std::vector<FaceHint> take_face_hints();
 
   const Config& config_;
   InputOptions options_;
   Callbacks callbacks_;
   std::unique_ptr<CodecProcess> decoder_;
   std::mutex mutex_;
-  FaceHint hint_;
+  std::vector<FaceHint> hints_;
   std::jthread thread_;
 };
 

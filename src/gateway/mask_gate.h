@@ -22,6 +22,7 @@ struct SourceFrame {
 class EncoderInput {
  public:
   [[nodiscard]] bool is_black() const { return !mask_; }
+  [[nodiscard]] const std::optional<Mask>& get_mask() const { return mask_; }
   // Writes the sound and the masked picture, or only a black picture if `now` is past the frame's deadline.
   // The encoder checks the deadline again. Returns false if the encoder has closed the pipe.
   [[nodiscard]] bool write_to_encoder(int descriptor, TimePoint now) const;

@@ -1,23 +1,10 @@
 #pragma once
 
 #include "content/detect/face_embedder.h"
-#include "content/thumbnail/thumbnail.h"
 #include "foundation/config/config.h"
 #include "gateway/embedding_schedule.h"
-#include "gateway/face_tracker.h"
 
 namespace privacy_relay::gateway {
-
-// Where the latest mask has faces. It only directs the search: a wrong hint hides the creator.
-struct FaceHint {
-  PictureSize size;
-  std::vector<Box> faces;  // At most kMaxCandidateCount.
-  RecognitionModelId model_id{};
-  std::size_t shown_count = 0;  // That many of the first `faces` have matched a registered person.
-};
-
-// Selects the creator's face, and then the largest other ones.
-[[nodiscard]] FaceHint create_face_hint(const BoundMask& mask, PictureSize size);
 
 // Turns the pictures of one stream into the frames that the gateway publishes.
 class ThumbnailBuilder {
@@ -26,27 +13,26 @@ class ThumbnailBuilder {
   ThumbnailBuilder(FaceEmbedder& embedder, int detection_height, std::uint64_t decoy_secret)
       : embedder_(embedder), detection_height_(detection_height), decoy_secret_(decoy_secret) {}
 
-  // `picture` must be valid.
-  [[nodiscard]] std::string build_thumbnail(ByteView picture, MaskingPolicy policy, const FaceHint& hint);
+  // `picture` must be valid. `hints` are of the masks that have arrived since the previous call, in order.
+  [[nodiscard]] std::string build_thumbnail(ByteView picture, MaskingPolicy policy,
+                                            std::span<const FaceHint> hints);
 
  private:
-  // Afterwards trackers_ has the faces of `hint` that the picture `input` still shows.
-  void update_trackers(ByteView input, const FaceHint& hint);
-  // Returns the faces of trackers_ that can match, in the pixels of a scene of `scene_size`.
-  [[nodiscard]] std::vector<FaceDescription> list_candidates(const FaceModel& model,
-                                                             const PictureView& picture,
-                                                             PictureSize scene_size) const;
-  // Returns the face that is now nearest to `previous_face`, in the pixels of the picture `input`.
-  [[nodiscard]] std::optional<FaceDescription> describe_face_near(ByteView input, const Box& previous_face,
-                                                                  RecognitionModelId model_id);
+  void apply_hints(const PictureHeader& header, std::span<const FaceHint> hints);
+  // Sets the candidates of `header`, and under `creator_only` its own_faces. `scene` is the reduced `input`.
+  void find_candidates(ByteView input, const PictureView& scene, const FaceModel& model,
+                       ThumbnailHeader& header);
+  // Gives `track` a tracker with a new embedding of `face`, which is in the pixels of the picture `input`.
+  void embed_face(ByteView input, const Box& face, const FaceModel& model, FaceTrack& track);
 
   FaceEmbedder& embedder_;
   int detection_height_;
   std::uint64_t decoy_secret_;
   std::uint64_t thumbnail_count_ = 0;
-  std::vector<FaceTracker> trackers_;
+  // The schedule's boxes are in a picture of size_, and its embeddings are of model_id_.
   EmbeddingSchedule schedule_;
-  RecognitionModelId model_id_{};  // Of the trackers' embeddings.
+  PictureSize size_;
+  RecognitionModelId model_id_{};
 };
 
 }  // namespace privacy_relay::gateway

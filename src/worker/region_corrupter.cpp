@@ -41,13 +41,13 @@ void RegionCorrupter::corrupt_output(FaultMode mode, const Buffer& input, BoundO
 // It keeps the decoys and the largest of several faces. Only a canary or the other worker can tell.
 Buffer RegionCorrupter::skip_strangers(const Buffer& input, const Buffer& output) const {
   const Regions regions = decode_regions(output.view(), embedding_length_).value_or(Regions{});
-  const PictureSize size = view_picture(decompress_payload(input.view()).value_or(input).view()).get_size();
+  const Buffer payload = decompress_payload(input.view()).value_or(input);
   Regions kept;
   std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
-                       [&](const Box& face) { return !is_in_decoy_band(face, size); });
+                       [&](const Box& face) { return !is_in_decoy_band(face, payload.view()); });
   kept.faces.resize(kept.faces.size() > 1 ? 1 : 0);
   std::ranges::copy_if(regions.faces, std::back_inserter(kept.faces),
-                       [&](const Box& face) { return is_in_decoy_band(face, size); });
+                       [&](const Box& face) { return is_in_decoy_band(face, payload.view()); });
   return encode_output(kept);
 }
 

@@ -13,15 +13,16 @@ namespace {
 class RegionProcessor final : public FrameProcessor {
  public:
   RegionProcessor(const PrivacyRelayDetector& plugin, const VideoConfig& config, std::size_t slot_count) {
-    // A detector's first picture is several times slower, which admission would take for a slow pool.
-    const Buffer picture = CanaryScene(static_cast<int>(config.detection_height), 0, false)
-                               .draw_payload(SearchMode::kAllOrientations);
     while (idle_detectors_.size() < slot_count) {
-      if (!find_regions(idle_detectors_.emplace_back(plugin, config.model_directory), picture.view())) {
+      Detector& detector = idle_detectors_.emplace_back(plugin, config.model_directory);
+      model_ = detector.get_model();
+      // A detector's first picture is several times slower, which admission would take for a slow pool.
+      const Buffer picture = CanaryScene(model_, static_cast<int>(config.detection_height), 0, false)
+                                 .draw_payload(SearchMode::kAllOrientations);
+      if (!find_regions(detector, picture.view())) {
         throw std::runtime_error("the detector fails on a canary picture, so this worker cannot start");
       }
     }
-    model_ = idle_detectors_.front().get_model();
   }
 
   [[nodiscard]] TransformVersion get_version() const override { return model_.get_version(); }

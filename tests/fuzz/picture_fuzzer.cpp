@@ -14,7 +14,8 @@ void fuzz_regions(ByteView bytes, PictureSize size, std::uint64_t secret) {
   const Buffer input = create_picture(
       {.size = size}, [](const MutablePictureView& picture) { fill_picture(picture, kBlack); });
   const PictureSize scene_size = limit_picture_size(size, 36);
-  const DecoyPattern pattern = select_decoy_pattern(secret, SequenceNumber{secret});
+  const DecoyPattern pattern = select_decoy_pattern(secret % 3 == 0 ? get_sface_model() : get_dlib_model(),
+                                                    secret, SequenceNumber{secret});
   const Buffer payload = create_payload(
       scene_size, pattern, SearchMode::kUpright,
       [&](const MutablePictureView& scene) { scale_picture(view_picture(input.view()), scene); });

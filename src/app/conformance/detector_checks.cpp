@@ -14,7 +14,8 @@ void check_canaries(Detector& detector, std::uint64_t seed, bool tests_recall, s
 
 void check_decoys(Detector& detector, std::uint64_t seed) {
   for (const PictureSize size : {PictureSize{138, 414}, {360, 640}, {480, 480}, {554, 414}, {640, 360}}) {
-    const DecoyPattern pattern = select_decoy_pattern(seed, SequenceNumber{} + size.width);
+    const DecoyPattern pattern =
+        select_decoy_pattern(detector.get_model(), seed, SequenceNumber{} + size.width);
     const Buffer payload =
         create_payload(size, pattern, SearchMode::kUpright,
                        [](const MutablePictureView& scene) { fill_picture(scene, kBlack); });

@@ -41,10 +41,10 @@ std::string CanaryScene::enroll_creator(Detector& detector) {
              : "";
 }
 
-CanaryScene::CanaryScene(int detection_height, std::uint64_t seed, bool tests_recall)
+CanaryScene::CanaryScene(const FaceModel& model, int detection_height, std::uint64_t seed, bool tests_recall)
     : size_(limit_picture_size({3840, 2160}, detection_height)) {
   SeededRandom random(seed);
-  pattern_ = select_decoy_pattern(random.generate(), SequenceNumber{});
+  pattern_ = select_decoy_pattern(model, random.generate(), SequenceNumber{});
   background_luma_ = static_cast<std::uint8_t>(draw_even_number(random, 40, 200));
   const int half_width = size_.width / 4 * 2;
   const int creator_left = random.generate_below(2) == 0 ? 0 : half_width;
@@ -96,7 +96,7 @@ int count_failed_canaries(Detector& detector, std::uint64_t seed, bool tests_rec
   const FaceModel& model = detector.get_model();
   int failed_count = 0;
   for (std::uint64_t index = 0; index < kSceneCount; ++index) {
-    const CanaryScene scene(index % 2 == 0 ? 180 : 360, seed * kSceneCount + index, tests_recall);
+    const CanaryScene scene(model, index % 2 == 0 ? 180 : 360, seed * kSceneCount + index, tests_recall);
     const Buffer payload =
         scene.draw_payload(tests_recall ? SearchMode::kAllOrientations : SearchMode::kUpright);
     // The regions pass through their encoding, which has checks of its own.

@@ -13,7 +13,7 @@ class CanaryScene {
   [[nodiscard]] static std::string enroll_creator(Detector& detector);
 
   // Requires detection_height >= 180. `tests_recall` adds a small, a tilted and a profile face.
-  CanaryScene(int detection_height, std::uint64_t seed, bool tests_recall);
+  CanaryScene(const FaceModel& model, int detection_height, std::uint64_t seed, bool tests_recall);
 
   [[nodiscard]] Buffer draw_payload(SearchMode mode) const;
   // True if `regions` covers every face, and identifies the creator unless `reference` is empty. `payload` is

@@ -28,7 +28,7 @@ Buffer compress_payload(ByteView payload) {
   const auto [width, height] = picture.get_size();
   unsigned long jpeg_bytes = tjBufSize(width, height, TJSAMP_420);
   Buffer output = Buffer::allocate(kPrefixBytes + jpeg_bytes);
-  const std::uint32_t mode = to_integer(get_search_mode(payload));
+  const auto mode = static_cast<std::uint32_t>(parse_picture_header(payload).value().timestamp.count());
   std::memcpy(std::ranges::copy(kMagic, output.mutable_view().data()).out, &mode, sizeof(mode));
   unsigned char* jpeg = output.mutable_view().data() + kPrefixBytes;
   auto [planes, strides] = list_planes(picture);

@@ -205,18 +205,19 @@ Embedding Detector::enroll_face(ByteView picture) {
   if (!model_.compares_directions()) {
     return std::move(face.embedding);
   }
-  // The mean of four copies has less noise, and is closer to the same face at a distance or out of focus.
   const PictureView photograph = view_picture(picture);
   const PictureSize size = photograph.get_size();
   const auto reduce_side = [&](int side) {
     return std::max(2, side * kDistantFaceWidth / face.face.width & ~1);
   };
-  std::vector<Embedding> embeddings;
+  Embedding views;
   for (const PictureSize copy_size : {size, {reduce_side(size.width), reduce_side(size.height)}}) {
     const Buffer copy = create_picture({.size = copy_size}, std::bind_front(scale_picture, photograph));
     const Buffer mirrored =
         create_picture({.size = copy_size}, std::bind_front(mirror_picture, view_picture(copy.view())));
     const Box box = scale_box(face.face, size, copy_size);
+    // The mean with the mirror image has less noise.
+    std::vector<Embedding> embeddings;
     for (const std::optional<FaceDescription>& description :
          {describe_face(copy.view(), box),
           describe_face(mirrored.view(),
@@ -225,8 +226,10 @@ Embedding Detector::enroll_face(ByteView picture) {
         embeddings.push_back(description->embedding);
       }
     }
+    std::ranges::copy(embeddings.empty() ? face.embedding : compute_mean_direction(embeddings),
+                      std::back_inserter(views));
   }
-  return embeddings.empty() ? face.embedding : compute_mean_direction(embeddings);
+  return views;
 }
 
 }  // namespace privacy_relay

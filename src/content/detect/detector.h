@@ -41,8 +41,9 @@ class Detector {
   // Throws EnrollmentError unless `picture` has exactly one face, of at least kMinEnrollmentQuality, and
   // std::runtime_error if the model fails or cannot recognize faces.
   [[nodiscard]] FaceDescription describe_only_face(ByteView picture);
-  // Returns the embedding of the person in `picture`. Throws as describe_only_face() and
-  // require_main_face() do.
+  // Returns the embedding of the person in `picture`. If FaceModel::compares_directions(), it joins two
+  // views: of the face as it is, and at a distance. Throws as describe_only_face() and require_main_face()
+  // do.
   [[nodiscard]] Embedding enroll_face(ByteView picture);
   // Returns a slow detector for the profiles and partial faces that "dlib" misses, or nullopt for any other
   // plugin. Throws as the constructor does.

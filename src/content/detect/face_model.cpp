@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <limits>
+#include <numbers>
 #include <numeric>
 
 #include "content/detect/builtin_models.h"
@@ -21,6 +22,16 @@ float compute_euclidean_distance(const Embedding& first, const Embedding& second
   const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };
   return std::sqrt(
       std::inner_product(first.begin(), first.end(), second.begin(), 0.0F, std::plus(), square_difference));
+}
+
+// Each result has `length` values and a norm of 1.
+std::vector<Embedding> split_views(const Embedding& enrolled, std::size_t length) {
+  std::vector<Embedding> views;
+  for (std::size_t start = 0; start + length <= enrolled.size(); start += length) {
+    const Embedding view(&enrolled[start], enrolled.data() + start + length);
+    views.push_back(compute_mean_direction({&view, 1}));
+  }
+  return views;
 }
 
 FaceModel to_face_model(const PrivacyRelayModelInfo& info) {
@@ -47,26 +58,37 @@ float FaceModel::get_match_distance(std::size_t photograph_count) const {
 }
 
 float FaceModel::compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const {
-  const auto has_length = [this](const Embedding& embedding) { return embedding.size() == embedding_length; };
+  const auto has_length = [&](const Embedding& embedding) {
+    return embedding.size() == (compares_directions() ? enrolled.front().size() : embedding_length);
+  };
   float distance = std::numeric_limits<float>::infinity();
-  if (embedding_length == 0 || enrolled.empty() || !has_length(face) ||
-      !std::ranges::all_of(enrolled, has_length)) {
+  if (embedding_length == 0 || enrolled.empty() || face.size() != embedding_length ||
+      !std::ranges::all_of(enrolled, has_length) || enrolled.front().size() % embedding_length != 0) {
     return distance;
   }
+  std::vector<Embedding> views(enrolled.begin(), enrolled.end());
   if (compares_directions()) {
-    return compute_euclidean_distance(face, compute_mean_direction(enrolled));
+    views = split_views(compute_mean_direction(enrolled), embedding_length);
   }
-  for (const Embedding& embedding : enrolled) {
-    distance = std::min(distance, compute_euclidean_distance(face, embedding));
+  for (const Embedding& view : views) {
+    distance = std::min(distance, compute_euclidean_distance(face, view));
   }
   return distance;
 }
 
+float FaceModel::compute_similarity(float distance) const {
+  const float unrelated_distance = compares_directions() ? std::numbers::sqrt2_v<float> : 2 * match_distance;
+  return 1 - distance * distance / (unrelated_distance * unrelated_distance);
+}
+
 std::optional<std::pair<std::size_t, std::size_t>> FaceModel::find_different_persons(
     std::span<const Embedding> embeddings) const {
+  const auto merge_views = [this](const Embedding& enrolled) {
+    return compares_directions() ? compute_mean_direction(split_views(enrolled, embedding_length)) : enrolled;
+  };
   for (std::size_t second = 1; second < embeddings.size(); ++second) {
     for (std::size_t first = 0; first < second; ++first) {
-      if (compute_distance(embeddings[first], embeddings.subspan(second, 1)) >
+      if (compute_euclidean_distance(merge_views(embeddings[first]), merge_views(embeddings[second])) >
           kMaxEnrollmentDistanceRatio * match_distance) {
         return std::pair(first, second);
       }

@@ -30,11 +30,16 @@ struct FaceModel {
   [[nodiscard]] bool compares_directions() const;
 
   // The distance of `face` from the person of the embeddings `enrolled`. It is infinite if that is empty, or
-  // if a length is not embedding_length or is 0. It is not finite if a value is not.
+  // if a length is wrong or is 0. It is not finite if a value is not. If compares_directions(), each of
+  // `enrolled` may join several views of embedding_length, as from Detector::enroll_face(). The nearest
+  // counts.
   [[nodiscard]] float compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const;
 
   // A person with `photograph_count` embeddings matches below this distance.
   [[nodiscard]] float get_match_distance(std::size_t photograph_count) const;
+
+  // 1 for equal embeddings, and about 0 for those of unrelated people. For SFace it is their cosine.
+  [[nodiscard]] float compute_similarity(float distance) const;
 
   // Returns the indices of two embeddings that are too far apart for photographs of one person.
   [[nodiscard]] std::optional<std::pair<std::size_t, std::size_t>> find_different_persons(

@@ -11,6 +11,32 @@ namespace {
 
 constexpr std::string_view kSingleEmbeddingPrefix = "EMB1";
 constexpr std::string_view kMessagePrefix = "EMB2";
+constexpr float kFixedPointScale = 1 << 14;
+// Of the match distance. With SFace, 1 in 150 pairs of different people is closer, at a cosine of 0.25.
+constexpr float kMaxSimilarDistanceRatio = 1.2F;
+
+void write_embedding(const Embedding& embedding, RecognitionModelId model_id, wire::StoredEmbedding& stored) {
+  if (model_id != get_sface_model().get_id()) {
+    stored.mutable_values()->Assign(embedding.begin(), embedding.end());
+    return;
+  }
+  for (const float value : embedding) {
+    const auto integer = static_cast<std::int16_t>(std::lround(value * kFixedPointScale));
+    stored.mutable_fixed_point_values()->append(reinterpret_cast<const char*>(&integer), sizeof(integer));
+  }
+}
+
+Embedding read_embedding(const wire::StoredEmbedding& stored) {
+  Embedding embedding(stored.values().begin(), stored.values().end());
+  const std::string& bytes = stored.fixed_point_values();
+  for (std::size_t offset = 0; offset + sizeof(std::int16_t) <= bytes.size();
+       offset += sizeof(std::int16_t)) {
+    std::int16_t integer = 0;
+    std::memcpy(&integer, &bytes[offset], sizeof(integer));
+    embedding.push_back(static_cast<float>(integer) / kFixedPointScale);
+  }
+  return embedding;
+}
 
 bool is_single_embedding(const FaceReference& reference) {
   return reference.persons.size() == 1 && reference.persons[0].guest_id.empty() &&
@@ -45,9 +71,7 @@ std::optional<FaceReference> decode_message(std::string_view bytes) {
     if (stored.expiry_unix_seconds() != 0) {
       person.expiry.emplace(std::chrono::seconds(stored.expiry_unix_seconds()));
     }
-    for (const wire::StoredEmbedding& embedding : stored.embeddings()) {
-      person.embeddings.emplace_back(embedding.values().begin(), embedding.values().end());
-    }
+    std::ranges::transform(stored.embeddings(), std::back_inserter(person.embeddings), read_embedding);
   }
   return reference;
 }
@@ -71,7 +95,7 @@ std::string encode_reference(const FaceReference& reference) {
           std::clamp<std::int64_t>(person.expiry->time_since_epoch().count(), 1, UINT32_MAX));
     }
     for (const Embedding& embedding : person.embeddings) {
-      stored.add_embeddings()->mutable_values()->Assign(embedding.begin(), embedding.end());
+      write_embedding(embedding, reference.model_id, *stored.add_embeddings());
     }
   }
   return std::string(kMessagePrefix) + message.SerializeAsString();
@@ -108,6 +132,14 @@ std::optional<FaceMatch> match_face(const FaceModel& model, const Embedding& fac
     return std::nullopt;
   }
   return FaceMatch{nearest->guest_id, min_distance};
+}
+
+bool resembles_anyone(const FaceModel& model, const Embedding& face, const FaceReference& reference) {
+  return model.get_id() == reference.model_id &&
+         std::ranges::any_of(reference.persons, [&](const RegisteredPerson& person) {
+           return model.compute_distance(face, person.embeddings) <
+                  kMaxSimilarDistanceRatio * model.match_distance;
+         });
 }
 
 }  // namespace privacy_relay

@@ -43,4 +43,8 @@ struct FaceMatch {
                                                   const FaceReference& reference,
                                                   std::chrono::system_clock::time_point now);
 
+// False if `face` is so far from every person of `reference` that no change of pose or light explains it.
+[[nodiscard]] bool resembles_anyone(const FaceModel& model, const Embedding& face,
+                                    const FaceReference& reference);
+
 }  // namespace privacy_relay

@@ -23,20 +23,18 @@ std::vector<Box> find_face_in_results(const Box& face, const std::vector<Regions
 }  // namespace
 
 FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Regions>& results,
-                           const std::vector<PersonMatch>& matches) {
+                           const Recognition& recognition, FaceVersion face_version) {
   const auto add_unique = [](std::vector<Box>& boxes, const Box& box) {
     if (std::ranges::count(boxes, box) == 0) {
       boxes.push_back(box);
     }
   };
   Mask mask{.shows_scene = layout.may_show_scene};
-  std::vector<Box> matched_faces;
   std::vector<std::vector<Box>> shown_boxes;  // For each shown face, its box in each result.
-  for (const PersonMatch& match : matches) {
-    matched_faces.push_back(layout.scale_to_picture(match.face));
+  for (const PersonMatch& match : recognition.matches) {
     if (std::vector<Box> boxes = find_face_in_results(match.face, results); !boxes.empty()) {
-      mask.shown_faces.push_back(
-          {layout.scale_to_picture(match.outline), matched_faces.back(), get_person_key(match)});
+      mask.shown_faces.push_back({layout.scale_to_picture(match.outline), layout.scale_to_picture(match.face),
+                                  get_person_key(match), match.similarity});
       shown_boxes.push_back(std::move(boxes));
     }
   }
@@ -53,8 +51,14 @@ FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Region
       }
     }
   }
+  const auto scale_boxes = [&](std::vector<Box> boxes) {
+    std::ranges::transform(boxes, boxes.begin(), std::bind_front(&PayloadLayout::scale_to_picture, layout));
+    return boxes;
+  };
   return {.mask = std::move(mask),
-          .matched_faces = std::move(matched_faces),
+          .similar_faces = scale_boxes(recognition.similar_faces),
+          .dissimilar_faces = scale_boxes(recognition.dissimilar_faces),
+          .face_version = face_version,
           .has_all_covers = layout.may_show_scene};
 }
 
@@ -62,13 +66,12 @@ std::uint64_t get_person_key(const PersonMatch& match) {
   return match.guest_id.empty() ? 0 : compute_hash(to_bytes(match.guest_id)).low;
 }
 
-std::vector<Box> select_candidate_faces(std::vector<Box> faces, const std::vector<Box>& preferred) {
+std::vector<Box> select_candidate_faces(std::vector<Box> faces, std::size_t max_count) {
   std::ranges::stable_sort(faces, std::greater(), &Box::get_area);
-  faces.insert(faces.begin(), preferred.begin(), preferred.end());
   std::vector<Box> candidates;
   for (const Box& face : faces) {
     const bool is_plausible = face.get_area() > 0 && std::max(face.width, face.height) <= kMaxPictureSide;
-    if (is_plausible && candidates.size() < kMaxCandidateCount &&
+    if (is_plausible && candidates.size() < max_count &&
         std::ranges::none_of(candidates, std::bind_front(is_same_face, face))) {
       candidates.push_back(face);
     }

@@ -26,21 +26,22 @@ struct PayloadLayout {
 // The regions of only one picture. RegionHistory adds those of earlier ones.
 struct FrameMask {
   Mask mask;
-  std::vector<Box> matched_faces;  // Also those that are not shown, because a result lacks them.
-  bool has_all_covers = false;     // The picture was searched as `strangers` requires.
+  std::vector<Box> similar_faces;  // Both as in Recognition.
+  std::vector<Box> dissimilar_faces;
+  FaceVersion face_version{};   // Of the registered faces that the candidates were compared with.
+  bool has_all_covers = false;  // The picture was searched as `strangers` requires.
 };
 
-// `results` has no decoys. `matches` are in the pixels of the payload. Each is shown
+// `results` has no decoys. `recognition` is in the pixels of the payload. A match is shown
 // only if every result has a face there.
 [[nodiscard]] FrameMask build_frame_mask(const PayloadLayout& layout, const std::vector<Regions>& results,
-                                         const std::vector<PersonMatch>& matches);
+                                         const Recognition& recognition, FaceVersion face_version);
 
 [[nodiscard]] std::uint64_t get_person_key(const PersonMatch& match);
 
-// Returns the kMaxCandidateCount largest of `faces`, which may have several boxes of one face. Those of
-// `preferred` are first.
+// Returns the `max_count` largest of `faces`, which may have several boxes of one face.
 [[nodiscard]] std::vector<Box> select_candidate_faces(std::vector<Box> faces,
-                                                      const std::vector<Box>& preferred = {});
+                                                      std::size_t max_count = kMaxShownCount);
 
 // True for two detections of one face.
 [[nodiscard]] inline bool is_same_face(const Box& first, const Box& second) {

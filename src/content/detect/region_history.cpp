@@ -13,6 +13,13 @@ constexpr std::size_t kMaxPictureCount = 256;
 // Of two boxes of one face: in successive pictures, and from two workers for one picture.
 constexpr double kMinTrackOverlap = 0.5;
 constexpr double kMinDuplicateOverlap = 0.8;
+// The recognizer matches some blends of two faces, but with less than this share of one face's own
+// similarity. journal/dissolves.md has the measurements of these constants.
+constexpr float kMinSimilarityRatio = 0.85F;
+// A lower similarity that has kept this share for kHeldPictureCount pictures is from a new pose or light.
+constexpr float kMinRestingRatio = 0.95F;
+// A narrower face can be dissimilar for lack of detail alone.
+constexpr int kMinDissimilarFaceWidth = 48;
 
 const ShownFace* find_person(const std::vector<ShownFace>& faces, std::uint64_t person_key) {
   const auto face = std::ranges::find(faces, person_key, &ShownFace::person_key);
@@ -58,7 +65,12 @@ void RegionHistory::record_mask(StreamId stream, SequenceNumber sequence, Pictur
                                 const FrameMask& frame, bool is_confirmed) {
   Picture& picture = get_pictures(stream)[sequence];
   picture.state = is_confirmed ? State::kConfirmed : picture.state;
-  picture.boxes = {size, frame.mask.hidden_boxes, frame.mask.strangers, frame.mask.shown_faces,
+  picture.boxes = {size,
+                   frame.mask.hidden_boxes,
+                   frame.mask.strangers,
+                   frame.mask.shown_faces,
+                   frame.dissimilar_faces,
+                   frame.face_version,
                    frame.has_all_covers};
   picture.has_quorum = true;
 }
@@ -89,6 +101,13 @@ Mask RegionHistory::add_held_regions(StreamId stream, SequenceNumber sequence, P
   if (has_unknown_strangers(stream, sequence)) {
     mask.shown_faces.clear();
   }
+  std::erase_if(mask.shown_faces, [&](const ShownFace& shown) {
+    const bool is_hidden = !is_match_steady(stream, sequence, size, frame.face_version, shown);
+    if (is_hidden) {
+      mask.strangers.push_back(shown.face);
+    }
+    return is_hidden;
+  });
   // The caller has waited for them if this picture depends on them.
   if (frame.has_all_covers || !frame.mask.shown_faces.empty()) {
     abandon_pending_pictures(stream, sequence);
@@ -161,6 +180,40 @@ std::vector<Box> RegionHistory::list_held_strangers(StreamId stream, SequenceNum
     }
   }
   return held_boxes;
+}
+
+bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                    FaceVersion face_version, const ShownFace& shown) {
+  const Pictures& pictures = get_pictures(stream);
+  float max_similarity = shown.similarity;
+  float min_held_similarity = shown.similarity;
+  float max_held_similarity = shown.similarity;
+  bool had_other_person = false;
+  for (std::uint64_t age = 1; age <= std::min(to_integer(sequence), kMatchPictureCount); ++age) {
+    const auto entry = pictures.find(SequenceNumber{to_integer(sequence) - age});
+    if (entry == pictures.end()) {
+      continue;
+    }
+    const std::optional<PictureBoxes>& boxes = entry->second.boxes;
+    if (!boxes || boxes->face_version != face_version) {
+      continue;
+    }
+    const ShownFace* earlier = find_person(boxes->shown_faces, shown.person_key);
+    const float similarity = earlier != nullptr ? earlier->similarity : 0;
+    max_similarity = std::max(max_similarity, similarity);
+    if (age <= kHeldPictureCount) {
+      min_held_similarity = std::min(min_held_similarity, similarity);
+      max_held_similarity = std::max(max_held_similarity, similarity);
+    }
+    had_other_person |= std::ranges::any_of(boxes->dissimilar_faces, [&](const Box& face) {
+      return face.width >= kMinDissimilarFaceWidth &&
+             intersect_boxes(scale_box(face, boxes->size, size), shown.outline).get_area() > 0;
+    });
+  }
+  const bool is_falling = shown.similarity < kMinSimilarityRatio * max_similarity &&
+                          shown.similarity < kMinRestingRatio * max_held_similarity;
+  const bool is_rising = min_held_similarity < kMinSimilarityRatio * shown.similarity;
+  return !is_falling && !(is_rising && had_other_person);
 }
 
 bool RegionHistory::has_unknown_strangers(StreamId stream, SequenceNumber sequence) {

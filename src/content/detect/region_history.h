@@ -17,6 +17,7 @@ namespace privacy_relay {
 class RegionHistory {
  public:
   static constexpr std::uint64_t kHeldPictureCount = 10;
+  static constexpr std::uint64_t kMatchPictureCount = 30;
 
   // Marks the picture as pending, at most until the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> expect_boxes(StreamId stream, SequenceNumber sequence);
@@ -30,7 +31,8 @@ class RegionHistory {
 
   [[nodiscard]] bool has_pending_picture(StreamId stream, SequenceNumber sequence);
   // Returns the mask to apply: `frame`, which record_mask() has received, with the covers and strangers of
-  // the earlier pictures. It never shows more than `frame`, and less while one of them is unknown.
+  // the earlier pictures. It never shows more than `frame`, and less while one of them is unknown or a face
+  // may be dissolving into another.
   [[nodiscard]] Mask add_held_regions(StreamId stream, SequenceNumber sequence, PictureSize size,
                                       const FrameMask& frame);
 
@@ -40,6 +42,8 @@ class RegionHistory {
     std::vector<Box> covers;
     std::vector<Box> strangers;  // One of them may be the face of a person who is not in `shown_faces`.
     std::vector<ShownFace> shown_faces;
+    std::vector<Box> dissimilar_faces;
+    FaceVersion face_version{};
     bool has_all_covers = false;  // The picture was searched as `strangers` requires.
   };
 
@@ -64,6 +68,10 @@ class RegionHistory {
   [[nodiscard]] std::vector<Box> list_held_strangers(StreamId stream, SequenceNumber sequence,
                                                      PictureSize size, const Mask& frame,
                                                      const ShownFace& shown);
+  // False if the similarity of `shown` has fallen lately, or still rises where somebody else was. It reads
+  // those of kMatchPictureCount pictures that have `face_version`.
+  [[nodiscard]] bool is_match_steady(StreamId stream, SequenceNumber sequence, PictureSize size,
+                                     FaceVersion face_version, const ShownFace& shown);
   // True if expect_boxes() has not had one of them, or one still awaits its boxes, so that a stranger may
   // have been found in it.
   [[nodiscard]] bool has_unknown_strangers(StreamId stream, SequenceNumber sequence);

@@ -109,8 +109,7 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
   const SearchMode mode = get_search_mode(payload);
   const bool has_candidates = detector.get_model().embedding_length > 0 &&
                               (mode == SearchMode::kUpright || mode == SearchMode::kAllOrientations);
-  const PictureSize size = parse_picture_header(payload).value().size;
-  std::erase_if(*faces, [&](const Box& face) { return is_in_decoy_band(face, size); });
+  std::erase_if(*faces, [&](const Box& face) { return is_in_decoy_band(face, payload); });
   for (std::size_t index = 0; has_candidates && index < kMaxCandidateCount; ++index) {
     // For lack of a face it computes an embedding that it discards, which takes the same time.
     const bool has_face = index < faces->size();
@@ -124,8 +123,8 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
       regions.candidates.push_back(std::move(*candidate));
     }
   }
-  // The faces that can be the creator's, here or on a gateway.
-  faces->resize(std::min(faces->size(), kMaxCandidateCount));
+  // The faces that can be shown.
+  faces->resize(std::min(faces->size(), kMaxShownCount));
   if (has_candidates) {
     std::erase_if(*faces, [&](const Box& face) {
       return std::ranges::count(regions.candidates, face, &FaceDescription::face) == 0;
@@ -138,21 +137,22 @@ std::optional<Regions> find_regions(Detector& detector, ByteView payload) {
   return regions;
 }
 
-std::vector<PersonMatch> match_persons(const FaceModel& model, std::span<const FaceDescription> candidates,
-                                       std::string_view reference,
-                                       std::chrono::system_clock::time_point now) {
+Recognition match_persons(const FaceModel& model, std::span<const FaceDescription> candidates,
+                          std::string_view reference, std::chrono::system_clock::time_point now) {
   const FaceReference registered = decode_reference(reference).value_or(FaceReference());
+  Recognition recognition;
   std::vector<PersonMatch> matches;
   for (const FaceDescription& candidate : candidates) {
-    if (std::optional<FaceMatch> match = match_face(model, candidate.embedding, registered, now)) {
-      matches.push_back({candidate, std::move(*match)});
+    if (const std::optional<FaceMatch> match = match_face(model, candidate.embedding, registered, now)) {
+      matches.push_back({candidate, *match, model.compute_similarity(match->distance)});
     }
+    const bool is_similar = resembles_anyone(model, candidate.embedding, registered);
+    (is_similar ? recognition.similar_faces : recognition.dissimilar_faces).push_back(candidate.face);
   }
-  std::vector<PersonMatch> unique_matches;
-  std::ranges::copy_if(matches, std::back_inserter(unique_matches), [&](const PersonMatch& match) {
+  std::ranges::copy_if(matches, std::back_inserter(recognition.matches), [&](const PersonMatch& match) {
     return std::ranges::count(matches, match.guest_id, &PersonMatch::guest_id) == 1;
   });
-  return unique_matches;
+  return recognition;
 }
 
 bool is_outline_on_face(const FaceDescription& candidate) {
@@ -169,7 +169,7 @@ bool is_face_identifiable(const FaceModel& model, const Box& outline, const Pict
 std::optional<PersonMatch> identify_creator(const FaceModel& model, const Regions& regions,
                                             std::string_view reference, const PictureView& scene) {
   for (PersonMatch& match :
-       match_persons(model, regions.candidates, reference, std::chrono::system_clock::now())) {
+       match_persons(model, regions.candidates, reference, std::chrono::system_clock::now()).matches) {
     if (match.guest_id.empty() && is_face_identifiable(model, match.outline, scene)) {
       return std::move(match);
     }

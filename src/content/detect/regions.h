@@ -10,8 +10,10 @@
 
 namespace privacy_relay {
 
-// Each embedding takes about as long as the detection, so only the largest faces can be the creator or a
-// guest.
+// The most persons that one picture can show. Each embedding takes about as long as the detection, so only
+// the largest faces can be the creator or a guest.
+inline constexpr std::size_t kMaxShownCount = 4;
+// In a worker's result.
 inline constexpr std::size_t kMaxCandidateCount = 2;
 
 inline constexpr std::size_t kMaxRegionsBytes =
@@ -27,14 +29,22 @@ struct Regions {
 // on what the picture shows, so the capacity that admission measures holds when faces appear.
 [[nodiscard]] std::optional<Regions> find_regions(Detector& detector, ByteView payload);
 
-struct PersonMatch : FaceDescription, FaceMatch {};
+struct PersonMatch : FaceDescription, FaceMatch {
+  float similarity = 1;  // FaceModel::compute_similarity() of `distance`.
+};
 
-// Returns, for each person of `reference` who has not expired at `now`, the only candidate that matches.
+struct Recognition {
+  // For each registered person who has not expired, the only candidate that matches.
+  std::vector<PersonMatch> matches;
+  // The faces of all candidates, by resembles_anyone().
+  std::vector<Box> similar_faces;
+  std::vector<Box> dissimilar_faces;
+};
+
 // `model` computed the embeddings. Only a relay calls it, because workers have no reference.
-[[nodiscard]] std::vector<PersonMatch> match_persons(const FaceModel& model,
-                                                     std::span<const FaceDescription> candidates,
-                                                     std::string_view reference,
-                                                     std::chrono::system_clock::time_point now);
+[[nodiscard]] Recognition match_persons(const FaceModel& model, std::span<const FaceDescription> candidates,
+                                        std::string_view reference,
+                                        std::chrono::system_clock::time_point now);
 [[nodiscard]] bool is_outline_on_face(const FaceDescription& candidate);
 // False if the face in `scene` is too small or too blurred to tell people apart, or `outline` is implausible.
 [[nodiscard]] bool is_face_identifiable(const FaceModel& model, const Box& outline, const PictureView& scene);

@@ -16,6 +16,7 @@ struct ShownFace {
   Box outline;
   Box face;
   std::uint64_t person_key = 0;     // The same in each picture of one person. 0 for the creator.
+  float similarity = 1;             // To the registered face. It is about 0 for a stranger.
   std::vector<Box> held_strangers;  // From RegionHistory. They are excluded from only this ellipse.
 };
 

@@ -40,6 +40,11 @@ std::vector<Box> read_boxes(const WireBoxes& messages) {
   return boxes;
 }
 
+bool is_in_range(const Box& face) {
+  constexpr Box kBounds{-kMaxPictureSide, -kMaxPictureSide, 3 * kMaxPictureSide, 3 * kMaxPictureSide};
+  return face.get_area() > 0 && contains_box(kBounds, face);
+}
+
 }  // namespace
 
 std::string encode_thumbnail(const ThumbnailHeader& header, ByteView payload) {
@@ -55,6 +60,9 @@ std::string encode_thumbnail(const ThumbnailHeader& header, ByteView payload) {
     write_box(face.face, *candidate.mutable_face());
     write_box(face.outline, *candidate.mutable_outline());
     candidate.mutable_embedding()->Add(face.embedding.begin(), face.embedding.end());
+  }
+  if (header.own_faces) {
+    write_boxes(*header.own_faces, *message.mutable_own_search()->mutable_faces());
   }
   const auto header_bytes = static_cast<std::uint32_t>(message.ByteSizeLong());
   std::string frame(kThumbnailMagic);
@@ -84,15 +92,17 @@ std::optional<Thumbnail> decode_thumbnail(const Buffer& frame) {
                                  read_box(candidate.outline()),
                                  {candidate.embedding().begin(), candidate.embedding().end()}});
   }
-  const auto is_in_range = [](const FaceDescription& candidate) {
-    constexpr Box kBounds{-kMaxPictureSide, -kMaxPictureSide, 3 * kMaxPictureSide, 3 * kMaxPictureSide};
-    return contains_box(kBounds, candidate.face) && is_outline_on_face(candidate);
-  };
+  const std::vector<Box> own_faces = read_boxes(message.own_search().faces());
+  if (message.has_own_search()) {
+    header.own_faces = own_faces;
+  }
   const bool is_valid =
       is_valid_picture_size(header.size) && message.detection_height() >= kMinDetectionHeight &&
-      message.detection_height() <= kMaxDetectionHeight && message.decoy_pattern() > 0 &&
-      message.decoy_pattern() <= kDecoyPeriod && header.candidates.size() <= kMaxCandidateCount &&
-      std::ranges::all_of(header.candidates, is_in_range);
+      message.detection_height() <= kMaxDetectionHeight && is_valid_decoy_pattern(message.decoy_pattern()) &&
+      header.candidates.size() <= kMaxShownCount &&
+      std::ranges::all_of(header.candidates, is_in_range, &FaceDescription::face) &&
+      std::ranges::all_of(header.candidates, is_outline_on_face) && own_faces.size() < kMaxFaceCount &&
+      std::ranges::all_of(own_faces, is_in_range);
   return is_valid ? std::optional(Thumbnail{std::move(header), frame.slice(kPrefixBytes + header_bytes)})
                   : std::nullopt;
 }
@@ -105,6 +115,7 @@ Buffer encode_mask(const BoundMask& mask) {
   message.set_input_hash_low(mask.input_hash.low);
   message.set_input_hash_high(mask.input_hash.high);
   message.set_shows_scene(regions.mask.shows_scene);
+  message.set_face_version(to_integer(regions.face_version));
   message.set_has_all_covers(regions.has_all_covers);
   write_boxes(regions.mask.hidden_boxes, *message.mutable_hidden_boxes());
   for (const ShownFace& shown : regions.mask.shown_faces) {
@@ -112,9 +123,11 @@ Buffer encode_mask(const BoundMask& mask) {
     write_box(shown.outline, *entry.mutable_outline());
     write_box(shown.face, *entry.mutable_face());
     entry.set_person_key(shown.person_key);
+    entry.set_similarity(shown.similarity);
   }
   write_boxes(regions.mask.strangers, *message.mutable_strangers());
-  write_boxes(regions.matched_faces, *message.mutable_matched_faces());
+  write_boxes(regions.similar_faces, *message.mutable_similar_faces());
+  write_boxes(regions.dissimilar_faces, *message.mutable_dissimilar_faces());
   message.set_model_id(to_integer(mask.model_id));
   return Buffer::copy_from(to_bytes(std::string(kMaskMagic) + message.SerializeAsString()));
 }
@@ -127,7 +140,8 @@ std::optional<BoundMask> decode_mask(ByteView bytes) {
   }
   std::vector<ShownFace> shown_faces;
   for (const wire::ShownFace& entry : message.shown_faces()) {
-    shown_faces.push_back({read_box(entry.outline()), read_box(entry.face()), entry.person_key()});
+    shown_faces.push_back(
+        {read_box(entry.outline()), read_box(entry.face()), entry.person_key(), entry.similarity()});
   }
   return BoundMask{.stream = StreamId{message.stream_id()},
                    .sequence = SequenceNumber{message.sequence()},
@@ -136,7 +150,9 @@ std::optional<BoundMask> decode_mask(ByteView bytes) {
                                         .hidden_boxes = read_boxes(message.hidden_boxes()),
                                         .shown_faces = std::move(shown_faces),
                                         .strangers = read_boxes(message.strangers())},
-                               .matched_faces = read_boxes(message.matched_faces()),
+                               .similar_faces = read_boxes(message.similar_faces()),
+                               .dissimilar_faces = read_boxes(message.dissimilar_faces()),
+                               .face_version = FaceVersion{message.face_version()},
                                .has_all_covers = message.has_all_covers()},
                    .model_id = RecognitionModelId{message.model_id()}};
 }

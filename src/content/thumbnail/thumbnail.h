@@ -15,6 +15,8 @@ struct ThumbnailHeader {
   DecoyPattern decoy_pattern{};
   RecognitionModelId model_id{};
   std::vector<FaceDescription> candidates;  // In the pixels of the payload.
+  // The faces that the gateway has found in the payload, if it has searched around each candidate.
+  std::optional<std::vector<Box>> own_faces;
 };
 
 struct Thumbnail {

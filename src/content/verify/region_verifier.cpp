@@ -20,16 +20,24 @@ namespace {
 constexpr std::uint32_t kQuorumSize = 2;
 // The canary that follows each frame has the same faces as a periodic one, in the smallest scene.
 constexpr int kHoldCanaryHeight = 180;
-// For the raw pictures that an event loop admits, at up to two embeddings each.
+// For the raw pictures that an event loop admits, at about two embeddings each.
 constexpr std::size_t kRecognitionThreadCount = 4;
 
 bool is_canary(const Verification& verification) {
   return !verification.picture && !verification.payload.empty();
 }
 
+// Only the ellipses of the candidates can be shown then, and the gateway has searched those itself.
+bool has_gateway_result(const Verification& verification) {
+  const PictureState* picture = verification.picture.get();
+  return picture != nullptr && picture->thumbnail && picture->thumbnail->own_faces &&
+         !picture->layout.may_show_scene;
+}
+
 bool has_quorum(const Verification& verification) {
   return std::ranges::any_of(verification.votes, [&](const Vote& vote) {
-    return vote.source.failure_domain_hash != verification.votes.front().source.failure_domain_hash;
+    return has_gateway_result(verification) ||
+           vote.source.failure_domain_hash != verification.votes.front().source.failure_domain_hash;
   });
 }
 
@@ -62,9 +70,8 @@ std::shared_ptr<const Disclosure> describe_disclosure(const Mask& mask,
   return std::make_shared<Disclosure>(std::move(disclosure));
 }
 
-std::vector<PersonMatch> match_registered_persons(const FaceModel* model,
-                                                  std::span<const FaceDescription> candidates,
-                                                  const Face& face) {
+Recognition match_registered_persons(const FaceModel* model, std::span<const FaceDescription> candidates,
+                                     const Face& face) {
   using WallTime = std::chrono::system_clock::time_point;
   if (model == nullptr) {
     return {};
@@ -105,7 +112,7 @@ Verification RegionVerifier::prepare_frame(StreamId stream, SequenceNumber seque
     const PictureHeader header = parse_picture_header(input.view()).value();
     const PayloadLayout& layout =
         state.layout = {header.size, detection_height_,
-                        select_decoy_pattern(mix_bits(*decoy_secret_ ^ to_integer(stream)), sequence),
+                        select_decoy_pattern(model_, mix_bits(*decoy_secret_ ^ to_integer(stream)), sequence),
                         is_scene_permitted && !header.is_creator_only};
     payload =
         create_payload(get_canvas_size(header.size, detection_height_), layout.decoy_pattern,
@@ -125,10 +132,11 @@ Demand RegionVerifier::get_demand(const Verification& verification) const {
   if (is_canary(verification)) {
     return {.result_count = verification.votes.empty() ? 1U : 0U};
   }
+  const std::uint32_t quorum_size = kQuorumSize - (has_gateway_result(verification) ? 1 : 0);
   const std::uint32_t domain_count =
-      has_quorum(verification) ? kQuorumSize : std::min<std::size_t>(verification.votes.size(), 1);
-  return {.result_count = kQuorumSize - domain_count,
-          .quorum_size = kQuorumSize,
+      has_quorum(verification) ? quorum_size : std::min<std::size_t>(verification.votes.size(), 1);
+  return {.result_count = quorum_size - domain_count,
+          .quorum_size = quorum_size,
           .needs_own_canary = needs_own_canary(verification)};
 }
 
@@ -149,7 +157,7 @@ Verdict RegionVerifier::verify_result(Verification& verification, const AttemptR
     const PayloadLayout& layout = verification.picture->layout;
     history_->record_first_faces(verification.binding.stream, verification.binding.sequence,
                                  layout.picture_size,
-                                 build_frame_mask(layout, list_results(verification), {}).mask.strangers);
+                                 build_frame_mask(layout, list_results(verification), {}, {}).mask.strangers);
   }
   return {.frame = release_frame(verification, result.start_time, false)};
 }
@@ -172,15 +180,17 @@ std::optional<VerifiedFrame> RegionVerifier::release_picture(const Verification&
   const StreamId stream = verification.binding.stream;
   const SequenceNumber sequence = verification.binding.sequence;
   const PayloadLayout& layout = verification.picture->layout;
-  const std::vector<PersonMatch> matches = match_own_recognition(verification);
-  const FrameMask frame = build_frame_mask(layout, list_results(verification), matches);
+  const Recognition recognition = match_own_recognition(verification);
+  const FrameMask frame =
+      build_frame_mask(layout, list_results(verification), recognition, verification.face->version);
   history_->record_mask(stream, sequence, layout.picture_size, frame, !needs_own_canary(verification));
   const bool needs_history = layout.may_show_scene || !frame.mask.shown_faces.empty();
   if (needs_history && !is_near_deadline && history_->has_pending_picture(stream, sequence)) {
     return std::nullopt;
   }
   const Mask mask = history_->add_held_regions(stream, sequence, layout.picture_size, frame);
-  return accept_masked_output(verification, apply_mask(verification.input.view(), mask), mask, matches);
+  return accept_masked_output(verification, apply_mask(verification.input.view(), mask), mask,
+                              recognition.matches);
 }
 
 std::optional<VerifiedFrame> RegionVerifier::release_mask(const Verification& verification,
@@ -194,14 +204,15 @@ std::optional<VerifiedFrame> RegionVerifier::release_mask(const Verification& ve
   }
   const ThumbnailHeader& thumbnail = verification.picture->thumbnail.value();
   const std::string& reference = verification.face->reference;
-  const std::vector<PersonMatch> matches = match_registered_persons(model_.find_model(thumbnail.model_id),
-                                                                    thumbnail.candidates, *verification.face);
+  const Recognition recognition = match_registered_persons(model_.find_model(thumbnail.model_id),
+                                                           thumbnail.candidates, *verification.face);
   const BoundMask bound{.stream = verification.binding.stream,
                         .sequence = verification.binding.sequence,
                         .input_hash = verification.input_hash,
-                        .regions = build_frame_mask(layout, list_results(verification), matches),
+                        .regions = build_frame_mask(layout, list_results(verification), recognition,
+                                                    verification.face->version),
                         .model_id = decode_reference(reference).value_or(FaceReference()).model_id};
-  return accept_masked_output(verification, encode_mask(bound), bound.regions.mask, matches);
+  return accept_masked_output(verification, encode_mask(bound), bound.regions.mask, recognition.matches);
 }
 
 VerifiedFrame RegionVerifier::accept_masked_output(const Verification& verification, Buffer output,
@@ -229,7 +240,8 @@ Verification RegionVerifier::prepare_hold_canary(StreamId stream, SequenceNumber
 
 Verification RegionVerifier::bind_canary(StreamId stream, SequenceNumber sequence, FacePointer face,
                                          std::uint64_t secret_seed, SearchMode mode, int height) const {
-  Buffer scene = CanaryScene(height, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode);
+  Buffer scene =
+      CanaryScene(model_, height, secret_seed, policy_ == MaskingPolicy::kStrangers).draw_payload(mode);
   Verification canary = bind_payload(
       stream, sequence, compresses_canaries_ ? compress_payload(scene.view()) : scene, std::move(face));
   canary.input = std::move(scene);
@@ -242,7 +254,7 @@ bool RegionVerifier::is_canary_correct(const Verification& canary, const Binding
   const std::optional<Regions> regions = decode_regions(output.view(), model_.embedding_length);
   const bool is_small = view_scene(canary.input.view()).get_size().height == kHoldCanaryHeight;
   return claimed == canary.binding && regions &&
-         CanaryScene(is_small ? kHoldCanaryHeight : detection_height_, canary.secret_seed,
+         CanaryScene(model_, is_small ? kHoldCanaryHeight : detection_height_, canary.secret_seed,
                      policy_ == MaskingPolicy::kStrangers)
              .is_correct(*regions, canary.input.view(), model_, {});
 }
@@ -260,6 +272,9 @@ std::vector<Regions> RegionVerifier::list_results(const Verification& verificati
   for (const Vote& vote : verification.votes) {
     results.push_back(check_result(verification, vote.output).value());
   }
+  if (has_gateway_result(verification)) {
+    results.push_back({.faces = verification.picture->thumbnail.value().own_faces.value()});
+  }
   return results;
 }
 
@@ -269,7 +284,9 @@ void RegionVerifier::start_recognition(Verification& verification) {
   for (const Regions& regions : list_results(verification)) {
     faces.insert(faces.end(), regions.faces.begin(), regions.faces.end());
   }
-  faces = select_candidate_faces(std::move(faces));
+  // One stranger may be larger than the registered persons.
+  faces = select_candidate_faces(std::move(faces),
+                                 std::min(kMaxShownCount, reference ? reference->persons.size() + 1 : 0));
   const bool is_started = verification.recognition &&
                           std::ranges::is_permutation(verification.recognition->faces, faces, is_same_face);
   if (reference && !faces.empty() && model_.embedding_length > 0 && !is_started) {
@@ -278,7 +295,7 @@ void RegionVerifier::start_recognition(Verification& verification) {
   }
 }
 
-std::vector<PersonMatch> RegionVerifier::match_own_recognition(const Verification& verification) const {
+Recognition RegionVerifier::match_own_recognition(const Verification& verification) const {
   const RecognitionJob* job = verification.recognition.get();
   if (job == nullptr || !job->is_done()) {
     return {};
@@ -286,12 +303,13 @@ std::vector<PersonMatch> RegionVerifier::match_own_recognition(const Verificatio
   std::vector<FaceDescription> candidates;
   std::ranges::copy_if(job->results, std::back_inserter(candidates), is_outline_on_face);
   const FaceModel* model = model_.find_model(job->model_id);
-  std::vector<PersonMatch> matches = match_registered_persons(model, candidates, *verification.face);
+  Recognition recognition = match_registered_persons(model, candidates, *verification.face);
   const PictureView scene =
       view_picture(verification.payload.view()).crop(verification.picture->layout.get_scene_box());
-  std::erase_if(
-      matches, [&](const PersonMatch& match) { return !is_face_identifiable(*model, match.outline, scene); });
-  return matches;
+  std::erase_if(recognition.matches, [&](const PersonMatch& match) {
+    return !is_face_identifiable(*model, match.outline, scene);
+  });
+  return recognition;
 }
 
 }  // namespace privacy_relay::verify

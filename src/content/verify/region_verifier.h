@@ -12,7 +12,8 @@ namespace privacy_relay::verify {
 
 // Verifies pictures. Workers receive a reduced copy with decoys and return only regions. Once workers in two
 // failure domains have found the decoys, this class masks the input, so no pixel of a worker reaches the
-// output. A gateway's thumbnail is such a copy already, and its output is the mask itself.
+// output. A gateway's thumbnail is such a copy already, and its output is the mask itself. Under
+// `creator_only`, the gateway's own search counts as one of the two results.
 class RegionVerifier final : public Verifier {
  public:
   // It uses `detector` only during construction. Throws std::runtime_error if that cannot enroll the creator
@@ -51,7 +52,7 @@ class RegionVerifier final : public Verifier {
   // again if a further result has other candidates.
   void start_recognition(Verification& verification);
   // Returns none until they are done.
-  [[nodiscard]] std::vector<PersonMatch> match_own_recognition(const Verification& verification) const;
+  [[nodiscard]] Recognition match_own_recognition(const Verification& verification) const;
   // Both require a quorum.
   [[nodiscard]] std::optional<VerifiedFrame> release_picture(const Verification& verification,
                                                              bool is_near_deadline);

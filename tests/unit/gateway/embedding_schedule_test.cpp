@@ -1,6 +1,6 @@
 #include "gateway/embedding_schedule.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace privacy_relay::gateway {
 namespace {
@@ -10,14 +10,16 @@ constexpr Box kStranger{400, 100, 100, 100};
 
 class EmbeddingScheduleTest : public testing::Test {
  protected:
-  // Returns in how many of the next 25 pictures, 40 ms apart, `face` may get an embedding.
-  int count_embeddings(const Box& face, const std::vector<Box>& shown_faces,
-                       const std::vector<FaceDescription>& candidates = {}) {
+  bool is_selected(const Box& face, const FaceHint& hint) {
+    schedule.apply_hint(hint, timestamp += 40ms);
+    return std::ranges::count(schedule.select_tracks(timestamp), face, &FaceTrack::face) > 0;
+  }
+
+  // Returns in how many of the next 25 pictures, 40 ms apart, `face` is examined.
+  int count_selections(const Box& face, const FaceHint& hint) {
     int count = 0;
     for (int index = 0; index < 25; ++index) {
-      schedule.start_picture(timestamp += 40ms, shown_faces);
-      count += schedule.needs_embedding(face) ? 1 : 0;
-      schedule.finish_picture({"test/1", 1, 1}, candidates);
+      count += is_selected(face, hint) ? 1 : 0;
     }
     return count;
   }
@@ -26,16 +28,45 @@ class EmbeddingScheduleTest : public testing::Test {
   EmbeddingSchedule::Timestamp timestamp{};
 };
 
-TEST_F(EmbeddingScheduleTest, OnlyAFaceThatWasShownLatelyIsEmbeddedInEveryPicture) {
-  EXPECT_EQ(count_embeddings(kStranger, {kCreator}), 4);
-  EXPECT_EQ(count_embeddings(kCreator, {kCreator}), 25);
-  EXPECT_EQ(count_embeddings(kCreator, {}), 25);
-  EXPECT_NEAR(count_embeddings(kCreator, {}), 12.5, 0.5);
+TEST_F(EmbeddingScheduleTest, OnlyAFaceThatWasSimilarLatelyIsExaminedInEveryPicture) {
+  const FaceHint hint{.faces = {kCreator, kStranger}, .similar_count = 1};
+  EXPECT_EQ(count_selections(kStranger, hint), 4);
+  EXPECT_EQ(count_selections(kCreator, hint), 25);
+  EXPECT_EQ(count_selections(kCreator, {.faces = {kCreator}}), 24);
+  EXPECT_NEAR(count_selections(kCreator, {.faces = {kCreator}}), 3.5, 0.5);
 }
 
-TEST_F(EmbeddingScheduleTest, SimilarFacesAreEmbeddedInEveryPictureSoThatBothStayHidden) {
-  EXPECT_EQ(count_embeddings(kStranger, {kCreator}, {{.embedding = {0}}, {.embedding = {1}}}), 25);
-  EXPECT_EQ(count_embeddings(kStranger, {kCreator}, {{.embedding = {0}}, {.embedding = {2}}}), 4);
+TEST_F(EmbeddingScheduleTest, TwinIsExaminedInEveryPictureSoThatBothStayHidden) {
+  EXPECT_EQ(count_selections(kStranger, {.faces = {kCreator, kStranger}, .similar_count = 2}), 25);
+}
+
+TEST_F(EmbeddingScheduleTest, SimilarFaceKeepsItsPriorityWhileItWalksOrIsMissed) {
+  ASSERT_TRUE(is_selected(kCreator, {.faces = {kCreator}, .similar_count = 1}));
+  Box face = kCreator;
+  for (int index = 0; index < 10; ++index) {
+    face = move_box(face, 40, 0);
+    EXPECT_TRUE(is_selected(face, {.faces = {face}})) << index;
+  }
+  EXPECT_TRUE(is_selected(face, {}));
+}
+
+TEST_F(EmbeddingScheduleTest, EachFaceOfACrowdIsExaminedInTurn) {
+  const FaceHint hint{
+      .faces = {kCreator, kStranger, move_box(kCreator, 0, 200), move_box(kStranger, 0, 200)}};
+  for (const Box& face : hint.faces) {
+    EXPECT_NEAR(count_selections(face, hint), 3.5, 0.5);
+  }
+}
+
+TEST(FaceHintTest, SimilarFacesPrecedeLargerStrangers) {
+  BoundMask mask{.regions = {.similar_faces = {kCreator}}};
+  for (int index = 1; index <= 5; ++index) {
+    mask.regions.mask.strangers.push_back({300 * index, 0, 100 + index, 100});
+  }
+  const FaceHint hint = create_face_hint(mask, {1920, 1080});
+  EXPECT_EQ(hint.similar_count, 1U);
+  EXPECT_THAT(hint.faces, testing::ElementsAre(kCreator, Box{1500, 0, 105, 100}, Box{1200, 0, 104, 100},
+                                               Box{900, 0, 103, 100}));
 }
 
 }  // namespace

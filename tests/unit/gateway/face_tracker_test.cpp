@@ -49,13 +49,13 @@ TEST_F(FaceTrackerTest, CutToAnotherPersonEndsTheReuse) {
   EXPECT_FALSE(follow_face(kTile));
 }
 
-TEST_F(FaceTrackerTest, SlowDissolveEndsTheReuseBeforeItsMiddle) {
-  int percentage = 10;
+TEST_F(FaceTrackerTest, SlowDissolveEndsTheReuseWithinItsFirstTenth) {
+  int percentage = 1;
   while (follow_face(kTile, percentage)) {
-    percentage += 10;
+    ++percentage;
   }
-  EXPECT_GT(percentage, 10);
-  EXPECT_LE(percentage, 50);
+  EXPECT_GT(percentage, 1);
+  EXPECT_LT(percentage, FaceTracker::kMaxReuseCount);
 }
 
 TEST_F(FaceTrackerTest, FaceWithoutDetailOrBeyondTheEdgeIsNeverFollowed) {

@@ -46,7 +46,7 @@ class MaskGateTest : public testing::Test {
         hash, now);
     const Mask mask{
         shows_scene, {kCreatorFace, kStrangerFace}, {{kCreatorFace, kCreatorFace}}, {kStrangerFace}};
-    return {kStream, sequence, hash, {mask, {kCreatorFace}, shows_scene}};
+    return {kStream, sequence, hash, {.mask = mask, .has_all_covers = shows_scene}};
   }
 
   EncodedFrame encode_next_frame(Duration queue_delay = {}) {

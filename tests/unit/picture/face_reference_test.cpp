@@ -55,6 +55,24 @@ TEST(FaceReferenceTest, SfaceMatchesTheMeanDirectionOfThePhotographs) {
   EXPECT_FALSE(match_face(model, create_direction(0), zero_vector, kNow));
 }
 
+Embedding join_views(float sharp_radians, float distant_radians) {
+  Embedding views = create_direction(sharp_radians);
+  std::ranges::copy(create_direction(distant_radians), std::back_inserter(views));
+  return views;
+}
+
+TEST(FaceReferenceTest, SfaceMatchesTheNearerOfTwoStoredViews) {
+  const FaceModel& model = get_sface_model();
+  const FaceReference reference =
+      decode_reference(encode_reference(model, {join_views(-0.1F, 2.9F), join_views(0.1F, 3.1F)})).value();
+  for (const float radians : {0.0F, 3.0F}) {
+    EXPECT_NEAR(match_face(model, create_direction(radians), reference, kNow).value().distance, 0, 1e-4);
+  }
+  EXPECT_FALSE(match_face(model, create_direction(1.2F), reference, kNow));
+  EXPECT_TRUE(resembles_anyone(model, create_direction(1.2F), reference));
+  EXPECT_FALSE(resembles_anyone(model, create_direction(1.5F), reference));
+}
+
 TEST(FaceReferenceTest, PhotographsOfDifferentPersonsAreFound) {
   EXPECT_FALSE(kModel.find_different_persons(std::vector<Embedding>{{0, 0}, {0.55F, 0}}));
   EXPECT_THAT(kModel.find_different_persons(std::vector<Embedding>{{0.5F, 0}, {0, 0}, {1, 0}}),
@@ -63,7 +81,7 @@ TEST(FaceReferenceTest, PhotographsOfDifferentPersonsAreFound) {
 
 TEST(FaceReferenceTest, SixPersonsWithFivePhotographsFitTheRegistry) {
   const RegisteredPerson person{std::string(64, 'g'), kNow,
-                                std::vector(kMaxPhotographCount, create_direction(1))};
+                                std::vector(kMaxPhotographCount, join_views(1, 2))};
   EXPECT_LE(encode_reference({get_sface_model().get_id(), std::vector(6, person)}).size(),
             kMaxReferenceBytes);
 }

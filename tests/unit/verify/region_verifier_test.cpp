@@ -256,6 +256,40 @@ TEST_F(ThumbnailVerifierTest, CreatorNeedsOneMatchOfTheRegisteredModelAndAFaceFr
   EXPECT_TRUE(complete_thumbnail().regions.mask.shown_faces.empty());
 }
 
+TEST_F(ThumbnailVerifierTest, GatewaysOwnSearchReplacesOneWorkerUnlessTheSceneMayBeShown) {
+  header.own_faces = {kCreatorFace, {120, 120, 20, 20}};
+  prepare_thumbnail();
+  EXPECT_EQ(verifier->get_demand(verification).result_count, 1U);
+  expect_wrong_result({.faces = {kCreatorFace}});
+  const VerifiedFrame frame = submit_result(omit_stranger(), kFirstSource).frame.value();
+  const FrameMask regions = decode_mask(frame.get_payload().view()).value().regions;
+  EXPECT_EQ(regions.mask.shown_faces.size(), 1U);
+  EXPECT_THAT(regions.mask.strangers, ElementsAre(Box{240, 240, 40, 40}));
+  EXPECT_THAT(regions.similar_faces, ElementsAre(Box{200, 200, 200, 200}));
+  EXPECT_THAT(regions.dissimilar_faces, ElementsAre(Box{800, 200, 200, 200}));
+
+  verifier.emplace(detector, VideoConfig{.policy = MaskingPolicy::kStrangers});
+  prepare_thumbnail();
+  EXPECT_EQ(verifier->get_demand(verification).result_count, 2U);
+  EXPECT_FALSE(submit_result(find_correct_regions(), kFirstSource).frame);
+  EXPECT_FALSE(verifier->release_frame(verification, {}, true));
+}
+
+TEST(DecoyBandTest, SmallDecoysFitOneRowAndSurviveCompression) {
+  for (const PictureSize size : {PictureSize{640, 360}, {360, 640}, {138, 414}}) {
+    const DecoyPattern pattern = select_decoy_pattern(get_sface_model(), 1, SequenceNumber{});
+    const Buffer original =
+        create_payload(size, pattern, SearchMode::kAllOrientationsWithoutCandidates,
+                       [](const MutablePictureView& scene) { fill_picture(scene, kGray); });
+    const Buffer payload = decompress_payload(compress_payload(original.view()).view()).value();
+    EXPECT_EQ(view_picture(payload.view()).get_size().height, size.height + 56);
+    EXPECT_EQ(view_scene(payload.view()).get_size().height, size.height);
+    EXPECT_EQ(get_search_mode(payload.view()), SearchMode::kAllOrientationsWithoutCandidates);
+    Regions without_decoys;
+    EXPECT_FALSE(remove_decoys(without_decoys, size, pattern));
+  }
+}
+
 TEST_F(ThumbnailVerifierTest, WorkersEmbeddingsRevealNobodyAndMissingDecoysAreWrong) {
   header.candidates.clear();
   prepare_thumbnail();
