@@ -147,7 +147,7 @@ void Channel::service() {
 
 void Channel::flush() {
   if (!unsent_.empty()) {
-    transmit({});
+    transmit({}, state_ == State::kOpen && send_queue_.get_byte_count() > 0);
   }
   if (state_ != State::kOpen) {
     return;
@@ -168,7 +168,7 @@ void Channel::flush() {
     // Best effort: without the notification, the peer still sees the end of the stream.
     OutputCursor output{core_.output_scratch};
     tls_->seal_close_notification(output);
-    transmit(output.get_content());
+    transmit(output.get_content(), true);
     end_output();
   }
   if (has_input_ended_) {
@@ -176,12 +176,18 @@ void Channel::flush() {
   }
 }
 
-void Channel::transmit(ByteView ciphertext) {
-  if (!unsent_.empty() && !ciphertext.empty()) {
+void Channel::append_unsent(ByteView ciphertext) {
+  if (!ciphertext.empty()) {
     Buffer joined = Buffer::allocate(unsent_.size() + ciphertext.size());
     std::copy(ciphertext.begin(), ciphertext.end(),
               std::copy_n(unsent_.data(), unsent_.size(), joined.mutable_view().begin()));
     unsent_ = std::move(joined);
+  }
+}
+
+void Channel::transmit(ByteView ciphertext, bool is_more_following) {
+  if (!unsent_.empty()) {
+    append_unsent(ciphertext);
   }
   const ByteView bytes = unsent_.empty() ? ciphertext : unsent_.view();
   if (bytes.empty()) {
@@ -192,7 +198,8 @@ void Channel::transmit(ByteView ciphertext) {
     abort_output();
     return;
   }
-  const ssize_t result = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t result =
+      send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | (is_more_following ? MSG_MORE : 0));
   if (result < 0 && errno != EAGAIN) {
     // The read side reports the failure, after the messages that the peer sent before it, such as an Error.
     // After a local failure such as ENOBUFS there is none, so the shutdown makes the peer close.

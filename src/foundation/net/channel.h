@@ -120,7 +120,9 @@ class Channel {
   void handle_queued_output();
   // Invokes no callback.
   void flush();
-  void transmit(ByteView ciphertext);
+  // With `is_more_following`, the kernel sends a partial segment only with the next write or the FIN.
+  void transmit(ByteView ciphertext, bool is_more_following = false);
+  void append_unsent(ByteView ciphertext);
   void end_output();
   void update_watchers();
   void set_input_watched(bool is_watched);

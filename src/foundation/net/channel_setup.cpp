@@ -124,11 +124,14 @@ void Channel::continue_handshake() {
   }
   OutputCursor output{core_.output_scratch};
   const TlsStatus status = tls_->continue_handshake(input, output);
+  if (status == TlsStatus::kOk) {
+    append_unsent(output.get_content());  // A client's Finished shares a segment with its first message.
+    finish_handshake(input);
+    return;
+  }
   // Also after a failure, because the alert tells the peer the cause.
   transmit(output.get_content());
-  if (status == TlsStatus::kOk) {
-    finish_handshake(input);
-  } else if (status != TlsStatus::kNeedsInput) {
+  if (status != TlsStatus::kNeedsInput) {
     close(ConnectionFailure::kHandshake, "the TLS handshake failed: " + tls_->get_error());
   }
 }

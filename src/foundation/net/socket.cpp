@@ -111,6 +111,8 @@ FileDescriptor create_listening_socket(const std::string& address) {
 
 FileDescriptor start_connecting(const SocketAddress& address) {
   FileDescriptor socket = create_socket(address);
+  // The ClientHello then acknowledges the SYN, and the Finished message the server's flight.
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
   if (connect(socket.get(), &address.generic, sizeof(address)) != 0 && errno != EINPROGRESS) {
     throw std::system_error(errno, std::generic_category(), "cannot connect");
   }

@@ -39,6 +39,8 @@ TEST_F(NameResolutionTest, TriesTheNextAddressAfterARefusalAndAfterSilence) {
   const FileDescriptor silent_listener = create_listening_socket(silent_address);
   ASSERT_EQ(listen(silent_listener.get(), 0), 0);
   const FileDescriptor queued_connection = start_connecting(resolve_address(parse_address(silent_address)));
+  // The listener queues a connection with its first segment.
+  ASSERT_EQ(send(queued_connection.get(), "x", 1, 0), 1);
 
   set_addresses({reserve_loopback_address(), silent_address, address_});
   const RecordingConnection& outgoing = client_.connect("worker.test:1", Role::kWorker);
