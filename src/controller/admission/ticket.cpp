@@ -2,42 +2,23 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
 
-#include <array>
-#include <stdexcept>
-
-#include "foundation/base/types.h"
+#include "foundation/security/hmac.h"
 
 namespace privacy_relay::controller {
-namespace {
-
-using Signature = std::array<std::uint8_t, SHA256_DIGEST_LENGTH>;
-
-Signature compute_signature(std::string_view content, std::string_view key) {
-  Signature signature{};
-  if (HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), to_bytes(content).data(), content.size(),
-           signature.data(), nullptr) == nullptr) {
-    throw std::runtime_error("HMAC-SHA256 of a ticket failed");
-  }
-  return signature;
-}
-
-}  // namespace
 
 std::string sign_ticket(const wire::TicketContent& content, std::string_view key) {
   std::string ticket = content.SerializeAsString();
-  ticket += to_string_view(compute_signature(ticket, key));
+  ticket += compute_hmac(key, ticket);
   return ticket;
 }
 
 std::optional<wire::TicketContent> verify_ticket(std::string_view ticket, std::string_view key) {
-  if (ticket.size() < sizeof(Signature)) {
+  if (ticket.size() < kHmacBytes) {
     return std::nullopt;
   }
-  const std::string_view body = ticket.substr(0, ticket.size() - sizeof(Signature));
-  const Signature expected = compute_signature(body, key);
+  const std::string_view body = ticket.substr(0, ticket.size() - kHmacBytes);
+  const std::string expected = compute_hmac(key, body);
   wire::TicketContent content;
   if (CRYPTO_memcmp(expected.data(), ticket.substr(body.size()).data(), expected.size()) != 0 ||
       !content.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
@@ -48,9 +29,9 @@ std::optional<wire::TicketContent> verify_ticket(std::string_view ticket, std::s
 
 std::string derive_stream_token(Action action, StreamId stream, CreatorId creator, std::string_view key) {
   // Half of a signature, so that a stream token can never complete a ticket.
-  const Signature signature = compute_signature(
-      fmt::format("stream token {} {} {}", to_integer(action), to_integer(stream), to_integer(creator)), key);
-  return std::string(to_string_view(signature).substr(0, signature.size() / 2));
+  return compute_hmac(key, fmt::format("stream token {} {} {}", to_integer(action), to_integer(stream),
+                                       to_integer(creator)))
+      .substr(0, kHmacBytes / 2);
 }
 
 }  // namespace privacy_relay::controller

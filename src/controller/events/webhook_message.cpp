@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
-#include <openssl/hmac.h>
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
@@ -12,6 +11,7 @@
 #include "foundation/base/buffer.h"
 #include "foundation/base/read_file.h"
 #include "foundation/http/api_request.h"
+#include "foundation/security/hmac.h"
 
 namespace privacy_relay::events {
 namespace {
@@ -98,10 +98,7 @@ std::string sign_message(const WebhookMessage& message, std::int64_t unix_second
   const std::string content = fmt::format("{}.{}.{}", message.id, unix_seconds, message.body);
   std::vector<std::string> signatures;
   for (const std::string& key : keys) {
-    std::string digest(EVP_MD_size(EVP_sha256()), '\0');
-    HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), to_bytes(content).data(), content.size(),
-         reinterpret_cast<unsigned char*>(digest.data()), nullptr);
-    signatures.push_back("v1," + absl::Base64Escape(digest));
+    signatures.push_back("v1," + absl::Base64Escape(compute_hmac(key, content)));
   }
   return fmt::format("{}", fmt::join(signatures, " "));
 }

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstring>
+#include <mutex>
 #include <new>
 #include <string_view>
 
@@ -279,18 +280,20 @@ ByteView get_last_sealing_key_memory() {
   return last_sealing_key_memory;
 }
 
-OSSL_LIB_CTX* get_tls_library_context() {
+OSSL_LIB_CTX* get_tls_library_context(std::size_t index) {
   // Never freed, because another thread may still close a connection while the process exits.
-  static OSSL_LIB_CTX* const context = [] {
+  static std::array<OSSL_LIB_CTX*, kTlsLibraryContextCount> contexts;
+  static std::array<std::once_flag, kTlsLibraryContextCount> flags;
+  std::call_once(flags.at(index), [index] {
     OSSL_LIB_CTX* result = OSSL_LIB_CTX_new();
     check_openssl(result != nullptr &&
                       OSSL_PROVIDER_add_builtin(result, "ipsec-mb", initialize_cipher_provider) == 1 &&
                       OSSL_PROVIDER_load(result, "default") != nullptr &&
                       OSSL_PROVIDER_load(result, "ipsec-mb") != nullptr,
                   "load the cipher providers");
-    return result;
-  }();
-  return context;
+    contexts[index] = result;
+  });
+  return contexts[index];
 }
 
 }  // namespace privacy_relay

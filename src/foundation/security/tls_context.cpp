@@ -115,11 +115,33 @@ struct TlsContext::Credentials {
   }
 
   [[nodiscard]] SslPointer create_session(SSL_verify_cb verify_peer) const {
-    SslPointer session(SSL_new(context.get()));
+    SslPointer session(SSL_new(get_thread_context()));
     check_openssl(session != nullptr, "create a TLS session");
     SSL_set_verify(session.get(), SSL_VERIFY_PEER, verify_peer);
     return session;
   }
+
+ private:
+  // `context` is in the first library context, which the first thread uses. The others have only TLS 1.3.
+  [[nodiscard]] SSL_CTX* get_thread_context() const {
+    static std::atomic<std::size_t> thread_count = 0;
+    thread_local const std::size_t index = thread_count++ % kTlsLibraryContextCount;
+    if (index == 0 || SSL_CTX_get_min_proto_version(context.get()) != TLS1_3_VERSION) {
+      return context.get();
+    }
+    const std::lock_guard lock(copy_mutex_);
+    if (!copies_.at(index)) {
+      Owned<SSL_CTX, SSL_CTX_free> copy(
+          SSL_CTX_new_ex(get_tls_library_context(index), kCipherProviderQuery, TLS_method()));
+      check_openssl(copy != nullptr, "create a TLS context");
+      configure_context(copy.get());
+      copies_.at(index) = std::move(copy);
+    }
+    return copies_.at(index).get();
+  }
+
+  mutable std::mutex copy_mutex_;
+  mutable std::array<Owned<SSL_CTX, SSL_CTX_free>, kTlsLibraryContextCount> copies_;
 };
 
 void SslDeleter::operator()(SSL* session) const {

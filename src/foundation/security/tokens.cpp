@@ -8,6 +8,7 @@
 #include <jwt/jwt.hpp>
 #include <stdexcept>
 
+#include "foundation/security/hmac.h"
 #include "foundation/security/keys.h"
 
 namespace privacy_relay {
@@ -33,10 +34,9 @@ bool has_compact_form(std::string_view token) {
          token.size() - token.rfind('.') == kSignatureCharacters + 1;
 }
 
-// It is empty after an error.
 std::string compute_signature(const std::string& content, const std::string& key) {
-  const auto [digest, error] = jwt::HMACSign<jwt::algo::HS256>::sign(key, content);
-  std::string signature = jwt::base64_encode(digest.data(), error ? 0 : digest.size());
+  const std::string digest = compute_hmac(key, content);
+  std::string signature = jwt::base64_encode(digest.data(), digest.size());
   signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
   return signature;
 }

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <google/protobuf/wire_format_lite.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
 
 #include "foundation/base/types.h"
+#include "foundation/security/hmac.h"
 #include "foundation/security/openssl_support.h"
 
 namespace privacy_relay::audit {
@@ -13,14 +13,6 @@ namespace {
 
 constexpr std::size_t kKeyIdBytes = 4;
 constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
-
-std::string compute_hmac(std::string_view key, std::string_view message) {
-  std::string code(kHashBytes, '\0');
-  check_openssl(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), to_bytes(message).data(),
-                     message.size(), reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
-                "compute an HMAC");
-  return code;
-}
 
 }  // namespace
 
