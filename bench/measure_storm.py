@@ -149,7 +149,8 @@ def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict
 
     thread_seconds = report["storm"]["thread_seconds"]
     sampled_count = max(count_starts(0, options.seconds + 1), 1)
-    requests = sum(count for name, count in report["roles"]["controller"]["counters"].items()
+    counters = report["roles"]["controller"]["counters"]
+    requests = sum(count for name, count in counters.items()
                    if name.startswith("placement_requests_total")
                    and "not_leader" not in name and "abandoned" not in name)
     completed_count = totals[-1] - options.running_streams
@@ -163,6 +164,7 @@ def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict
         "controllers_us": 1e6 * thread_seconds.total() / sampled_count,
         "leader_loop_us": 1e6 * max(seconds for (_, is_main), seconds in thread_seconds.items() if is_main)
         / sampled_count,
+        "late_lease_requests": counters.get("late_lease_requests_total", 0),
         "force_black_ms": 1e3 * report["storm"]["force_black_seconds"]}
 
 

@@ -139,3 +139,7 @@ Seed 104 is not ready after 90 s, as before, and in 178 a stream stays shed with
 - The Python client sends a request on every connection whose handshake completes, and ignores `is_authoritative`.
 - The erasure of a deleted creator's streams is lost if every controller restarts within its delay.
 - The simulator charges handshakes to the controller's one thread, so it underestimates a storm's rate.
+
+## On many hosts
+
+The question: one machine cannot generate 8,000 whole starts a second. Do three controllers on hosts of their own admit them, and if not, which of the store's round trips, the packets and the leader's loop is the limit?

@@ -79,6 +79,8 @@ class Controller::Implementation {
                  [this](Session& session) { sessions_.erase(session.get_id()); },
                  add_rejected_message_counter(metrics),
                  add_send_overflow_counter(metrics),
+                 metrics.add_counter("late_lease_requests_total",
+                                     "Lease requests that waited over 100 ms on this host."),
                  options.on_stream_reports},
         listener_(options.is_listening ? runtime.listen(config.controllers.at(options.index).address,
                                                         [this](std::unique_ptr<Connection> connection) {

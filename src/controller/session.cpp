@@ -10,6 +10,7 @@ constexpr std::size_t kMaxWorkerQueuedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxNameBytes = 255;
 // A hello is copied into directory entries or placements, with its unknown fields.
 constexpr std::size_t kMaxHelloBytes = 2048;
+constexpr Duration kLateLeaseRequestAge = 100ms;
 
 bool is_valid_name(const std::string& name) {
   return !name.empty() && name.size() <= kMaxNameBytes;
@@ -64,6 +65,10 @@ void Session::on_message(Connection& connection, const Message& message) {
   // Registry messages and forwarded requests are answered without send().
   if (close_if_overflowing(kMaxNodeQueuedBytes)) {
     return;
+  }
+  if (message.type == MessageType::kLeaseRequest &&
+      context_.runtime.now() - message.arrival_time > kLateLeaseRequestAge) {
+    context_.late_lease_request_counter.Increment();
   }
   if (get_message_group(message.type) == MessageGroup::kRegistry) {
     if (!context_.registry.on_message(connection, message)) {

@@ -27,6 +27,7 @@ struct SessionContext {
   std::function<void(Session&)> destroy_session;
   prometheus::Counter& rejected_message_counter;
   prometheus::Counter& send_overflow_counter;
+  prometheus::Counter& late_lease_request_counter;
   decltype(ControllerOptions::on_stream_reports) on_stream_reports;  // May be null.
 };
 

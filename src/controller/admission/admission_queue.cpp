@@ -11,8 +11,6 @@ constexpr std::size_t kAdmissionQueue = 2;
 
 // From each queue in one iteration of the event loop, which is how long a lease request can wait.
 constexpr std::size_t kMaxBatchSize = 128;
-// Enough to fill the store's batches. A face write waits behind the reads and writes of no more than these.
-constexpr std::size_t kMaxRunningCount = 512;
 // A request that takes longer waits for a relay or a lease, and no longer counts as running.
 constexpr Duration kMaxRunningTime = 500ms;
 constexpr std::size_t kMaxEntryCount = 100'000;
@@ -92,6 +90,8 @@ void AdmissionQueue::run_step() {
        recent_starts_.pop_front()) {
     running_serials_.erase(recent_starts_.front().second);
   }
+  running_limit_.record_idle_time(now, context_.runtime.get_idle_time());
+  running_limit_.record_throughput(recent_starts_.size(), kMaxRunningTime);
   context_.forwarder.follow_leader();
   const LeaderState state = get_leader_state();
   for (Queue& queue : queues_) {
@@ -121,7 +121,7 @@ bool AdmissionQueue::serve_first_entry(Queue& queue, LeaderState state, TimePoin
   const bool is_paced =
       request.accepts_pending() && context_.leader && context_.leader->get_pools().has_pacing_backlog();
   const bool is_busy = !is_lookup && state == LeaderState::kReady &&
-                       (running_serials_.size() >= kMaxRunningCount ||
+                       (running_serials_.size() >= running_limit_.get_count() ||
                         (is_admission && (is_paced || !queues_[kResumeQueue].empty())));
   const bool awaits_leader =
       request.accepts_pending() && (state == LeaderState::kExpected || now < next_forward_time_ ||

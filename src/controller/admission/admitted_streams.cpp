@@ -3,7 +3,9 @@
 namespace privacy_relay::controller {
 
 AdmittedStream& AdmittedStreams::insert(const wire::Assignment& assignment) {
-  AdmittedStream& stream = streams_[StreamId{assignment.placement().stream_id()}];
+  const StreamId id{assignment.placement().stream_id()};
+  AdmittedStream& stream = streams_.try_emplace(streams_.end(), id)->second;
+  streams_by_id_[id] = &stream;
   stream.assignment = assignment;
   CreatorStreams& streams = streams_by_creator_[stream.get_creator()];
   const bool is_successor = streams.current != nullptr && streams.current->get_id() < stream.get_id();
@@ -22,6 +24,7 @@ void AdmittedStreams::erase(AdmittedStream& stream) {
     streams = {&stream == streams.current ? streams.successor : streams.current};
     update_pool_loads(streams);
   }
+  streams_by_id_.erase(stream.get_id());
   streams_.erase(stream.get_id());
   if (streams_.empty()) {
     total_loads_.clear();
@@ -29,8 +32,8 @@ void AdmittedStreams::erase(AdmittedStream& stream) {
 }
 
 AdmittedStream* AdmittedStreams::find_stream(StreamId id) {
-  const auto entry = streams_.find(id);
-  return entry == streams_.end() ? nullptr : &entry->second;
+  const auto entry = streams_by_id_.find(id);
+  return entry == streams_by_id_.end() ? nullptr : entry->second;
 }
 
 CreatorStreams AdmittedStreams::get_creator_streams(CreatorId creator) const {

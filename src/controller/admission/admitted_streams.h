@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -116,7 +118,9 @@ class AdmittedStreams {
   void set_pool_load(AdmittedStream& stream, const StreamLoad& load);
 
   std::map<StreamId, AdmittedStream> streams_;
-  absl::btree_map<CreatorId, CreatorStreams> streams_by_creator_;
+  // A search of the tree misses the CPU cache on each level.
+  absl::flat_hash_map<StreamId, AdmittedStream*> streams_by_id_;
+  absl::flat_hash_map<CreatorId, CreatorStreams> streams_by_creator_;
   absl::btree_map<std::string, StreamLoad> total_loads_;  // By worker pool.
 };
 

@@ -100,8 +100,8 @@ void PlacementService::handle_request(const ClientRequest& request, Respond resp
 
 void PlacementService::admit_stream(const wire::AdmitRequest& request, const Leader::Reply& client_reply) {
   const CreatorId creator{request.creator_id()};
-  const Leader::Reply reply = [this, creator, client_reply](const wire::Assignment* assignment,
-                                                            const wire::Error* refusal) {
+  Leader::Reply reply = [this, creator, client_reply](const wire::Assignment* assignment,
+                                                      const wire::Error* refusal) {
     if (on_refusal && refusal != nullptr && refusal->code() != wire::NOT_LEADER &&
         refusal->code() != wire::UNAVAILABLE) {
       on_refusal(creator, *refusal);
@@ -124,22 +124,35 @@ void PlacementService::admit_stream(const wire::AdmitRequest& request, const Lea
     return;
   }
   // One read of the store fetches both the record and the face.
-  records_.load_record(creator, [](const wire::StreamRecord*) {});
-  registry_.load_face(creator, [this, creator, request, reply](bool is_loaded) {
-    records_.load_record(creator, [this, request, reply, is_loaded](const wire::StreamRecord* record) {
-      if (!leader_) {
-        send_refusal(reply, make_not_leader_error());
-      } else if (!election_.is_sole_leader()) {
-        send_refusal(reply, make_unrenewed_leader_error());
-      } else if (!is_loaded) {
-        send_refusal(reply, make_unavailable_error("the creator's face cannot be read from the store"));
-      } else if (record == nullptr) {
-        send_refusal(reply, make_unreadable_record_error());
-      } else {
-        leader_->admit_stream(request, *record, reply);
-      }
-    });
+  const auto admission = std::make_shared<Admission>(Admission{request, std::move(reply)});
+  records_.load_record(creator,
+                       [this, admission](const wire::StreamRecord*) { continue_admission(admission); });
+  registry_.load_face(creator, [this, admission](bool is_loaded) {
+    admission->has_face = is_loaded;
+    continue_admission(admission);
   });
+}
+
+void PlacementService::continue_admission(const std::shared_ptr<Admission>& admission) {
+  if (--admission->pending_load_count > 0) {
+    return;
+  }
+  // The record may have changed while the face was loaded.
+  records_.load_record(
+      CreatorId{admission->request.creator_id()}, [this, admission](const wire::StreamRecord* record) {
+        if (!leader_) {
+          send_refusal(admission->reply, make_not_leader_error());
+        } else if (!election_.is_sole_leader()) {
+          send_refusal(admission->reply, make_unrenewed_leader_error());
+        } else if (!admission->has_face) {
+          send_refusal(admission->reply,
+                       make_unavailable_error("the creator's face cannot be read from the store"));
+        } else if (record == nullptr) {
+          send_refusal(admission->reply, make_unreadable_record_error());
+        } else {
+          leader_->admit_stream(admission->request, *record, admission->reply);
+        }
+      });
 }
 
 void PlacementService::resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,

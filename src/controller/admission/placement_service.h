@@ -28,7 +28,16 @@ class PlacementService {
   std::function<void(CreatorId, const wire::Error&)> on_refusal;  // See ControllerOptions.
 
  private:
+  // A request whose creator's face and stream record are being loaded.
+  struct Admission {
+    wire::AdmitRequest request;
+    Leader::Reply reply;
+    int pending_load_count = 2;
+    bool has_face = false;
+  };
+
   void admit_stream(const wire::AdmitRequest& request, const Leader::Reply& reply);
+  void continue_admission(const std::shared_ptr<Admission>& admission);
   void resume_stream(const wire::TicketContent& ticket, const wire::ResumeRequest& request,
                      Credential credential, const Leader::Reply& reply);
   void readmit_stream(const wire::TicketContent& ticket, Credential credential,

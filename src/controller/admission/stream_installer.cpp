@@ -160,10 +160,16 @@ void StreamInstaller::notify_if_installed(AdmittedStream& stream) {
 }
 
 void StreamInstaller::expire_waiters(TimePoint now) {
+  if (now <= next_deadline_) {
+    return;
+  }
+  next_deadline_ = runtime_.now() + kInstallationTimeout;
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     const auto current = entry++;
     if (current->second.deadline < now) {
       notify_waiters(current->first, nullptr);
+    } else {
+      next_deadline_ = std::min(next_deadline_, current->second.deadline);
     }
   }
 }

@@ -58,6 +58,7 @@ class StreamInstaller {
   std::uint64_t last_generation_;
   AdmittedStreams& table_;
   std::map<StreamId, Waiters> waiters_;
+  TimePoint next_deadline_ = TimePoint::min();  // No later than that of any waiter.
 };
 
 }  // namespace privacy_relay::controller

@@ -206,7 +206,9 @@ void LeaseTable::reload_faces(std::uint64_t previous_revision) {
     revision_before_gap_ = previous_revision;
   }
   for (const auto& [creator, subscriptions] : subscribers_) {
-    reloading_creators_.insert(reloading_creators_.end(), creator);
+    reloading_creators_.insert(creator);
+  }
+  for (const CreatorId creator : reloading_creators_) {
     cache_.request_record(creator);
   }
 }

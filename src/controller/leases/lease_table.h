@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -99,7 +98,7 @@ class LeaseTable {
   std::uint64_t last_push_id_ = 0;
   absl::flat_hash_map<const Connection*, SessionId> session_ids_;
   std::map<SessionId, Session> sessions_;
-  absl::btree_map<CreatorId, std::map<SessionId, Subscription>>
+  absl::flat_hash_map<CreatorId, std::map<SessionId, Subscription>>
       subscribers_;  // Each key is pinned in the cache.
   std::map<std::uint64_t, PendingPush> pending_pushes_;
   // While a subscribed face is being reloaded, nothing after revision_before_gap_ is confirmed.

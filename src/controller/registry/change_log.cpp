@@ -19,7 +19,8 @@ constexpr Duration kPollPeriod = 1s;
 // A log entry is deleted after one to two periods.
 constexpr Duration kTrimPeriod = 30s;
 // These limits bound the time that decoding one response blocks the event loop.
-constexpr std::size_t kMaxRecordsPerRead = 256;
+constexpr std::size_t kMaxFacesPerRead = 256;
+constexpr std::size_t kMaxStreamRecordsPerRead = 1024;
 constexpr std::int64_t kMinLogEntriesPerRead = 2;
 constexpr std::int64_t kMaxLogEntriesPerRead = 64;
 constexpr std::size_t kTargetLogBytesPerRead = std::size_t{128} << 10U;
@@ -150,7 +151,7 @@ void ChangeLog::start_read() {
             .position = position_,
             .required_positions = list_unverified_positions(),
             .barrier_id = needs_barrier ? requested_barrier_id_ : 0,
-            .creators = cache_.take_load_batch(kMaxRecordsPerRead)};
+            .creators = cache_.take_load_batch(kMaxFacesPerRead, kMaxStreamRecordsPerRead)};
   read.required_positions.push_back(position_);
   store::StoreTransaction transaction;
   if (needs_barrier) {

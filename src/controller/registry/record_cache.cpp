@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/stream_record.h"
+
 namespace privacy_relay::registry {
 namespace {
 
@@ -55,7 +57,7 @@ void RecordCache::unpin_creator(CreatorId creator) {
     return;
   }
   missing_creators_.erase(creator);
-  load_queue_.erase(creator);
+  get_load_queue(creator).erase(creator);
   entry.idle_position = idle_creators_.insert(idle_creators_.end(), creator);
   idle_bytes_ += estimate_bytes(entry);
   while (idle_bytes_ > max_idle_bytes_) {
@@ -75,23 +77,30 @@ const wire::FaceRecord* RecordCache::find_record(CreatorId creator) const {
 const wire::FaceRecord* RecordCache::request_record(CreatorId creator) {
   const wire::FaceRecord* record = find_record(creator);
   if (record == nullptr && missing_creators_.insert(creator).second) {
-    load_queue_.insert(creator);
+    get_load_queue(creator).insert(creator);
     new_misses_.push_back(creator);
   }
   return record;
 }
 
-std::vector<CreatorId> RecordCache::take_load_batch(std::size_t max_count) {
-  std::vector<CreatorId> creators = select_round_robin(load_queue_, load_cursor_, max_count);
+absl::btree_set<CreatorId>& RecordCache::get_load_queue(CreatorId record_id) {
+  return is_stream_record_id(record_id) ? stream_record_queue_ : face_queue_;
+}
+
+std::vector<CreatorId> RecordCache::take_load_batch(std::size_t max_face_count,
+                                                    std::size_t max_stream_record_count) {
+  std::vector<CreatorId> creators = select_round_robin(face_queue_, face_cursor_, max_face_count);
+  std::ranges::copy(select_round_robin(stream_record_queue_, stream_record_cursor_, max_stream_record_count),
+                    std::back_inserter(creators));
   for (const CreatorId creator : creators) {
-    load_queue_.erase(creator);
+    get_load_queue(creator).erase(creator);
   }
   return creators;
 }
 
 void RecordCache::finish_load(CreatorId creator) {
   if (missing_creators_.contains(creator)) {
-    load_queue_.insert(creator);
+    get_load_queue(creator).insert(creator);
   }
 }
 
@@ -131,8 +140,9 @@ void RecordCache::set_record(Entry& entry, const wire::FaceRecord& record) {
   ++change_count_;
   entry.record = record;
   entry.generation = generation_;
-  missing_creators_.erase(CreatorId{record.creator_id()});
-  load_queue_.erase(CreatorId{record.creator_id()});
+  if (const CreatorId creator{record.creator_id()}; missing_creators_.erase(creator) > 0) {
+    get_load_queue(creator).erase(creator);
+  }
   on_record_(entry.record);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <list>
@@ -29,10 +29,13 @@ class RecordCache {
   // Like find_record(), but a miss is queued for take_load_batch(). Requires that `creator` is pinned.
   const wire::FaceRecord* request_record(CreatorId creator);
 
-  [[nodiscard]] bool has_load_requests() const { return !load_queue_.empty(); }
+  [[nodiscard]] bool has_load_requests() const {
+    return !face_queue_.empty() || !stream_record_queue_.empty();
+  }
   [[nodiscard]] std::size_t count_missing_records() const { return missing_creators_.size(); }
-  // Dequeues up to `max_count` creators. Each must later be passed to finish_load().
-  [[nodiscard]] std::vector<CreatorId> take_load_batch(std::size_t max_count);
+  // Dequeues up to that many faces and stream records. Each must later be passed to finish_load().
+  [[nodiscard]] std::vector<CreatorId> take_load_batch(std::size_t max_face_count,
+                                                       std::size_t max_stream_record_count);
   // Queues `creator` again if its record is still missing.
   void finish_load(CreatorId creator);
   // Returns the creators that have become missing since the previous call.
@@ -61,6 +64,7 @@ class RecordCache {
     std::list<CreatorId>::iterator idle_position;  // Valid if pin_count is 0.
   };
 
+  [[nodiscard]] absl::btree_set<CreatorId>& get_load_queue(CreatorId record_id);
   Entry& pin_entry(CreatorId creator);
   void set_record(Entry& entry, const wire::FaceRecord& record);
   [[nodiscard]] static std::size_t estimate_bytes(const Entry& entry);
@@ -70,16 +74,18 @@ class RecordCache {
   std::uint64_t revision_ = 0;
   std::uint64_t skipped_revision_ = 0;
   std::uint64_t generation_ = 1;
-  // A tree, because rehashing a table of this size would stall the event loop.
-  absl::btree_map<CreatorId, std::unique_ptr<Entry>> entries_;
+  absl::flat_hash_map<CreatorId, std::unique_ptr<Entry>> entries_;
   std::list<CreatorId> idle_creators_;  // Least recently used first.
   std::size_t idle_bytes_ = 0;
   absl::btree_set<CreatorId> missing_creators_;  // Pinned, requested and not loaded.
-  absl::btree_set<CreatorId> load_queue_;        // The missing creators without a store read in flight.
+  // The missing records without a store read in flight. No face waits behind the stream records of a storm.
+  absl::btree_set<CreatorId> face_queue_;
+  absl::btree_set<CreatorId> stream_record_queue_;
   std::vector<CreatorId> new_misses_;
   std::uint64_t change_count_ = 1;
   CreatorId missing_cursor_{};
-  CreatorId load_cursor_{};
+  CreatorId face_cursor_{};
+  CreatorId stream_record_cursor_{};
 };
 
 }  // namespace privacy_relay::registry

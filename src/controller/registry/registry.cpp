@@ -105,10 +105,13 @@ class Registry::Implementation : public ControllerLinks::Observer {
       send_malformed_error(connection, message);
       return false;
     }
-    if (role == Role::kRelay && groups_.is_admitted(connection)) {
-      relay_message_time_ = std::max(relay_message_time_, message.arrival_time);
+    if (role == Role::kRelay && message.arrival_time > relay_message_time_ &&
+        groups_.is_admitted(connection)) {
+      relay_message_time_ = message.arrival_time;
     }
-    if (message.type != MessageType::kLeaseRequest) {
+    // A step visits every waiting request, and a storm brings subscriptions in every iteration.
+    if (message.type == MessageType::kFaceSubscribe ? cache_.has_load_requests()
+                                                    : message.type != MessageType::kLeaseRequest) {
       schedule_step();
     }
     return true;

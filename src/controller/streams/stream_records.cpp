@@ -96,8 +96,23 @@ void StreamRecords::start_requests() {
     ++running_creator_count_;
     Queue& queue = queues_.at(creator);
     queue.running = std::exchange(queue.waiting, {});
-    fetch_record(creator);
+    if (!try_write_cached_record(creator)) {
+      fetch_record(creator);
+    }
   }
+}
+
+// The write's condition on the version replaces the read.
+bool StreamRecords::try_write_cached_record(CreatorId creator) {
+  const wire::FaceRecord* stored = registry_.find_record(get_stream_record_id(creator));
+  if (stored == nullptr || !std::ranges::all_of(queues_.at(creator).running, [](const Request& request) {
+        return request.change != nullptr;
+      })) {
+    return false;
+  }
+  const std::optional<wire::StreamRecord> previous = decode_record(creator, stored->reference());
+  return previous &&
+         try_write_changes(creator, *previous, FaceVersion{stored->version()}, stored->reference());
 }
 
 void StreamRecords::fetch_record(CreatorId creator) {
@@ -109,29 +124,31 @@ void StreamRecords::fetch_record(CreatorId creator) {
 void StreamRecords::apply_changes(CreatorId creator, const FaceResult& stored) {
   const std::optional<wire::StreamRecord> previous =
       stored.status == FaceStatus::kOk ? decode_record(creator, stored.reference) : std::nullopt;
-  if (!previous) {
-    complete_requests(creator, nullptr);
-    return;
+  if (!previous || !try_write_changes(creator, *previous, stored.version, stored.reference)) {
+    complete_requests(creator, previous ? &*previous : nullptr);
   }
-  wire::StreamRecord record = *previous;
+}
+
+bool StreamRecords::try_write_changes(CreatorId creator, const wire::StreamRecord& previous,
+                                      FaceVersion version, const std::string& content) {
+  wire::StreamRecord record = previous;
   for (const Request& request : queues_.at(creator).running) {
     if (request.change) {
       request.change(record, runtime_.get_wall_time() / 1ms);
     }
   }
-  if (record.SerializeAsString() == previous->SerializeAsString()) {
-    complete_requests(creator, &record);
-    return;
+  if (record.SerializeAsString() == previous.SerializeAsString()) {
+    return false;
   }
   const CreatorId record_id = get_stream_record_id(creator);
   // The closure of the previous stream may be part of this write, or may not have reached every relay.
-  if (record.current_stream_id() != previous->current_stream_id() &&
-      (get_open_stream(*previous) != StreamId{} || !registry_.is_confirmed(record_id, stored.version))) {
+  if (record.current_stream_id() != previous.current_stream_id() &&
+      (get_open_stream(previous) != StreamId{} || !registry_.is_confirmed(record_id, version))) {
     record.set_needs_confirmation(true);
   }
   registry_.write_stream_record({.creator = record_id,
-                                 .reference = encode_stream_record(creator, record, stored.reference),
-                                 .expected_version = stored.version,
+                                 .reference = encode_stream_record(creator, record, content),
+                                 .expected_version = version,
                                  .allows_stale_conflict = true},
                                 [this, creator, record](const FaceResult& result) {
                                   if (result.status == FaceStatus::kConflict) {
@@ -141,6 +158,7 @@ void StreamRecords::apply_changes(CreatorId creator, const FaceResult& stored) {
                                                       result.status == FaceStatus::kOk ? &record : nullptr);
                                   }
                                 });
+  return true;
 }
 
 void StreamRecords::complete_requests(CreatorId creator, const wire::StreamRecord* record) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <functional>
@@ -18,7 +18,7 @@ class StreamRecords {
  public:
   // Receives null if the registry has not answered in time. A change may then still be committed.
   using Callback = std::function<void(const wire::StreamRecord*)>;
-  // It runs again after each conflict. `time_ms` is the Unix time.
+  // It may run inside update_record(), and more than once. `time_ms` is the Unix time.
   using Change = std::function<void(wire::StreamRecord&, std::uint64_t time_ms)>;
 
   struct Observer {
@@ -61,12 +61,16 @@ class StreamRecords {
   void start_requests();
   void fetch_record(CreatorId creator);
   void apply_changes(CreatorId creator, const FaceResult& stored);
+  // These two return false if they have started no write.
+  [[nodiscard]] bool try_write_cached_record(CreatorId creator);
+  [[nodiscard]] bool try_write_changes(CreatorId creator, const wire::StreamRecord& previous,
+                                       FaceVersion version, const std::string& content);
   void complete_requests(CreatorId creator, const wire::StreamRecord* record);
 
   const Runtime& runtime_;
   registry::Registry& registry_;
   Observer observer_;
-  absl::btree_map<CreatorId, Queue> queues_;
+  absl::node_hash_map<CreatorId, Queue> queues_;
   std::deque<CreatorId> ready_creators_;  // They have waiting requests, and none running.
   std::size_t running_creator_count_ = 0;
   std::size_t request_count_ = 0;

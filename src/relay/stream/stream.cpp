@@ -461,9 +461,16 @@ wire::StreamState Stream::get_state() const {
   return phase_ == Phase::kReserved ? wire::STREAM_RESERVED : wire::STREAM_ENDED;
 }
 
-wire::StreamStatus Stream::get_status() const {
+wire::StreamStatus Stream::get_status(Detail detail) const {
   wire::StreamStatus status;
-  *status.mutable_assignment() = assignment_;
+  if (detail == Detail::kAssignment) {
+    *status.mutable_assignment() = assignment_;
+  } else {
+    wire::Placement& placement = *status.mutable_assignment()->mutable_placement();
+    placement.set_stream_id(assignment_.placement().stream_id());
+    placement.set_creator_id(assignment_.placement().creator_id());
+    placement.set_generation(assignment_.placement().generation());
+  }
   status.set_state(get_state());
   status.set_is_abandoned(phase_ == Phase::kAbandoned && epoch_ != Epoch{});
   status.set_epoch(to_integer(epoch_));

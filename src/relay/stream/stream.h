@@ -75,7 +75,8 @@ class Stream : private FramePipeline::Delegate {
   // Adds the objects that ingest_frame() accesses.
   void list_working_set(WorkingSet& working_set) const;
 
-  [[nodiscard]] wire::StreamStatus get_status() const;
+  enum class Detail : std::uint8_t { kAssignment, kIdsOnly };
+  [[nodiscard]] wire::StreamStatus get_status(Detail detail = Detail::kAssignment) const;
   [[nodiscard]] const wire::Assignment& get_assignment() const { return assignment_; }
   [[nodiscard]] wire::StreamState get_state() const;
   [[nodiscard]] SequenceNumber get_emitted_end() const { return get_window().get_ordered_end(); }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/codec.h"
+#include "protocol/stream_record.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -184,7 +185,11 @@ void StreamTable::send_inventory(std::size_t controller_index) {
 void StreamTable::on_status_change(const Stream& stream) {
   report_placement(stream);
   if (leader_index_) {
-    links_.send(*leader_index_, MessageType::kStreamStatus, stream.get_status());
+    // The leader adopts no reserved stream from a status, and knows the placements of its own term.
+    const bool is_known = stream.get_state() == wire::STREAM_RESERVED &&
+                          stream.get_assignment().placement().generation() >> kTermShift == term_;
+    links_.send(*leader_index_, MessageType::kStreamStatus,
+                stream.get_status(is_known ? Stream::Detail::kIdsOnly : Stream::Detail::kAssignment));
   }
 }
 

@@ -70,7 +70,7 @@ TEST_F(AdmissionQueueTest, RequestsWaitThroughAnElectionWithoutARetry) {
 }
 
 TEST_F(AdmissionQueueTest, QueuedRequestIsSentOnce) {
-  set_store_latency(20ms);
+  set_store_latency(35ms);
   const TimePoint start_time = plane.network.now();
   start_publishers(2000, follower);
   start_publishers(2000, leader);
